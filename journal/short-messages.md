@@ -39,5 +39,6 @@ The first round, which loads, takes 19 s and ships 10.6 of the run's 12.9 GB. Ev
 | tried | |
 |---|---|
 | Eight workers on four cores, so that the system evens out their work | 40.3 s, and nights of 2.3 to 3.6 s against 1.8 to 2.1. |
+| An allocator that never gives memory back | 37.8 s, and on 16 machines 47.7 against 51.1, once each. But the peak rose from 4.3 to 5.0 GiB, which a run at its budget cannot spare. |
 | Splitting the messages that arrive by binary search, as they are sorted already, in place of quicksort's passes | In a test of the sort alone: 20 ns an entry against 27 with messages of 8,000, but 34 against 26 with the 300 of a large cluster. Not committed. |
 | Keeping quads with their subjects, to spare a trip and a sort | Not built. It would save about 6%, but one worker would sort all the quads of a giant subject. |

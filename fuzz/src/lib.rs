@@ -15,7 +15,9 @@ pub fn segment(compress: bool) -> Segment {
         let sorted: BTreeSet<_> = chunk.triples.iter().map(entry).collect();
         sorted.into_iter().map(|entry| entry.with(Flags::ASSERTED)).collect()
     };
-    let dictionary = Dictionary::new(0, &terms, compress);
+    // Only so much text is compressed.
+    let long = [b'a'; 16 << 10];
+    let dictionary = Dictionary::new(0, &[&terms[..], &[&long[..if compress { long.len() } else { 1 }]]].concat(), compress);
     let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
     let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::new(1, Change::Added) };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);

@@ -30,6 +30,7 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         collect_after: never,
         grid_from: 32,
         allowed_hosts: Vec::new(),
+        allowed_services: Vec::new(),
         cors_origins: Vec::new(),
         scrub_every: never,
         wait_for_voters: never,

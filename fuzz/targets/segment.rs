@@ -1,4 +1,4 @@
-//! A damaged segment, or run from the dataflow, is refused or can be read to its end, though no
+//! A damaged segment, or message of entries, is refused or can be read to its end, though no
 //! checksum notices the damage. What is read may then be nonsense.
 #![no_main]
 
@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use tessera_fuzz::damaged;
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Id, Order, Partition, Reader, SortedRun, Segment, Span, guarded};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span, guarded};
 
 static FILE: LazyLock<File> = LazyLock::new(|| tempfile::tempfile().unwrap());
 static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
@@ -17,14 +17,14 @@ static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
         tessera_fuzz::segment(compress).write_to(&mut bytes).unwrap();
         bytes
     };
-    [file(false), file(true), tessera_fuzz::segment(false).by_subject.to_bytes()]
+    let mut entries = Vec::new();
+    Reader::new([&tessera_fuzz::segment(false).by_subject]).for_each(Span::ALL, |entry| entries.push(entry));
+    [file(false), file(true), Entry::pack(&entries)]
 });
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
-    let [plain, compressed, run] = SOUND.each_ref().map(|sound| damaged(sound, edits));
-    if let Some(run) = SortedRun::from_bytes(&run) {
-        let _ = guarded(|| read_entries(Reader::new([&run])));
-    }
+    let [plain, compressed, message] = SOUND.each_ref().map(|sound| damaged(sound, edits));
+    Entry::unpack(&message);
     for bytes in [plain, compressed] {
         FILE.write_all_at(&bytes, 0).unwrap();
         if let Ok(segment) =
