@@ -95,7 +95,7 @@ impl Compiler<'_> {
 
     fn apply_one(&mut self, line: &mut Line, kind: Kind, way: Way) -> Result<()> {
         let is_clause = way == Way::Local && !matches!(kind, Kind::Triple(_));
-        let is_shown = self.is_shown;
+        let (is_shown, steps_before) = (self.is_shown, line.steps.len());
         if is_clause {
             // Owners look it up for one row at a time.
             (line.size.rows, line.needed, self.is_shown) = (1.0, None, false);
@@ -121,7 +121,8 @@ impl Compiler<'_> {
             (Kind::Filter(tests, _), _) => tests.iter().try_for_each(|test| self.filter(line, test))?,
         }
         self.is_shown = is_shown;
-        if let [.., Step::Match(matching), last] = &mut line.steps[..]
+        if let [Step::Match(matching), last] = &mut line.steps[steps_before.saturating_sub(1)..]
+            && steps_before > 0
             && way == Way::Local
             && last.as_clause().is_some()
         {
