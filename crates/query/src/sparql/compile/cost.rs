@@ -41,6 +41,8 @@ pub(super) const MANY_ROWS: f64 = 1000.0;
 pub(super) const PASSING: f64 = 0.4;
 /// The share of a variable's values that is taken to lie between two bounds that are not constants.
 const BETWEEN: f64 = 0.02;
+/// That is a mere guess, so it is relied on only where the other ways cost more than this.
+const GUESSING: f64 = 30.0 * CHEAP;
 const LABEL_ROWS: f64 = 100.0;
 
 /// What it would mean to apply one more atom.
@@ -156,7 +158,7 @@ impl Search<'_> {
             };
             let partitions = self.compiler.facts.closure.layout().partitions as f64;
             let seek = driven(COMPUTE + partitions * LOCAL_LOOK_UP, (all.size.rows * BETWEEN).max(1.0));
-            return Some(Trial { way: Way::Proposing(target), ..seek });
+            return Some(Trial { way: Way::Proposing(target), cost: seek.cost + GUESSING, ..seek });
         }
         if order.home.is_some() && order.home == self.stars[position] {
             let fan_out = relation.map_or(PASSING, |relation| size.fan_out(&relation.size));
