@@ -41,16 +41,35 @@ fewer than 32,000 entries share a round, so a small night has no more checkpoint
 |---|--:|--:|---|
 | sparing by birth, in work: one node of a graph of 20,000 is closed to a recursive rule. A build takes 727,000. | 1,007,800 | 179 | stays (088f201) |
 | `!=` decided by ids where a side is no literal, in seconds on `family` | 7.8 | 3.5 | stays (664f2b4) |
-| a negated triple with a variable predicate looked up in place, and not copied first, in seconds on `missing-inverses` | 2.9 | not yet timed | stays (b4b9eb6) |
+| a negated triple with a variable predicate looked up in place, and not copied first, in seconds on `missing-inverses` | 2.9 | 1.1 | stays (b4b9eb6) |
+| a test of the head's two ends made once for each pair, after the pairs have travelled as sets, in seconds on `family`; `disconnected` | 3.5; 3.6 | 1.2; 1.6 | stays (11a6ffc) |
 
 With sparing, the rounds after the first must join in the closure as the component found it, and not in last night's: a reason may have come tonight.
+The histories on tangled graphs fail at once without that.
 
 **Members of groups are not stored.** A stored member of three variables would be a tuple, with a term and three triples. Instead a join counts them where it finds them. Only when
 several atoms have changed can two plans find one member, and then members are shipped by their hash. At first they always were. A group of 32 or more keeps its
 accumulator as the label of a hidden term, and a smaller one is aggregated afresh, which is needed anyway when a least value goes.
 
 ## Against the peers
-See `benchmarks/stratified.py`.
+`python3 -m benchmarks.stratified` at 11a6ffc: seconds for the whole process, on one core of a virtual machine of 6. Soufflé with B-trees and with tries, FlowLog and Nemo were each run
+twice. The best was then run three times in turn with tessera, and these are the medians. Runs of one program differed by up to half. All that finished derived as many facts.
+
+| | tessera | the best peer | ratio |
+|---|--:|--:|--:|
+| `missing-inverses` | 1.05 | FlowLog 4.43 | 0.24 |
+| `common-ancestors` | 2.84 | FlowLog 5.17 | 0.55 |
+| `highest-degree` | 2.84 | FlowLog 4.67 | 0.61 |
+| `winning-streaks` | 2.61 | FlowLog 3.81 | 0.69 |
+| `live-variables` | 4.16 | Soufflé 3.59 | 1.16 |
+| `emissions` | 1.60 | FlowLog 1.33 | 1.20 |
+| `family` | 1.52 | Soufflé 1.19 | 1.28 |
+| `crdt` | 4.04 | FlowLog 3.12 | 1.29 |
+| `disconnected` | 1.97 | Soufflé 1.34 | 1.47 |
+| `shortest-edges` | 2.28 | FlowLog 1.25 | 1.82 |
+
+The geometric mean is 0.9, and 1.04 without the first: that is level. The programs are restated after the peers' examples, with no derived relation of more than two columns, and the data is ours.
+Three of the changes above were made for these very programs, so others will do worse. Soufflé has no plans here. Most of `shortest-edges` is loading three triples where a peer loads one row.
 
 ## What the random histories found
 Four bugs, all in the first 831 histories:
@@ -58,6 +77,8 @@ Four bugs, all in the first 831 histories:
 - A relation that stood for a whole body dropped a computation that was still to come.
 - A filter in the earlier closure asked for the text of a term that had come since. An earlier store now has all the terms.
 - The last delta was kept apart from later segments before it had been merged, and the merge panicked.
+
+They could not find a fifth, which sixteen machines did (a62cc96): the layer's last round may have no exchange, so one worker got a whole round ahead of another.
 
 ## Not done
 - All rows that compute one value go to its owner to be numbered, so a `SET` with two outcomes works on two workers. Its nights are small, but its build is slow.
