@@ -6,13 +6,14 @@
 use std::sync::LazyLock;
 
 use oxsdatatypes::{DateTime, DayTimeDuration, Double, Time};
+use smallvec::SmallVec;
 use tessera_expression::Value;
 
 use crate::value_test::literal;
 use crate::{Operand, Operator};
 
 /// Compared byte by byte.
-pub type SortKey = Vec<u8>;
+pub type SortKey = SmallVec<[u8; 16]>;
 
 /// Above every other key: a number has eight bytes, and no text has this one.
 const HIGHEST: [u8; 9] = [u8::MAX; 9];
@@ -30,12 +31,13 @@ impl Operator {
 
     /// The start and the end of the range of `term`, as the left side (0) or the right (1).
     pub fn range(self, side: usize, term: &Operand) -> [SortKey; 2] {
-        let everything = || [Vec::new(), HIGHEST.to_vec()];
-        let Some(value) = term.value() else { return everything() };
-        let text = || literal(term).and_then(|it| it.lexical()).unwrap_or_default().as_bytes().to_vec();
+        let everything = || [SortKey::new(), SortKey::from_slice(&HIGHEST)];
+        let text =
+            || SortKey::from_slice(literal(term).and_then(|it| it.lexical()).unwrap_or_default().as_bytes());
         if self == Self::StartsWith {
-            return [text(), [&text(), &HIGHEST[..side]].concat()];
+            return [text(), [&text(), &HIGHEST[..side]].concat().into()];
         }
+        let Some(value) = term.value() else { return everything() };
         let seconds = |since: Option<DayTimeDuration>| {
             since.map(|it| around(Double::from(it.as_seconds()).into(), 1e-12))
         };
@@ -57,7 +59,7 @@ fn around(number: f64, relative_error: f64) -> [SortKey; 2] {
     [number - error, number + error].map(|end| {
         // The sum makes the two zeros one.
         let bits = (end + 0.0).to_bits();
-        (if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }).to_be_bytes().to_vec()
+        SortKey::from_slice(&(if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }).to_be_bytes())
     })
 }
 

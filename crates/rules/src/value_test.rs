@@ -95,13 +95,14 @@ impl Operator {
 #[derive(Clone, Debug)]
 pub struct Operand {
     text: Box<[u8]>,
-    value: OnceCell<Option<Value<'static>>>,
+    /// In a box, since it is large and many texts are never tested.
+    value: OnceCell<Option<Box<Value<'static>>>>,
 }
 
 impl Operand {
     /// `None` unless it is a literal.
     pub(crate) fn value(&self) -> Option<&Value<'static>> {
-        self.value.get_or_init(|| Some(literal(&self.text)?.interpreted().into_owned())).as_ref()
+        self.value.get_or_init(|| Some(literal(&self.text)?.interpreted().into_owned().into())).as_deref()
     }
 }
 
@@ -170,9 +171,11 @@ impl ValueTest {
 
     /// The same for terms that are tested again and again.
     pub fn holds_between(&self, left: &Operand, right: &Operand) -> bool {
-        let by_values =
-            left.value().zip(right.value()).and_then(|(left, right)| self.operator.by_values(left, right));
-        by_values.unwrap_or_else(|| self.holds(left, right))
+        match self.operator {
+            Operator::Contains | Operator::StartsWith | Operator::EndsWith | Operator::Matches => None,
+            other => left.value().zip(right.value()).and_then(|(left, right)| other.by_values(left, right)),
+        }
+        .unwrap_or_else(|| self.holds(left, right))
     }
 
     /// [`ValueTest::holds`], given the text of each variable's term.
