@@ -15,12 +15,9 @@ use super::{
 };
 use crate::{
     equality::for_each_live,
-    exchange::{Address, Channel, Outbox, Votes},
+    exchange::{Outbox, Votes},
     store::Store,
 };
-
-/// Representatives of dissolved cliques whose triples may lie in any partition.
-const DISSOLVED: Channel<Vec<Id>> = Channel::new("dissolved cliques");
 
 /// Adds to the `retirements` all that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`.
 pub(super) fn dissolve(
@@ -42,9 +39,10 @@ pub(super) fn dissolve(
         reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
             dissolved.extend((entry.key() == entry.value()).then_some(entry.key()));
         });
-        exchange.broadcast(DISSOLVED, dissolved.extract_if(.., |term| is_widely_known(term)));
     }
-    let mut widely_known = exchange.receive_all().take_items(DISSOLVED, Address::Everyone);
+    // The triples of these may lie in any partition.
+    let mut widely_known =
+        exchange.all_gather(own.iter_mut().flat_map(|it| it.extract_if(.., |term| is_widely_known(term))));
     widely_known.sort_unstable();
 
     let mut outbox = Outbox::new(UNSPARED, exchange);

@@ -34,8 +34,6 @@ pub(crate) struct Votes {
     pub lost: u64,
     /// Workers that have done as much work as a join may take.
     pub exhausted: u64,
-    /// As in [`Statistics::work`](crate::Statistics::work).
-    pub work: u64,
 }
 
 impl Votes {
@@ -50,7 +48,6 @@ impl Votes {
         self.full_indexes += other.full_indexes;
         self.lost += other.lost;
         self.exhausted += other.exhausted;
-        self.work += other.work;
     }
 }
 

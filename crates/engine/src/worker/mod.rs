@@ -15,7 +15,7 @@ use crate::{
     cardinalities::Cardinalities,
     degrees::Degrees,
     deletion::{Context, Deletion, Retirements},
-    exchange::{Exchange, Votes},
+    exchange::Exchange,
     execution::{Error, Execution, Header, Host, RoundEnd},
     graphs::Feed,
     insert::Replicated,
@@ -277,8 +277,8 @@ impl<'a> Worker<'a> {
         let triples = self.replicated.cardinalities.total.all();
         if fixpoint && triples > 2 * self.first_triples {
             let work = self.earlier_work + self.statistics.work + self.statistics.derived;
-            let (_, all) = self.exchange.barrier(Votes { work, ..Votes::default() });
-            self.store.work_per_triple = all.work / (triples - self.first_triples + FIXED_COST_TRIPLES);
+            let all: u64 = self.exchange.all_gather([work]).into_iter().sum();
+            self.store.work_per_triple = all / (triples - self.first_triples + FIXED_COST_TRIPLES);
         }
         // An execution with more memory would take the schema triples in this delta for rows that are settled.
         unsettled.extend(self.program.without_schema().filter(|_| changed));
