@@ -28,6 +28,9 @@ pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
 /// this many searches for each of their entries. That is about what it costs to make.
 const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
+/// While its filter stops all but one in so many triples, the segments are seldom searched, and so many times more are merged at once.
+const STOPPED_PER_PASSED_MIN: i64 = 4;
+const FILTERED_FAN_IN_FACTOR: usize = 3;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +61,8 @@ pub(crate) struct OwnedPartition {
     filter: Option<(usize, BloomFilter)>,
     /// How many searches a filter has spared or would have, since one was last made, less one for each test.
     spared_searches: Cell<i64>,
+    /// How many triples its filters have tested, less [`STOPPED_PER_PASSED_MIN`] for each that passed.
+    stopped_surplus: Cell<i64>,
 }
 
 impl OwnedPartition {
@@ -72,6 +77,7 @@ impl OwnedPartition {
             new_quads,
             filter: None,
             spared_searches: Cell::new(0),
+            stopped_surplus: Cell::new(0),
         }
     }
 
@@ -96,6 +102,8 @@ impl OwnedPartition {
         // The triples of hub subjects are found by object.
         let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
         let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
+        self.stopped_surplus
+            .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * positions.len() as i64);
         let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
         positions
             .into_iter()
@@ -313,7 +321,8 @@ impl<'a> Store<'a> {
                 continue;
             }
             let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-            let fan_in = self.execution.tuning.merge_fan_in;
+            let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
+            let fan_in = factor * self.execution.tuning.merge_fan_in;
             let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
             let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
             let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
