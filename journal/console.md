@@ -38,3 +38,13 @@ where the source's next release would not replace it. So the console first asks 
 
 Search took the shortest labels that contain the words, so for "T cell" it preferred any short label with a "t" and a "cell". Sorting in the client cannot mend that, as
 each partition keeps only 1,000 labels. The partitions now rank, and the rank is a value that queries can order by.
+
+## Looking at every page
+The editing and the narrow layout had passed their test, which checks that no page is wider than the screen. Looking at 13 pages with the Cell Ontology and one wrong axiom, at 1,280 and
+390 pixels, showed what that cannot (bfe490e):
+
+- The page of contradictions listed 172 unsatisfiable classes twice, once with no heading, and did not name the one root that the report knew.
+- The front page's "largest classes" were `owl:Axiom`, `owl:Class` and `owl:Restriction`, and it gave the number of contradictions in green.
+- It offered changes only between kept versions, though the cluster now keeps them for a week.
+- On a phone, an answer's second column was out of sight, row 12 read as 1, and the picture of neighbours had the term itself off the screen. That picture is now left out there.
+- Nothing said that a purge had stopped.

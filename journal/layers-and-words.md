@@ -36,3 +36,38 @@ where five conversions in three files did. Files that hold request handlers stil
 | the crate `faults` | `failpoints`; `faults/` is the fault suite alone |
 
 *Night* stays in the generator and in tests of its data, where it means one night's batches. Earlier entries of this journal keep the old words.
+
+## A second pass
+**`node`'s rooms** (da16c22). `ingest` and `run` each had their routes beside their work, so both imported axum and `Problem`, and `ingest` called into `http` and `run`.
+The routes are now in `http`. `files`, `ingest`, `run` and `salvage` know nothing of HTTP, and `ingest` and `run` nothing of each other. One thing changed for clients: a request with
+both a bad id and a bad `Content-Type` now gets the 415, and not the 400. `read` still has its routes beside its work. `node` is still one crate, since `Node` holds
+`read`'s state and every part takes the `Node`.
+
+**Rings of imports**, in files, by following each `use` to the file that defines the name:
+
+| crate | before | after | what is left |
+|---|---|---|---|
+| `node` | 9, 3, 2 | 8 | `Node` and the parts of `read` |
+| `rdf` | 8, 4, 2 | none | |
+| `consensus` | 3 | none | |
+| `cli` | 3, 2 | 2 | `ingest`, and the file with its methods about ids |
+| `catalog` | 30 | 30 | see below |
+
+Nearly all came from a `mod.rs` that both defined what its children share and called them. The shared part now has a file of its own.
+
+The catalog's ring stays on purpose. Each file has one subject, such as batches, with its records and the commands that change them, and `Catalog` holds the records of all.
+Breaking the ring takes two files for each subject, and whoever checks an invariant would have to read both. Eight of the 30 are the simulation, which only tests compile.
+
+**`peer` stays off hyper and tower.** They could replace its pool, its frames and its table of handlers, about 150 of its 1,000 lines. But its greeting, its quotas, its throttle, and
+handlers that outlive their callers would each need an adapter, and the dataflow's blocking streams could not use them at all. They are also slower. An echo of 200 bytes on loopback, with
+both ends on one thread, took 7.7 µs of CPU time through `peer`, and 12.2 µs through hyper's HTTP/1 server and hyper-util's pool (medians of three runs of 200,000 calls). A small query makes two or three such calls.
+
+**Repeated code.** A search for runs of six equal lines found only the `--json` and connection arguments of the commands, and tables of test cases. They stay.
+
+| was | is |
+|---|---|
+| `Conduct`, roll call | `AttemptTracker`, pinging the nodes |
+| the coordinator's `Suspects` | `AvoidedNodes`; a suspect is a triple |
+| `Keeper`, `Intake` | `InstanceLogs`, `Uploads` |
+| three types called `Shares` | `MemoryShares`, `ChunkShares`, `PartitionShares` |
+| the *coordinator* in `tessera status` | the leader, as everywhere else |
