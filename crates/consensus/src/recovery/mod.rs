@@ -25,7 +25,7 @@ mod survey;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use openraft::Membership;
 use tessera_catalog::{Command, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
@@ -56,7 +56,11 @@ const FORCED_EPOCHS: u64 = 1 << 32;
 impl Consensus {
     /// Creates the cluster from the nodes that have appeared, if there are at least so many and none of them
     /// has ever been part of one.
-    pub async fn init(&self, nodes: usize, rules: Rules) -> Result<(), Error> {
+    pub fn init(&self, nodes: usize, rules: Rules) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(self.create(nodes, rules))
+    }
+
+    async fn create(&self, nodes: usize, rules: Rules) -> Result<(), Error> {
         let started = Instant::now();
         let mut observations = loop {
             let observations = self.survey(Vec::new(), true).await;
@@ -97,7 +101,11 @@ impl Consensus {
 
     /// An operator's override: goes on from the best log that can be reached, with only the voters that
     /// answer. Whatever only the others knew is lost, acknowledged or not. Does nothing if there is a leader.
-    pub async fn force_recovery(&self) -> Result<(), Error> {
+    pub fn force_recovery(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(self.recover_from_those_that_answer())
+    }
+
+    async fn recover_from_those_that_answer(&self) -> Result<(), Error> {
         let observations = self.survey(self.0.config.seeds.clone(), true).await;
         if observations.iter().any(|observation| observation.leader.is_some())
             && self.synchronise().await.is_ok()
