@@ -104,6 +104,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## The code
 - [Layers and words outside the engine](layers-and-words.md)
 - [Code that a stranger can read: the account](readable-code.md)
+- [What a release costs to build](build-time.md)
 
 ## Trying to break it
 - [Testing the promises under faults](fault-testing.md)
