@@ -109,3 +109,13 @@ fn a_query_does_not_spill_into_the_reserve() {
     let answer = retried(|| ask(&cluster, 0, "", "*/*", GROUPS));
     assert!(answer.status == 422 && answer.text.contains("share of a disk"), "{answer:?}");
 }
+
+#[test]
+fn a_cluster_without_data_spreads_a_query_too() {
+    let numbers = String::from_iter((0..100).map(|n| format!("{n} ")));
+    let pairs = format!("VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} BIND(?a * 100 + ?b AS ?c)");
+    let cluster = armed([SPREAD; 3]);
+    let query = format!("SELECT (COUNT(DISTINCT ?c) AS ?n) {{ {pairs} OPTIONAL {{ ?c ?p ?o }} }}");
+    assert_eq!(rows(&cluster, 0, "", &query), ["10000"]);
+    assert!(metric(&cluster, 0, "query_tasks_total") > 0);
+}

@@ -287,6 +287,11 @@ impl Replicas {
 }
 
 impl Routes {
+    /// None in version 0.
+    pub fn partitions(&self) -> usize {
+        self.servers.len()
+    }
+
     pub fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
         self.servers[partition]
             .get_or_init(|| self.catalog.servers(&self.catalog.closures[&version], partition as u32))

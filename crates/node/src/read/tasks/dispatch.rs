@@ -149,8 +149,7 @@ impl Cluster for Dispatch<'_> {
             outputs: sender,
         });
 
-        let partitions = 0..self.replicas.version.closure.layout().partitions;
-        let workers = BTreeSet::from_iter(partitions.flat_map(holders).chain([me]));
+        let workers = BTreeSet::from_iter((0..routes.partitions()).flat_map(holders).chain([me]));
         let mut turns = Vec::new();
         for worker in workers {
             let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
