@@ -1,6 +1,10 @@
 //! What a task does: it reads its share of earlier stages' output, runs its plan, and writes its own.
 
-use std::{cmp::Reverse, collections::BinaryHeap, rc::Rc};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    rc::Rc,
+};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -27,8 +31,9 @@ use crate::{
     },
 };
 
-/// A merge holds one block of each sorted run.
+/// A merge holds at least one block of each sorted run, and more if it can, since each fetch is a round trip.
 const SORTED_BLOCKS_PER_STATE: usize = 512;
+const SORTED_BLOCKS_AT_ONCE_MAX: usize = 32;
 
 /// The rows that one task is for.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -185,17 +190,21 @@ impl<'a> Evaluator<'a> {
     }
 
     fn merge_sorted(&self, mut runs: Vec<Run>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
-        let next_block = |run: &mut Run| run.take_before(run.blocks().front()?.bucket + 1);
-        let first_blocks = Vec::from_iter(runs.iter_mut().filter_map(next_block));
-        let _held = self.budget.hold(first_blocks.iter().map(|block| 2 * block.bytes()).sum())?;
-        // For each run, its block and how far that has been read.
-        let mut blocks = Vec::from_iter(
-            shuffle::fetch(self.cluster(), &first_blocks)?.into_iter().zip([0].into_iter().cycle()),
-        );
+        let next_blocks =
+            |run: &mut Run, count: usize| run.take_before(run.blocks().front()?.bucket + count as u32);
+        // A LIMIT may need no more than these.
+        let first_blocks = Vec::from_iter(runs.iter_mut().filter_map(|run| next_blocks(run, 1)));
+        let round_bytes = first_blocks.iter().map(Run::bytes).sum::<usize>().max(1);
+        let blocks_at_once =
+            (self.budget.memory_bytes() / 4 / round_bytes).clamp(1, SORTED_BLOCKS_AT_ONCE_MAX);
+        let _held = self.budget.hold((blocks_at_once + 1) * round_bytes)?;
+        // For each run, what has been fetched and how far that has been read.
+        let fetched = shuffle::fetch(self.cluster(), &first_blocks)?;
+        let mut blocks = Vec::from_iter(fetched.into_iter().map(|bytes| (bytes, 0)));
         let mut next_row = |position: usize| {
             let (block, start) = &mut blocks[position];
             if *start == block.len() {
-                let Some(next) = next_block(&mut runs[position]) else { return Ok(None) };
+                let Some(next) = next_blocks(&mut runs[position], blocks_at_once) else { return Ok(None) };
                 (*block, *start) = (shuffle::fetch(self.cluster(), &[next])?.remove(0), 0);
             }
             let mut rest = &block[*start..];
@@ -207,9 +216,13 @@ impl<'a> Evaluator<'a> {
         let place = |head: &Option<Row>, position| Some(Reverse((sort_key(head.as_ref()?, keys), position)));
         let mut order = BinaryHeap::from_iter(heads.iter().zip(0..).filter_map(|(head, at)| place(head, at)));
         self.batched(sink, |out| {
-            while let Some(Reverse((_, position))) = order.pop() {
+            while let Some(mut least) = order.peek_mut() {
+                let Reverse((_, position)) = *least;
                 let row = std::mem::replace(&mut heads[position], next_row(position)?);
-                order.extend(place(&heads[position], position));
+                match place(&heads[position], position) {
+                    Some(next) => *least = next,
+                    None => drop(PeekMut::pop(least)),
+                }
                 out.push(row.expect("the head of a run that has not ended"))?;
             }
             Ok(())
