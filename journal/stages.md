@@ -37,7 +37,34 @@ all, and a task uses them for its own partition.
   asked node holds. A node whose lease has lapsed and begun again therefore cannot hand over the wrong rows.
 - We first sized a task's share by its bytes on the disk. Narrow rows are thirty times larger in a hash table, and a test ran out of memory. Now the rows count too.
 
+## Figures
+`benchmarks/heavy-queries.py` on virtual machines of 4 cores, with 62.5 million generated triples on each. Every query reads at least 3.4% of them.
+Seconds, as medians of three. The machines' speeds differ by up to two, and their network is a tunnel that takes some of their cores.
+
+| | `OPTIONAL` | `MINUS` | grouped join | top ten | 7 or 29 million distinct titles |
+|---|---|---|---|---|---|
+| 4 machines, as first built (5b5c65d) | 4.29 | 1.57 | 1.55 | 1.72 | 3.15 |
+| 4, once unused variables were counted early and a predicate was read from the end needed next (about 686eff0) | 0.70 | 0.32 | 1.36 | 0.95 | 2.90 |
+| **16,** much the same (920e8aa) | 1.83 | 0.70 | 3.39 | 1.05 | 3.99 |
+| 4, counting a variable without its terms (0f95014), one task for each core | 0.55 | 0.48 | 1.94 | 1.21 | 3.94 |
+| 4, the same with two tasks for each core, twice | 0.44, 0.36 | 0.31, 0.29 | 1.70, 1.28 | 1.09, 0.94 | 3.74, 3.54 |
+
+The script's own check agreed with all five answers on 4 machines. Those on 16 were only the same each time. Beside three of these queries, the 99th percentile of
+small ones was 22 ms on 4 machines (500 a second, 5b5c65d) and 50 ms on 16 (2,000 a second).
+
+**Sixteen machines were to take at most 1.5 times as long as four, and for the three joins they took over twice.** Their cores were idle for nearly half of
+the time. A task waits for the slowest of all nodes in each round of look-ups. And the grouped join ends with a few tasks of four times the median's length,
+probably those that meet a hub, whose matches all pass through the one task. Two tasks for each core are meant to hide the first, and came after that run. On 4 machines,
+batches of 8 MiB in place of 2 gained nothing. Letting a sandbox's allocator keep freed memory for a second gained a tenth or more, but that memory would count against its task.
+
+A sort of 9 million titles without a `LIMIT` did not end in a minute. Its merge fetched 32 KiB at a time, and now takes up to 1 MiB.
+
+## A fault test that was wrong
+`heavy-queries` failed in its first run. Spreading had been switched on by naming the failpoint `query-before-task` with a sleep of zero, which is logged. The
+test took that line for its own stop at the same failpoint, and woke a node that had yet to stop itself. The switch now has a name of its own (f82822c).
+
 ## Not done
 - Rows that a node has spilled have no second copy, and are not computed again: if it fails before they are read, the answer is 503.
 - Only the outermost pipeline is cut. A property path's walk, and a subquery that is not first in its `OPTIONAL`, must still fit one task's memory. So must one group's `GROUP_CONCAT`.
-- One key's rows on the built side of a join are never split.
+- One key's rows are never split among tasks, be it a hub that is looked up or a key on the built side of a join.
+- The last merge of a sort is one thread's. Sharing it by ranges of the keys would need a sample first.
