@@ -47,7 +47,24 @@ up to a third. Work is in millions, on one worker.
 
 The peers were not run again. What `fields` has left is one cyclic rule, with a flat profile.
 
+## Parsing once
+`overlaps` then spent most of its join on parsing times: twice for each comparison, and the start of 1970 for each range. A text now keeps its value once that has been parsed (67bcd4b, 1848b23).
+With old and new at once on one core, `overlaps` and `ranges` take 0.88 and 0.84 of their CPU time. We had expected 0.6. What is left is fresh memory and misses in the tables of texts.
+
+## The audit
+`verify` tried all pairs. Now it sorts a page of the anchor's matches by their ranges, matches the other atoms once for each value that the two sides share, and searches (8afafc0, `proof/ranges`).
+So the other side is read once for each page, and not once for each triple. Its test has two rules with 400 million pairs each. The old way was not timed on them.
+
+We did not index the other side once and for all, since that has no bound on memory. The price is that the audit now shares `rules/ranges` with the engine. A test holds those ranges against every operator.
+
 ## What is left
-One new prefix is still compared with every code, and one new range with every position on its chromosome. So such a night costs more than a hundredth of a rebuild.
-A plan has one index at most, and its star has fixed predicates.
-The audit still tries all pairs, so `verify` is slow on such a rule.
+The work of a night that adds one triple, as a share of a rebuild's, in one process, before the index of values served rules (2e07248):
+
+| | a usual one | the worst that we tried |
+|---|---|---|
+| `ranges` | 0.1 to 0.5% | 1.5%, a gene on the largest chromosome, which that index is meant to mend |
+| `overlaps` | 0.3% | **3.0%**, a stay on the largest ward |
+| `prefixes` | 0.2%, a new code | **15%**, a new prefix |
+| `agreeing`, `annotations`, `contexts` | 0.01% | |
+
+That index cannot help the two in bold. It lists no strings, and an overlap bounds each value on one side only. They need a stored interval index. A plan has one index at most, and its star has fixed predicates.

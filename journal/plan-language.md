@@ -19,7 +19,36 @@ A plan is a list of operators (`plan/steps`, e0fe799). The compiler writes a pla
 On the 20 workloads of the suite that were compared, this left the work as it was. `MakeTuple` is already a map, and an anti-join would be one more kind of look-up.
 A reduce would be built like the [index](join-indexes.md): its rows are held where they arrive until the plan that makes them has ended.
 
-Not done: an intersection still jumps between steps by their positions, `gathers` and the limit on births are still fields of an atom, and proofs have their own matcher.
+## A straight list
+That still left jumps. An intersection of k atoms was 2 + k + k² steps that named each other by position, so every rewrite had to renumber them, and
+`gathers` and the limit on births were fields that every look-up tested. Since 050c2b7 a plan has no jumps, and the upper layer's anti-join, map and reduce were added to it as plain steps.
+
+| was | is |
+|---|---|
+| `Intersect`, `Count`, `Branch`, and a `next` in every step | one `Intersect`. A row that is shipped inside it says which *visit* it is for (`join/intersect`). |
+| `Lookup`, `LookupAllowed`, `LookupSet`, `DoublePaths`, and `born_before` on the atom | one `Lookup`, with a `Take` that is chosen once for each list and not for each match |
+| `gathers` on the atom, which also hid the broadcast tables | a `Gather` step before the look-up |
+
+Two other ways to lose the jumps were only reasoned about. With count, propose and check as three operators, a row must carry a mask of the atoms that it has met, so a triangle's row takes two
+cells for one. With one layout for all visits, rows would not be sorted by the key that is looked up. The change cost 100 lines and no time that could be measured.
+
+## One way to send a set
+Rows carried sets, and conclusions had *records* that did the same with an outbox, a message and an inbox of their own. Neither can simply go.
+
+| CPU time on 4 workers, without | `path-9` | `barbell` | `andersen` | `cspa` |
+|---|---|---|---|---|
+| sets in rows | over 3 times | 2.9 times | | |
+| sets in conclusions | over 3 times | | 2.4 times | 2.0 times |
+
+So a conclusion with a set is now a row of predicate, subject and set (f84de13), in the same outbox, and merged by the same code (`rows`). On 12 programs it and the deletions
+of 7d1b5fd took 0.99 to 1.03 times as long. It saved 42 lines, where we had hoped for 300: the two had shared their table of sets already.
+
+Making the conclusion an ordinary last *step* would save about 100 more. It was not built, since it takes one more exchange in every round, and expands the sets before those of different rules have met.
+
+## Proofs keep their own order of atoms
+The issue asked for proofs to use the matcher of queries. They do use it for each look-up, but they join by themselves. That matcher follows a fixed order for one list of patterns. A step of a proof
+asks about all rules at once, lets each goal choose its narrowest atom, and cuts each off at a limit of its own. With one search for each rule, the 200 round trips of a deep proof would become
+thousands. The matcher also cannot see the argument of a packed helper relation. This was reasoned about, and not built.
 
 ## What each mechanism earns
 Each was switched off in turn. The figures are CPU seconds on a busy machine, good to about a fifth, or work in millions, which is exact. None of the data is the generator's.
