@@ -7,7 +7,9 @@ from matplotlib import pyplot
 
 here = Path(__file__).parent
 recorded = json.loads((here / "recorded.json").read_text())
-figure, ((closure, night), (balance, scaling)) = pyplot.subplots(2, 2, figsize=(11, 7), layout="constrained")
+layout = [["closure", "night"], ["balance", "scaling"], ["peers", "peers"]]
+figure, panels = pyplot.subplot_mosaic(layout, figsize=(11, 11), layout="constrained")
+closure, night, balance, scaling, peers = panels.values()
 
 for axes, (job, runs) in zip((closure, night), recorded["rounds"].items()):
     for name, seconds in runs.items():
@@ -21,6 +23,14 @@ balance.set(title="Balance: 3 billion triples on 200 workers", xlabel="workers, 
 for job, seconds in recorded["seconds to publish"].items():
     scaling.plot([int(machines) for machines in seconds], list(seconds.values()), marker="o", label=job)
 scaling.set(title="Scaling at 60M triples a machine", xlabel="machines", ylabel="seconds to publish", ylim=(0, 90))
+
+ratios = recorded["over the best peer"]
+programs = sorted(ratios["one core"], key=ratios["one core"].get)
+for cores, by_program in ratios.items():
+    peers.plot(programs, [by_program[program] for program in programs], "o", label=cores)
+peers.axhline(1, color="black", linewidth=0.8)
+peers.set(title="Time over that of the best of Soufflé, FlowLog and Nemo", yscale="log")
+peers.tick_params("x", rotation=90)
 
 for axes in figure.axes:
     axes.legend()

@@ -44,7 +44,7 @@ The figures are CPU time without the mechanism, over that with it, at its worst.
 | making a variable a set where the body last reads it | 1.39 on `barbell` | | stays |
 | buckets; dropping duplicate rows before a pause | 1.14 on `path-9`; 1.08 on `barbell` | | stay |
 | gathering rows; whole predicates as broadcast tables | over 3 on `path-9`*; on `cycle-5`* | | stay |
-| sampled degrees | over 3 on eight programs* | twice the work on OBIB | stay |
+| sampled degrees | over 3 on ten programs* | twice the work on OBIB | stay |
 | following functional predicates; closing equivalences; doubling; running ahead | about 3 or more on the one program that each is for* | | stay |
 | the sender's filter | 1.04, and down to 0.88 | 1.2 times the work on GO-CAM | stays for the network, which was not timed |
 | sending few links to all; asking a segment only about its own terms | within the noise | | stay: they save exchanges and reads in a large night, which was not timed |
