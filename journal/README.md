@@ -84,6 +84,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 
 ## Reading
 - [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
+- [A planner by cost for queries](query-planner.md)
+- [An index of values, in the dictionary](value-index.md)
 - [Reading a query token by token](sparql-tokens.md)
 - [Expressions: one direct evaluator for queries and rules](expressions.md)
 - [SERVICE, and the list of running queries](federation.md)
