@@ -36,7 +36,7 @@ and FlowLog 28, and takes 79 s over `andersen`.
 The notation now has tests on values, a variable predicate and relations of more places (37036b0), so the peers also run the programs that were [cliffs](join-indexes.md).
 They get an index on the combination, by a bracket, and times as plain numbers.
 
-A virtual machine of 8 cores ran nothing else. One pass over all forms of Soufflé (a1303be3c), FlowLog (6c111b7) and Nemo (73cf695c) chose the best for each program. That and tessera then ran
+A virtual machine of 8 cores ran nothing else. One pass over all forms of Soufflé (a1303be3c), FlowLog (6c111b7) and Nemo (73cf695c) chose the best for each program; on 8 cores that pass had FlowLog and the best forms of Soufflé. That and tessera then ran
 **in turn**, three times, and the table has the fastest of each, in seconds for the whole process. Four programs ran side by side for the figures on one core. On 8 cores a peer counts with its time on one, if that was better.
 tessera was 72c6d91 before its last rebase, built without link-time optimisation. Every count in the table was right.
 
