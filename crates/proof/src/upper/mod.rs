@@ -1,7 +1,7 @@
 //! Proofs and checks for the rules that negate, count and compute.
 //!
 //! Both come down to [solving](solve) a body in the finished closure, with some variables given. What a `NOT` or a `GROUP`
-//! reads is complete there. Only recursion can go round in circles, which [`derive`] rules out.
+//! reads is complete there. Only recursion can go round in circles, which [`mod@derive`] rules out.
 
 mod check;
 mod derive;
