@@ -74,7 +74,8 @@ impl Value<'_> {
             Class::Duration(length) => (4, length),
             _ => (5, value.truth().map(i128::from)),
         };
-        Some((class, magnitude.unwrap_or(0) as f64))
+        // An instant has none only if it is too long before 1970.
+        Some((class, magnitude.unwrap_or(i128::MIN) as f64))
     }
 }
 
