@@ -124,6 +124,7 @@ fn states_larger_than_the_memory_go_through_the_disk() {
         "SELECT ?n (SUM(?size) AS ?sum) { ?n :size ?size } GROUP BY ?n ORDER BY DESC(?sum) ?n LIMIT 5",
         "SELECT (COUNT(DISTINCT ?name) AS ?k) (AVG(DISTINCT ?size) AS ?a) (MAX(?size) AS ?m) { ?n :name ?name ; :size ?size }",
         "SELECT (COUNT(?name) AS ?k) { ?n :in ?g OPTIONAL { SELECT ?n ?name { ?n :name ?name } ORDER BY ?name OFFSET 10 } }",
+        "SELECT (COUNT(?name) AS ?k) { VALUES ?all { true } { SELECT ?name (true AS ?all) { ?n :name ?name } ORDER BY ?name OFFSET 10 } }",
     ];
     for query in queries {
         let refusal = ask(&shards.reader(), View::Expanded, SMALL, query).map(|lines| lines.len());

@@ -138,11 +138,11 @@ impl Cutter<'_, '_> {
         }
         let layout = self.evaluator.closure.layout();
         let (is_rowwise, must_run_once) = (split::is_rowwise_with_table(&step), split::must_run_once(&step));
-        let is_costly = split::is_costly(&step);
+        let (is_costly, is_inner_join) = (split::is_costly(&step), matches!(step, Step::Join(_)));
         match split::leading_join(&mut step) {
             Some(join) if join.seeds.is_empty() && is_rowwise => {
                 let input;
-                (pipeline, input) = self.join(pipeline, take(&mut join.other), &join.keys)?;
+                (pipeline, input) = self.join(pipeline, take(&mut join.other), &join.keys, is_inner_join)?;
                 join.other = vec![Step::Source(Source::Shuffled(Shuffled::Rows(input)))];
             }
             // The subquery is then evaluated for each of its seeds by just one task.
@@ -194,7 +194,13 @@ impl Cutter<'_, '_> {
 
     /// Gives each task the rows of `other` that its own can join: all if they are few, and otherwise both sides are shuffled.
     /// Also returns which input they are.
-    fn join(&self, mut left: Pipeline, other: Plan, keys: &[Var]) -> Result<(Pipeline, usize)> {
+    fn join(
+        &self,
+        mut left: Pipeline,
+        other: Plan,
+        keys: &[Var],
+        is_inner: bool,
+    ) -> Result<(Pipeline, usize)> {
         let by_keys = |plan| Work::Rows { plan, keys: keys.to_vec(), join: true };
         let table = self.run(self.cut_unless_small(other)?, by_keys)?;
         let (bytes, least) = (table.iter().map(Run::table_bytes).sum::<usize>(), self.thresholds.share_bytes);
@@ -206,8 +212,26 @@ impl Cutter<'_, '_> {
             left.shares.iter_mut().for_each(|share| share.inputs.push(table.clone()));
             return Ok((left, input));
         }
-        let inputs = vec![self.run(left, by_keys)?, table];
-        Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(inputs, least)), 1))
+        let mut shares = self.deal(vec![self.run(left, by_keys)?, table], least);
+        if is_inner {
+            shares = shares.into_iter().flat_map(|share| self.with_smaller_tables(share)).collect();
+        }
+        Ok((Pipeline::reading(Shuffled::Rows(0), shares), 1))
+    }
+
+    /// A common key can make a share's table larger than the memory. Each part of it is then joined with all the share's rows.
+    fn with_smaller_tables(&self, mut share: Share) -> Vec<Share> {
+        let (mut parts, mut bytes) = (vec![Vec::new()], 0);
+        for run in share.inputs.pop().expect("a table") {
+            if bytes > 0 && bytes + run.table_bytes() > 2 * self.evaluator.state_bytes() {
+                parts.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += run.table_bytes();
+            parts.last_mut().expect("a part").push(run);
+        }
+        let with_table = |part| Share { inputs: vec![share.inputs[0].clone(), part], ..share };
+        parts.into_iter().map(with_table).collect()
     }
 
     fn group(&self, rows: Pipeline, keys: Vec<Var>, aggregates: Vec<Aggregate>) -> Result<Pipeline> {
