@@ -154,7 +154,7 @@ impl Step {
     pub fn only_reads(&self) -> Option<Vec<Var>> {
         let read = |input: &Input| match input {
             Input::Read(variable) | Input::Kind(variable) | Input::Compared(variable) => Some(*variable),
-            Input::Identity(_) | Input::Exists(_) => None,
+            Input::Exists(_) => None,
         };
         match self {
             Self::Decode(variables) => Some(variables.clone()),
@@ -364,8 +364,6 @@ pub(super) enum Input {
     Kind(Var),
     /// After [`Step::DecodeAlike`]: its term, or else a number that differs if the key does.
     Compared(Var),
-    /// A string that identifies the values of these variables.
-    Identity(Vec<Var>),
     Exists(Plan),
 }
 

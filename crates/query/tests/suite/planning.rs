@@ -89,6 +89,21 @@ fn a_volatile_function_is_called_once_for_each_solution_of_its_own_group() {
     }
 }
 
+#[test]
+fn a_label_names_one_new_blank_node_in_each_solution() {
+    let shards = Metered::build(&[chunk(":a :p 1 ; :q 1, 2, 3 . :b :p 1 ; :q 4 .")], 2, 256);
+    let cases = [
+        ("{ ?s :p ?n } UNION { ?t :q ?o }", "6"),
+        (":a :p ?n OPTIONAL { ?s :q ?o }", "4"),
+        ("{ SELECT ?n { ?s :p ?n } }", "2"),
+    ];
+    for (body, expected) in cases {
+        let body = format!("{body} BIND(BNODE('x') AS ?u) BIND(BNODE('x') AS ?v) FILTER(?u = ?v)");
+        let query = format!("SELECT (COUNT(DISTINCT ?u) AS ?k) {{ {body} }}");
+        assert_eq!(ask(&shards.reader(), View::Expanded, LIMITS, &query).unwrap(), [expected], "{body}");
+    }
+}
+
 /// The index of values is coarse, and must miss nothing. The planner makes nothing of a test inside `IF`.
 #[test]
 fn comparisons_find_through_the_index_what_they_find_without() {

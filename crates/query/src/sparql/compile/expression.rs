@@ -124,7 +124,12 @@ impl Compiler<'_> {
         })
     }
 
-    fn extract(&mut self, line: &Line, expression: &mut Expression, extracted: &mut Extracted) -> Result<()> {
+    fn extract(
+        &mut self,
+        line: &mut Line,
+        expression: &mut Expression,
+        extracted: &mut Extracted,
+    ) -> Result<()> {
         operands_mut(expression)
             .into_iter()
             .try_for_each(|operand| self.extract(line, operand, extracted))?;
@@ -140,13 +145,30 @@ impl Compiler<'_> {
             }
             // The same label means the same node within one solution only, and never a node of the data.
             Expression::FunctionCall(Function::BNode, label) if !label.is_empty() => {
-                let salt = extracted.add(Input::Identity(line.certain.iter().copied().collect()));
+                let salt = extracted.add(Input::Read(self.solution_id(line)?));
                 let salted = Expression::FunctionCall(Function::Concat, vec![salt, label.remove(0)]);
                 label.push(Expression::FunctionCall(Function::Md5, vec![salted]));
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// A variable with a random string for each solution. Steps that only compute or test leave a solution the same one.
+    fn solution_id(&mut self, line: &mut Line) -> Result<Var> {
+        let random = Expression::FunctionCall(Function::StrUuid, Vec::new());
+        let keeps_solutions = |step: &&Step| {
+            step.only_reads().is_some()
+                || matches!(
+                    step,
+                    Step::Bind(..) | Step::Filter(_) | Step::With(_) | Step::Without(_) | Step::Repeat
+                )
+        };
+        let known = line.steps.iter().rev().take_while(keeps_solutions).find_map(|step| match step {
+            Step::Bind(variable, value) if value.text == random.to_string() => Some(*variable),
+            _ => None,
+        });
+        known.map_or_else(|| self.operand(line, &random), Ok)
     }
 }
 

@@ -1,7 +1,5 @@
 //! `FILTER` and `BIND`: applies a formula to each row of a batch.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use tessera_expression::Value as Argument;
 
 use super::{Evaluator, Sink, terms::bare_key};
@@ -69,11 +67,6 @@ impl Evaluator<'_> {
                     decoded => decoded.term().map(Term::value),
                 },
                 Input::Exists(_) => Some(Argument::Boolean(found[position])),
-                Input::Identity(variables) => {
-                    let mut hasher = DefaultHasher::new();
-                    row.pick(variables).hash(&mut hasher);
-                    Some(Argument::string(format!("{:016x}", hasher.finish())))
-                }
             }));
             results.push(apply(&arguments)?);
             self.budget.tick()?;
