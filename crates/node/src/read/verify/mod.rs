@@ -47,6 +47,10 @@ pub(super) async fn endpoint(
     let permit = node.reads.admission.export().await?;
     let keeps_version = reading.hold_now(&node).await?;
     let catalog = node.catalog().await?;
+    // A cluster that has just restarted has yet to note who is up. That is no loss of copies.
+    if !catalog.nodes.keys().any(|&node| catalog.is_up(node)) {
+        return Err(crate::Error::unavailable("the nodes are starting").into());
+    }
     let closure = catalog
         .closure(version)
         .ok_or_else(|| Problem::gone(format!("version {version} has been dropped")))?;
