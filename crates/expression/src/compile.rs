@@ -20,8 +20,9 @@ pub struct Context {
     pub base_iri: Option<String>,
     /// The value of `NOW`, which is refused without one.
     pub now: Option<DateTime>,
-    /// Whether a large regular expression is an error, unless it is a constant. That is for work outside a sandbox.
-    pub limits_patterns: bool,
+    /// Whether a large regular expression, or a value too long for a term of the input, is an error. That is for work outside a
+    /// sandbox.
+    pub is_limited: bool,
 }
 
 /// Why an expression cannot be evaluated on any row.
@@ -36,6 +37,8 @@ pub enum Refusal {
     Exists,
     #[error("NOW cannot be used here, since the same input must give the same result")]
     Now,
+    #[error("a regular expression in it has over 64 KiB, or takes over 10 MiB once compiled")]
+    LargePattern,
 }
 
 impl Formula {
@@ -53,6 +56,7 @@ impl Formula {
             reads,
             volatile,
             spells_resources,
+            is_limited: context.is_limited,
         })))
     }
 }
@@ -147,8 +151,15 @@ impl<'a> Compiler<'a> {
         Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
     }
 
-    fn patterns(&self, pattern: &Expression) -> Patterns {
-        Patterns::new(self.context.limits_patterns && !matches!(pattern, Expression::Literal(_)))
+    /// A constant that is over the limits would silently match nothing, so it is refused.
+    fn patterns(&self, pattern: &Node, flags: Option<&Node>) -> Result<Patterns, Refusal> {
+        let patterns = Patterns::new(self.context.is_limited);
+        match pattern.as_constant() {
+            Some(text) if patterns.is_too_large(text, flags.and_then(Node::as_constant)) => {
+                Err(Refusal::LargePattern)
+            }
+            _ => Ok(patterns),
+        }
     }
 
     fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<Node, Refusal> {
@@ -158,10 +169,12 @@ impl<'a> Compiler<'a> {
                 return Ok(Node::Constant(Value::DateTime(self.context.now.ok_or(Refusal::Now)?)));
             }
             (Parsed::Regex, 2 | 3) => {
-                return Ok(Node::Regex(self.patterns(&operands[1]), self.nodes(operands, Reads::Terms)?));
+                let operands = self.nodes(operands, Reads::Terms)?;
+                return Ok(Node::Regex(self.patterns(&operands[1], operands.get(2))?, operands));
             }
             (Parsed::Replace, 3 | 4) => {
-                return Ok(Node::Replace(self.patterns(&operands[1]), self.nodes(operands, Reads::Terms)?));
+                let operands = self.nodes(operands, Reads::Terms)?;
+                return Ok(Node::Replace(self.patterns(&operands[1], operands.get(3))?, operands));
             }
             (Parsed::Custom(iri), 1)
                 if INTEGERS[1..].iter().any(|(name, ..)| iri.as_str().strip_prefix(XSD) == Some(name)) =>
@@ -192,7 +205,7 @@ impl<'a> Compiler<'a> {
 
 fn call(function: &'static Function, operands: Vec<Node>) -> Node {
     let is_constant =
-        operands.iter().all(|it| matches!(it, Node::Constant(_))) && !VOLATILE.contains(&function.name);
+        operands.iter().all(|it| it.as_constant().is_some()) && !VOLATILE.contains(&function.name);
     let node = Node::Call(function, operands);
     let constant = is_constant.then(|| node.term(&[]).map(Value::into_owned)).flatten();
     constant.map_or(node, Node::Constant)

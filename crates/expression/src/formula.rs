@@ -15,6 +15,9 @@ use crate::{
     pattern::Patterns,
 };
 
+/// The longest text that a [limited](crate::Context::is_limited) formula gives. The input has no longer terms either.
+pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
+
 /// An expression, ready to be applied to rows. It is cheap to clone, and can be sent to another process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Formula(pub(crate) Arc<Compiled>);
@@ -29,6 +32,7 @@ pub(crate) struct Compiled {
     pub volatile: Option<usize>,
     pub spells_resources: bool,
     pub inequality: Option<[usize; 2]>,
+    pub is_limited: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,7 +101,7 @@ impl Formula {
     /// Its value, as for `BIND`.
     #[inline]
     pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Option<Value<'a>> {
-        self.0.root.term(row)
+        self.0.root.term(row).filter(|value| !self.0.is_limited || value.text_bytes() <= VALUE_BYTES_MAX)
     }
 
     /// Whether a `FILTER` keeps the row.
@@ -141,6 +145,10 @@ impl Node {
             Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
             Self::Coalesce(choices) => choices.iter().find_map(|choice| choice.term(row)),
         }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value<'static>> {
+        if let Self::Constant(value) = self { Some(value) } else { None }
     }
 
     fn as_comparison(&self) -> Option<(usize, &'static str, usize)> {

@@ -12,7 +12,7 @@ use std::{
 use regex::{NoExpand, Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{Value, formula::VALUE_BYTES_MAX};
 
 /// How many patterns that differ from row to row a thread keeps compiled.
 const RECENT_MAX: usize = 16;
@@ -34,13 +34,26 @@ struct Pattern {
     text: String,
     flags: String,
     is_limited: bool,
-    /// `None` if it is not valid.
-    regex: Option<Regex>,
+    regex: Result<Regex, Flaw>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Flaw {
+    Invalid,
+    TooLarge,
 }
 
 impl Patterns {
     pub fn new(is_limited: bool) -> Self {
         Self { is_limited, first: OnceLock::new() }
+    }
+
+    /// Whether a constant is over the limits, if there are any. It then counts as the first pattern.
+    pub fn is_too_large(&self, text: &Value, flags: Option<&Value>) -> bool {
+        let Some(text) = text.as_simple().filter(|_| self.is_limited) else { return false };
+        let flags = flags.and_then(Value::as_simple).unwrap_or_default();
+        let first = self.first.get_or_init(|| Pattern::compile(text, flags, true));
+        first.regex.as_ref().err() == Some(&Flaw::TooLarge)
     }
 
     /// `REGEX(text, pattern, flags)`
@@ -53,16 +66,19 @@ impl Patterns {
     pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Option<Value<'a>> {
         let (text, replacement) = (arguments[0].as_text()?, arguments[2].as_simple()?);
         self.with(&arguments[1], arguments.get(3), |regex, flags| {
+            if self.is_limited && may_insert_too_much(regex, text, replacement) {
+                return None;
+            }
             let replaced = if flags.contains('q') || !replacement.contains(['$', '\\']) {
                 regex.replace_all(text, NoExpand(replacement))
             } else {
                 regex.replace_all(text, translate(replacement, regex.captures_len()))
             };
-            match replaced {
+            Some(match replaced {
                 Cow::Owned(replaced) => arguments[0].with_text(replaced),
                 Cow::Borrowed(_) => arguments[0].clone(),
-            }
-        })
+            })
+        })?
     }
 
     fn with<T>(
@@ -73,14 +89,11 @@ impl Patterns {
     ) -> Option<T> {
         thread_local!(static RECENT: RefCell<Vec<Arc<Pattern>>> = RefCell::default());
         let (text, flags) = (text.as_simple()?, flags.map_or(Some(""), Value::as_simple)?);
-        if self.is_limited && text.len() > TEXT_BYTES_MAX {
-            return None;
-        }
         let is_wanted =
             |it: &Pattern| it.text == text && it.flags == flags && it.is_limited == self.is_limited;
         let first = self.first.get_or_init(|| Pattern::compile(text, flags, self.is_limited));
         if is_wanted(first) {
-            return Some(apply(first.regex.as_ref()?, flags));
+            return Some(apply(first.regex.as_ref().ok()?, flags));
         }
         let pattern = RECENT.with_borrow_mut(|recent| {
             recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
@@ -89,7 +102,7 @@ impl Patterns {
                 recent[0].clone()
             })
         });
-        Some(apply(pattern.regex.as_ref()?, flags))
+        Some(apply(pattern.regex.as_ref().ok()?, flags))
     }
 }
 
@@ -100,9 +113,28 @@ impl Pattern {
         builder.size_limit(if is_limited { COMPILED_BYTES_MAX } else { usize::MAX });
         builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
         builder.dot_matches_new_line(flags.contains('s')).ignore_whitespace(flags.contains('x'));
-        let regex = builder.build().ok().filter(|_| flags.chars().all(|flag| "imqsx".contains(flag)));
+        let regex = if is_limited && text.len() > TEXT_BYTES_MAX {
+            Err(Flaw::TooLarge)
+        } else if !flags.chars().all(|flag| "imqsx".contains(flag)) {
+            Err(Flaw::Invalid)
+        } else {
+            builder.build().map_err(|error| match error {
+                regex::Error::CompiledTooBig(_) => Flaw::TooLarge,
+                _ => Flaw::Invalid,
+            })
+        };
         Self { text: text.into(), flags: flags.into(), is_limited, regex }
     }
+}
+
+/// Takes each `$` for a copy of the whole match.
+fn may_insert_too_much(regex: &Regex, text: &str, replacement: &str) -> bool {
+    if (text.len() + 1).saturating_mul(replacement.len()) <= VALUE_BYTES_MAX / 2 {
+        return false;
+    }
+    let copies = replacement.matches('$').count();
+    regex.find_iter(text).map(|found| replacement.len() + copies * found.len()).sum::<usize>()
+        > VALUE_BYTES_MAX
 }
 
 /// Turns XPath's replacement into the library's, to which `$1a` would be the group named `1a`.

@@ -43,6 +43,7 @@ fn each_mistake_is_found_where_it_is() {
         ("RULE {} WHERE { FILTER(isBlank(§BNODE())) }", "another result each time"),
         ("RULE {} WHERE { FILTER §:unknown(1) }", "x:unknown"),
         ("RULE {} WHERE { FILTER(NOT §EXISTS { }) }", "a function of SPARQL-RL"),
+        (r"RULE {} WHERE { ?x :q ?y FILTER §REGEX(?y, '(\\w{1000}){1000}') }", "once compiled"),
         ("RULE {} WHERE { FILTER(1§", "the end of the file"),
         (
             "RULE { ?x §<http://www.w3.org/2002/07/owl#sameAs> ?y } WHERE { ?x :q ?y }",

@@ -191,7 +191,7 @@ impl<'a> Parser<'a> {
         };
         let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
-        let formula = Formula::compile(&tree, &Context { base_iri, now: None, limits_patterns: true })
+        let formula = Formula::compile(&tree, &Context { base_iri, now: None, is_limited: true })
             .map_err(|refusal| start.fault(Mistake::Invalid("expression", refusal.to_string())))?;
         let input = |name: &String| inputs[name.parse::<usize>().expect("a number")].clone();
         let inputs = formula.variables().iter().map(input).collect();

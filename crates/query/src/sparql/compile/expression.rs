@@ -83,7 +83,7 @@ impl Compiler<'_> {
         self.extract(line, &mut plain, &mut extracted)?;
         let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
         let formula =
-            Formula::compile(&plain, &Context { base_iri, now: Some(self.now), limits_patterns: false })?;
+            Formula::compile(&plain, &Context { base_iri, now: Some(self.now), is_limited: false })?;
 
         let (mut inputs, compared) =
             (Vec::new(), compared(expression).map(|pair| pair.map(|it| self.variable(it))));
