@@ -2,27 +2,23 @@
 """Draws plots.png from the figures in recorded.json. Needs matplotlib."""
 import json
 from pathlib import Path
+from statistics import mean
 
 from matplotlib import pyplot
 
 here = Path(__file__).parent
 recorded = json.loads((here / "recorded.json").read_text())
-layout = [["closure", "night"], ["balance", "scaling"], ["peers", "peers"]]
-figure, panels = pyplot.subplot_mosaic(layout, figsize=(11, 11), layout="constrained")
-closure, night, balance, scaling, peers = panels.values()
+figure, panels = pyplot.subplot_mosaic([["first", "night"], ["peers", "peers"]], figsize=(11, 8), layout="constrained")
+first, night, peers = panels.values()
 
-for axes, (job, runs) in zip((closure, night), recorded["rounds"].items()):
-    for name, seconds in runs.items():
-        axes.plot(seconds, marker=".", label=name)
-    axes.set(title=f"Time by round: {job}", xlabel="round", ylabel="seconds", yscale="log")
-
-for name, work in recorded["work"].items():
-    balance.plot([share * len(work) / sum(work) for share in work], label=name)
-balance.set(title="Balance: 3 billion triples on 200 workers", xlabel="workers, busiest first", ylabel="work over the mean", ylim=(0, 1.5))
-
-for job, seconds in recorded["seconds to publish"].items():
-    scaling.plot([int(machines) for machines in seconds], list(seconds.values()), marker="o", label=job)
-scaling.set(title="Scaling at 60M triples a machine", xlabel="machines", ylabel="seconds to publish", ylim=(0, 90))
+for axes, (job, releases) in zip((first, night), recorded["seconds to publish"].items()):
+    for offset, (release, graphs) in zip((-0.2, 0.2), releases.items()):
+        places = [place + offset for place in range(len(graphs))]
+        axes.bar(places, [mean(runs) for runs in graphs.values()], 0.4, label=release)
+        for place, runs in zip(places, graphs.values()):
+            axes.plot([place] * len(runs), runs, "k.")
+    axes.set_xticks(range(len(graphs)), graphs)
+    axes.set(title=f"{job}: a billion triples on 16 machines", ylabel="seconds to publish")
 
 ratios = recorded["over the best peer"]
 programs = sorted(ratios["one core"], key=ratios["one core"].get)

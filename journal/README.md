@@ -7,6 +7,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## Speed
 - [The baseline, and what came after it](speed.md)
 - [Where a rebuild's time goes](rebuild.md)
+- [The figures up to 29ef0f3](earlier-figures.md)
 - [Short messages, and what else loading loses](short-messages.md)
 - [What a night reads](reading.md)
 - [Each term compressed by itself](symbols.md)

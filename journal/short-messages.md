@@ -42,3 +42,13 @@ The first round, which loads, takes 19 s and ships 10.6 of the run's 12.9 GB. Ev
 | An allocator that never gives memory back | 37.8 s, and on 16 machines 47.7 against 51.1, once each. But the peak rose from 4.3 to 5.0 GiB, which a run at its budget cannot spare. |
 | Splitting the messages that arrive by binary search, as they are sorted already, in place of quicksort's passes | In a test of the sort alone: 20 ns an entry against 27 with messages of 8,000, but 34 against 26 with the 300 of a large cluster. Not committed. |
 | Keeping quads with their subjects, to spare a trip and a sort | Not built. It would save about 6%, but one worker would sort all the quads of a giant subject. |
+
+## Where that leaves the nightly job
+[BENCHMARKS.md](../BENCHMARKS.md) has the runs on 16 machines at ebeef50 and 04d3e34. On the same machines 29ef0f3 took 44.7 s for the first run, 3.1, 2.5 and 2.4 for its nights, and 17.8 to delete 0.5%.
+So **an ordinary night and a first run are as they were**, for all that has been changed. Deleting is 1.5 times as quick, and a night with dependent equalities 1.8 times as quick as in 0.1.
+
+Savings of processor time do not show, because a worker computes for less than half of a night. Two things would:
+- **Thin rounds** are 1.2 s of a generated night's 2.6, and 4.4 s of a deletion's 12.5. A checkpoint after every second one would keep the promise of three rounds, if the round after that waited for it.
+  From the times [with and without segments](slow-machines.md#what-is-left-of-a-small-round) we expect an eighth of a night.
+- **Quads** are why LUBM, which has four rounds, is a third slower than in 0.1: loading takes 11.3 s against 6.9, and the run ships 16.4 GB against 11.0. Nearly every triple is added once, to one graph.
+  An asserted entry has no birth, so that column could name its batch, and only the other triples would need quads. That was not built.
