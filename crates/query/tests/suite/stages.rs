@@ -152,6 +152,7 @@ fn only_heavy_queries_are_spread_and_little_comes_back() {
         ("SELECT (COUNT(?child) AS ?k) { ?n :size ?size OPTIONAL { ?child :under ?n } }", 8, false),
         ("SELECT (COUNT(*) AS ?k) { ?n :size ?size MINUS { ?child :under ?n } }", 8, false),
         ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 8, false),
+        ("SELECT (COUNT(*) AS ?k) { ?n :size ?size FILTER(?size >= 100) }", 8, false),
         ("ASK { ?n :name ?name FILTER(STRLEN(?name) > 99) }", 8, false),
         ("SELECT ?g (MAX(?n) AS ?k) { ?n :under ?up . ?up :in ?g } GROUP BY ?g", 16, false),
         (
