@@ -184,6 +184,8 @@ pub struct Tuning {
     pub deletion_work_max: f64,
     /// A group with fewer members than this is aggregated afresh when it changes, and stores nothing but its result.
     pub tallied_members_min: u64,
+    /// That is unless a worker stores no more groups than this at once. Their few members may take a large join to find.
+    pub few_groups_max: usize,
     /// Whether [`Statistics::plans`] describes each new plan.
     pub describe_plans: bool,
 }
@@ -210,6 +212,7 @@ impl Default for Tuning {
             index_cost: 10_000.0,
             deletion_work_max: 0.2,
             tallied_members_min: 32,
+            few_groups_max: 64,
             describe_plans: false,
             round_cost_triples: 32_000,
             set_members_min: 4,

@@ -53,6 +53,8 @@ fn adding_or_deleting_one_triple_costs_little() {
         (of_all("COUNT(DISTINCT ?v)"), ":s7 :volume 5"),
         (of_all("SUM(?v)"), ":s7 :volume 0.5"),
         (of_all("MAX(?v)"), ":s7 :volume 5"),
+        ("RULE { :all :low ?n } WHERE { GROUP { ?s :volume ?v FILTER(?v < 9) } [ ?n := COUNT(*) ] }".into(), ":s7 :volume 5"),
+        ("RULE { ?c :low ?n } WHERE { GROUP BY ?c { ?s a ?c ; :volume ?v FILTER(?v < 15) } [ ?n := SUM(?v) ] }".into(), ":s7 :volume 5"),
         (format!("{usable} RULE {{ ?c :size ?n }} WHERE {{ GROUP BY ?c {{ ?s a ?c }} [ ?n := COUNT(*) ] }}"), ":d7 :withdrew 2020"),
         ("RULE { ?d :least ?n } WHERE { GROUP BY ?d { ?s :donor ?d ; :volume ?v } [ ?n := MIN(?v) ] }".into(), ":s7 :volume 5"),
         (renamed.to_owned(), ":s7 owl:sameAs :a"),

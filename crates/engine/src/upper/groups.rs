@@ -3,8 +3,8 @@
 //! [`Members`] are never stored. Each worker aggregates those that wait there, so a giant group is spread out, and only the
 //! outcome goes to the owner of the group's key.
 //!
-//! A large group's [`Tally`] is stored, as the label of a hidden term, and takes in the members that have come and gone. A small
-//! group is aggregated afresh when it changes, and so is one that loses its least or greatest value.
+//! A large group's [`Tally`] is stored, as the label of a hidden term, and takes in the members that have come and gone. So does that
+//! of any group if there are few. Another is aggregated afresh when it changes, and so is one that loses its least or greatest value.
 
 use std::{fmt::Write, mem, sync::Arc};
 
@@ -157,15 +157,16 @@ impl State {
     /// Stores the results of the `tallies`, in place of all that is stored for the `keys`.
     fn store(&mut self, keys: &[Id], tallies: Vec<(Id, Tally)>, groups: &Groups, worker: &mut Context) {
         let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
+        let tuning = &worker.store.execution.tuning;
+        let are_few = tallies.len() <= tuning.few_groups_max;
         for (key, tally) in tallies {
-            if let Some(result) =
-                tally.accumulator.result().filter(|_| tally.members > 0 || groups.only_key.is_some())
-            {
+            let exists = tally.members > 0 || groups.only_key.is_some();
+            if let Some(result) = tally.accumulator.result().filter(|_| exists) {
                 text.clear();
                 result.write(&mut text);
                 triples.push((groups.results, key, texts.intern(&text)));
             }
-            if tally.members >= worker.store.execution.tuning.tallied_members_min {
+            if tally.members >= tuning.tallied_members_min || (are_few && exists) {
                 triples.push((groups.tallies, key, texts.intern(tally.to_label().as_bytes())));
             }
         }
