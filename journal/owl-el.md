@@ -136,6 +136,9 @@ Curators want the classes of `owl-el` and the merging of `owl-rl` in one cluster
 | **Let every test hold of a term that has an equal** | A rewriting of the rules, in 15 lines: each test may give way to an `owl:sameAs` atom. No order of merges can show. |
 
 The price is that a restriction with an equal is both a class and a stand-in, which is unsound. OWL 2 DL has no such thing, and rules cannot hold it back, so it is reported as a contradiction.
+The pairs are really false: `A < p some B`, with a range on `p` and a name for the restriction, gives `A < B`. A review found false pairs that went unreported, where the restriction
+plays an individual's successor: `p some B = p some C` gave that one both classes. Those are now reported too. The cure is a term of its own for each successor, or a second copy of every
+relation on contexts, four for links. Neither was built.
 Random histories that equate any terms of an ontology, blank ones too, agree with the reference reasoner.
 
 | subclass pairs | ELK | `owl-rl` lacks | both together lack |

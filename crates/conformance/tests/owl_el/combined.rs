@@ -33,10 +33,13 @@ fn merged_individuals_are_in_the_classes_that_only_owl_el_finds() {
 
 #[test]
 fn a_restriction_with_an_equal_is_reported() {
-    let graph =
-        turtle(":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :p rdfs:range :C");
-    let found = pairs_and_edges(&agreed_closure(&rules(&["owl-el", "equality"]), &graph));
-    assert!(found.contains("R violates el-equal-restriction"));
+    for text in [
+        ":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :p rdfs:range :C",
+        ":x a [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :R owl:onProperty :p ; owl:someValuesFrom :C",
+    ] {
+        let found = pairs_and_edges(&agreed_closure(&rules(&["owl-el", "equality"]), &turtle(text)));
+        assert!(found.contains("R violates el-equal-restriction"), "{text}");
+    }
 }
 
 /// On these ontologies `owl-el` is complete, so `owl-rl` can add no pair that is right, and no fact that is an edge.
