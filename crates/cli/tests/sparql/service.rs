@@ -13,6 +13,9 @@ use crate::{BINARY, ask, publish, rows, updates::update};
 const JSON: &str = "200 OK\r\ncontent-type: application/sparql-results+json";
 const OPENING: &str = r#"{"head": {"vars": ["x"]}, "results": {"bindings": ["#;
 const SOLUTION: &str = r#"{"x": {"type": "uri", "value": "e:far"}}"#;
+const XML: &str = "200 OK\r\ncontent-type: application/sparql-results+xml";
+const XML_START: &str = "<sparql><head><variable name='x'/></head><results>\
+    <result><binding name='x'><literal> far </literal></binding></result>";
 
 fn allowing(urls: &str, nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(BINARY, nodes);
@@ -57,6 +60,8 @@ impl Scripted {
             "escape" => ("302 Found\r\nlocation: ../private/good", String::new()),
             "failing" => ("500 Oops", "out of order".into()),
             "page" => ("200 OK\r\ncontent-type: text/html", "<html/>".into()),
+            "xml" => (XML, format!("{XML_START}</results></sparql>")),
+            "cut-xml" => (XML, XML_START.into()),
             "cut" | "endless" | "stalled" => (JSON, format!("{OPENING}{SOLUTION}")),
             _ => (JSON, format!("{OPENING}{SOLUTION}]}}}}")),
         };
@@ -135,6 +140,8 @@ fn an_endpoint_gets_batches_and_nothing_else_and_can_only_fail_its_query() {
         ("/public/failing", 424, "out of order"),
         ("/public/page", 424, "text/html"),
         ("/public/cut", 424, "cannot be read"),
+        ("/public/cut-xml", 424, "cannot be read"),
+        ("/public/xml", 200, " far "),
         ("/public/endless", 422, "of memory"),
         ("/public/stalled", 422, "took more"),
     ];

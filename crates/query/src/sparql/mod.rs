@@ -22,6 +22,7 @@ mod tokens;
 mod unicode;
 mod update;
 mod xml;
+mod xml_results;
 
 use std::io::Write;
 

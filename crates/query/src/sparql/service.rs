@@ -9,13 +9,16 @@ use std::io::{self, Cursor, Read};
 use hashbrown::HashMap;
 use oxrdf::BlankNode;
 use serde::{Deserialize, Serialize};
-use sparesults::{QueryResultsFormat, QueryResultsParser, ReaderQueryResultsParserOutput as Parsed};
+use sparesults::{
+    QueryResultsFormat, QueryResultsParser, QuerySolution, ReaderQueryResultsParserOutput as Parsed,
+};
 use spargebra::algebra::{Expression, GraphPattern};
 
 use super::{
     plan::Service,
     row::{Row, Term, Value, Var},
     tokens::{Kind, Token},
+    xml_results::{self, XmlSolutions},
 };
 use crate::{Closure, Error, error::Result};
 
@@ -143,14 +146,9 @@ impl Question {
             .filter(|format| matches!(format, QueryResultsFormat::Json | QueryResultsFormat::Xml))
             .ok_or_else(|| failure(format!("answered with `{media_type}`, and not with SPARQL results")))?;
         let body = Body { closure, piece: Cursor::default() };
-        let Parsed::Solutions(solutions) =
-            QueryResultsParser::from_format(format).for_reader(body).map_err(unreadable)?
-        else {
-            return Err(failure("answered with a boolean".into()));
-        };
         // A label means something only within one answer.
         let mut blank_nodes = HashMap::<BlankNode, BlankNode>::new();
-        for solution in solutions {
+        for solution in solutions(format, body).map_err(unreadable)? {
             let (solution, mut row) = (solution.map_err(unreadable)?, unit.clone());
             for (name, variable) in &service.columns {
                 row.values[*variable] = match solution.get(name.as_str()) {
@@ -166,6 +164,20 @@ impl Question {
             take(row)?;
         }
         Ok(())
+    }
+}
+
+fn solutions<'a>(
+    format: QueryResultsFormat,
+    body: Body<'a>,
+) -> xml_results::Result<Box<dyn Iterator<Item = xml_results::Result<QuerySolution>> + 'a>> {
+    if format == QueryResultsFormat::Xml {
+        let mut solutions = XmlSolutions::start(body)?;
+        return Ok(Box::new(std::iter::from_fn(move || solutions.solution().transpose())));
+    }
+    match QueryResultsParser::from_format(format).for_reader(body)? {
+        Parsed::Solutions(solutions) => Ok(Box::new(solutions.map(|solution| Ok(solution?)))),
+        Parsed::Boolean(_) => Err("it is a boolean".into()),
     }
 }
 
