@@ -33,6 +33,8 @@ all, and a task uses them for its own partition.
 - **A query that gives many rows early stays on its thread,** which is then busy writing them. Spreading it would put a whole export on the disks before its first row.
 - **A DISTINCT aggregate is shuffled twice:** by its values, and then by its group. Otherwise `COUNT(DISTINCT ?x)` without keys would meet in one task.
 - **Tasks are not preempted,** so an endless query could take every turn in the cluster. A task that has queued for 250 ms goes back, and each query has one turn of its own for those.
+- **A node without room spills to another.** At first one full disk of five made heavy queries a 422, whichever node was asked. Leaving that node out of
+  the stages would lose its cores and the task that it had begun, and not help the node that was asked, which spills too. An extent already names its node, so only the writer changed.
 - **Spill files have no name,** so a crash leaves nothing to clean up. Their numbers are random, and each block has a checksum in the index that the
   asked node holds. A node whose lease has lapsed and begun again therefore cannot hand over the wrong rows.
 - We first sized a task's share by its bytes on the disk. Narrow rows are thirty times larger in a hash table, and a test ran out of memory. Now the rows count too.

@@ -99,15 +99,34 @@ fn a_purge_leaves_nothing_that_was_spilled() {
     assert_eq!([0, 1, 2].map(|node| metric(&cluster, node, "query_spilled_bytes")), [0; 3]);
 }
 
+fn fill_disk(cluster: &mut Cluster, node: usize) {
+    cluster.kill(node);
+    cluster.start_node(node, &[("TESSERA_FAILPOINTS", SPREAD), ("TESSERA_DISK_RESERVE", "1000TiB")]);
+}
+
+#[test]
+fn a_node_with_a_full_disk_spills_to_the_others() {
+    let mut cluster = with_groups([SPREAD; 3]);
+    fill_disk(&mut cluster, 0);
+    wait_until("it has done a task", || {
+        (0..3).for_each(|node| assert_eq!(rows(&cluster, node, "", GROUPS), groups()));
+        metric(&cluster, 0, "query_tasks_total") > 0
+    });
+    wait_until_idle(&cluster, &[0, 1, 2]);
+
+    let _client = begin_endless(&cluster);
+    assert_eq!(metric(&cluster, 0, "query_spilled_bytes"), 0);
+}
+
 #[test]
 fn a_query_does_not_spill_into_the_reserve() {
     let mut cluster = with_groups([SPREAD; 3]);
-    for node in 0..3 {
-        cluster.kill(node);
-        cluster.start_node(node, &[("TESSERA_FAILPOINTS", SPREAD), ("TESSERA_DISK_RESERVE", "1000TiB")]);
-    }
-    let answer = retried(|| ask(&cluster, 0, "", "*/*", GROUPS));
-    assert!(answer.status == 422 && answer.text.contains("share of a disk"), "{answer:?}");
+    (0..3).for_each(|node| fill_disk(&mut cluster, node));
+    wait_until("it is refused for lack of room", || {
+        let answer = ask(&cluster, 0, "", "*/*", GROUPS);
+        assert!(matches!(answer.status, 0 | 503), "{answer:?}");
+        answer.status == 503 && answer.text.contains("its disk is too full")
+    });
 }
 
 #[test]

@@ -178,7 +178,29 @@ impl Cluster for Dispatch<'_> {
             self.engage(self.me()?, &node.config.advertise);
             node.reads.leases.begin(self.clock.0);
         }
-        spill::write(node, self.clock.0.query, &bytes)
+        let refusal = match spill::write(node, self.clock.0.query, &bytes) {
+            Ok(extent) => return Ok(extent),
+            Err(refusal) => refusal,
+        };
+        // If this node is catching up, the task is run again on another.
+        let (routes, me) = (self.replicas.routes()?, self.me().map_err(|_| Error::Cancelled)?);
+        let servers =
+            (0..routes.partitions()).flat_map(|it| routes.servers(self.clock.0.version, it).to_vec());
+        let with_address = |other| Some((other, routes.catalog.nodes.get(&other)?.profile.address.clone()));
+        let others = BTreeSet::from_iter(servers.filter(|&server| server != me));
+        let mut others = Vec::from_iter(others.into_iter().filter_map(with_address));
+        fastrand::shuffle(&mut others);
+        // The query of a task has engaged them already.
+        if self.workers.is_some() {
+            others.retain(|(other, address)| !self.engage(*other, address).is_cancelled());
+        }
+        self.wait_for(spill::write_elsewhere(
+            node,
+            (me, refusal),
+            others,
+            self.clock.0,
+            bytes.into_vec().into(),
+        ))
     }
 
     fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
