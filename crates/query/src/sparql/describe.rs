@@ -137,7 +137,7 @@ impl Program {
                 format!("seek {} among the terms equal to {}", list(&[*to]), list(&[*from]))
             }
             Step::Join(join) => {
-                return (format!("hash join on ({}) with", list(&join.keys)), vec![&join.other]);
+                return (format!("hash join on ({}) with", list(&join.shared)), vec![&join.other]);
             }
             Step::Service(service) => {
                 format!(

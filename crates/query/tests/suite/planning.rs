@@ -1,10 +1,13 @@
 //! What a query costs does not depend on how it is written, and what it answers does not depend on its plan.
 
-use std::{fmt::Write, sync::atomic::Ordering::Relaxed};
+use std::{
+    fmt::Write,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use tessera_query::{
     View,
-    sparql::{PlanDetail, Query},
+    sparql::{Limits, PlanDetail, Query},
 };
 
 use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
@@ -69,6 +72,30 @@ fn the_first_few_by_a_value_are_found_without_reading_the_others() {
         let ((expected, all_bytes), (found, bytes)) = (answer("COALESCE(?day)"), answer("?day"));
         assert_eq!(found, expected);
         assert!(bytes * 5 < all_bytes, "{order} {filter}: {bytes} of {all_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
+    let text = String::from_iter((0..3000).map(|n| format!(":n{n} :size {n} . ")));
+    let shards = Metered::build(&[chunk(&(text + ":odd :size 'large' ."))], 2, 256);
+    let checks = AtomicUsize::new(0);
+    let proceed = || {
+        checks.fetch_add(1, Relaxed);
+        Ok(())
+    };
+    let count = |body: &str| {
+        let query = format!("SELECT (COUNT(*) AS ?n) {{ {body} }}");
+        let answer = ask(&shards.reader(), View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
+        (answer.unwrap().concat(), checks.swap(0, Relaxed))
+    };
+    let (left, right) = ("{ ?a :size ?x BIND(?x + 1 AS ?k) }", "{ ?b :size ?y BIND(?y + 2 AS ?k) }");
+    let (_, checks_of_one_side) = count(&format!("{left} FILTER(?k > 0)"));
+    // On each side `:odd` has no `?k`, and so joins with every row of the other.
+    for (operator, expected) in [("", 2999 + 2 * 3000 + 1), ("OPTIONAL", 2999 + 2 * 3000 + 1), ("MINUS", 2)] {
+        let (answer, checks) = count(&format!("{left} {operator} {{ {right} }}"));
+        assert_eq!(answer, expected.to_string(), "{operator}");
+        assert!(checks < 10 * checks_of_one_side, "{operator}: {checks} against {checks_of_one_side}");
     }
 }
 
