@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_cases, chunk, naive, turtle, turtle_lines};
+use tessera_proof::audit::{Audit, Tables};
 use tessera_proof::{Fact, Proof, Reason, Step, Verdict, explain};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet, SAME_AS, UpperLayer};
@@ -109,6 +110,29 @@ fn a_long_recursion_through_cycles_has_a_proof() {
             "RULE {{ ?x :reaches ?z }} WHERE {{ {recursion} }} RULE {{ ?x :reaches ?y }} WHERE {{ ?x :to ?y }}"
         );
         assert!(proof(&rules, &data, ":n0 :reaches :n150").leaves().count() >= 150);
+    }
+}
+
+/// Where constants are equal, a rule that reads a lower stratum has its premises proved in the middle of another search.
+#[test]
+fn an_audit_proves_facts_that_a_search_within_a_search_has_settled() {
+    let text = "PREFIX : <x:> RULE { ?a :mine :one } WHERE { ?a :of :one NOT { ?a :of :uno } }
+        RULE { ?a :reach ?b } WHERE { ?a :to ?b } RULE { ?a :reach ?c } WHERE { ?a :reach ?b . ?b :to ?c }
+        RULE { ?a :far ?b } WHERE { ?a :to ?b NOT { ?a :reach ?x FILTER(isBlank(?x)) } }
+        RULE { ?a :far ?c } WHERE { ?a :far ?b . ?b :to ?c }";
+    let mut files = RuleFile::resolve("equality").unwrap();
+    files.push(RuleFile { name: "a.srl".into(), text: text.into() });
+    let rules = &RuleSet::parse(&files).unwrap();
+    let ring = String::from_iter((0..12).map(|at| format!(":n{at} :to :n{} . ", (at + 1) % 12)));
+    let input = [vec![turtle(&format!(":one = :uno . {ring}"))]];
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(3), &input).unwrap().closure();
+    for sample in 1..30 {
+        fastrand::seed(sample as u64);
+        let tables = &Tables::new(3, u64::MAX, std::env::temp_dir());
+        let audit = Audit { closure, rules, sample: Some(sample), tables, peers: tables };
+        (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
+        let findings = audit.check_partitions(&[0, 1, 2]).unwrap();
+        assert_eq!((findings.problems, findings.undecided), (Vec::new(), 0), "a sample of {sample}");
     }
 }
 

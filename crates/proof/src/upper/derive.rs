@@ -77,7 +77,12 @@ impl<'a> Upper<'a> {
             while let Some(mut pending) = ready.pop_front() {
                 pending.premises.retain(|premise| !matches!(derived.get(premise), Some(Some(_))));
                 match pending.premises.first().cloned() {
-                    _ if derived.contains_key(&pending.goal) => {}
+                    // Looking into a goal may start another search, which can settle those that ways wait for here.
+                    _ if let Some(known) = derived.get(&pending.goal) => {
+                        if known.is_some() {
+                            ready.extend(waiting.remove(&pending.goal).into_iter().flatten());
+                        }
+                    }
                     Some(premise) => {
                         unseen.extend((!waiting.contains_key(&premise)).then(|| premise.clone()));
                         waiting.entry(premise).or_default().push(pending);
