@@ -11,10 +11,10 @@ use std::{
 use serde_bytes::ByteBuf;
 use tessera_query::{
     Closure, Error, Reply, Request, Shards, View,
-    sparql::{Cluster, Extent, Limits, Stage, Thresholds, run_task},
+    sparql::{Cluster, Extent, Limits, PlanDetail, Query, Stage, Thresholds, run_task},
 };
 
-use crate::fixture::{LIMITS, Metered, ask, chunk};
+use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
 
 const SMALL: Limits = Limits { memory_bytes: 8 << 20, ..LIMITS };
 
@@ -171,4 +171,24 @@ fn only_heavy_queries_are_spread_and_little_comes_back() {
         (query, workers.0.tasks.load(Relaxed), !workers.0.spilled.lock().unwrap().is_empty())
     };
     assert_eq!(cases.map(|(query, ..)| cost(query)), cases);
+}
+
+#[test]
+fn a_large_table_is_not_chosen_where_it_cannot_be_shuffled() {
+    let (shards, limits) = (nodes(), Limits { memory_bytes: 24 << 20, ..LIMITS });
+    let query = |part| format!("SELECT (COUNT(*) AS ?k) (MAX(?name) AS ?last) {{ ?n :size ?size {part} }}");
+    for part in [
+        "{ ?n :in ?g } UNION { ?n :name ?name FILTER(STR(?n) != ?name) }",
+        "OPTIONAL { ?n :under ?up OPTIONAL { ?up :name ?name FILTER(STR(?up) != ?name) } }",
+    ] {
+        let answer = |limits| ask(&shards.reader(), View::Expanded, limits, &query(part)).expect(part);
+        assert_eq!(answer(limits), answer(Limits { memory_bytes: 1 << 30, ..LIMITS }));
+    }
+
+    let groups =
+        "{ SELECT ?n (COUNT(*) AS ?name) { ?n :name [] } GROUP BY ?n } FILTER NOT EXISTS { ?n :in :g0 }";
+    let text = &format!("{PREFIXES}{}", query(groups));
+    let query = Query { text, base_iri: None, view: View::Expanded, dataset: &Default::default() };
+    let plan = query.plan(&shards.reader(), limits, PlanDetail::Expected).unwrap();
+    assert_eq!(plan.matches("hash join").count(), plan.matches("the values so far").count(), "{plan}");
 }

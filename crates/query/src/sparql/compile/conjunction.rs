@@ -160,7 +160,7 @@ impl Compiler<'_> {
     }
 
     fn optional(&mut self, line: &mut Line, right: &GraphPattern, tests: &[&Expression]) -> Result<()> {
-        let mut optional = Line { needed: line.needed.clone(), ..line.branch() };
+        let mut optional = Line { needed: line.needed.clone(), ..line.clause() };
         optional.needed.iter_mut().for_each(|needed| needed.variables.extend(&line.maybe));
         self.append(&mut optional, right, tests)?;
         line.decode(optional.told_apart.clone());
@@ -172,7 +172,7 @@ impl Compiler<'_> {
 
     fn minus(&mut self, line: &mut Line, left: &GraphPattern, right: &GraphPattern) -> Result<()> {
         let shared = self.variables(&in_scope(left) & &in_scope(right));
-        let mut removed = line.branch();
+        let mut removed = line.clause();
         if !certain(left).is_disjoint(&certain(right)) {
             self.append(&mut removed, right, &[])?;
         } else if shared.is_empty() {

@@ -44,6 +44,8 @@ const BETWEEN: f64 = 0.02;
 /// That is a mere guess, so it is relied on only where the other ways cost more than this.
 const GUESSING: f64 = 30.0 * CHEAP;
 const LABEL_ROWS: f64 = 100.0;
+/// A table that must fit the memory is chosen only if there is so much for each of its rows. That leaves room for several.
+const MEMORY_BYTES_PER_TABLE_ROW: f64 = 8192.0;
 
 /// What it would mean to apply one more atom.
 #[derive(Clone, Copy)]
@@ -129,12 +131,19 @@ impl Compiler<'_> {
     /// What it costs to hash-join the rows of `line` with `other`, if that may take the place of starting from them.
     pub(super) fn cost_alone(&self, line: &Line, other: &Relation, always_bound: &Vars) -> Option<f64> {
         let is_key = |variable: &Var| line.certain.contains(variable) && always_bound.contains(variable);
-        self.may_evaluate_alone(line, other).then(|| hash_join(&line.size, other, is_key))
+        self.may_evaluate_alone(line, other, true).then(|| hash_join(&line.size, other, is_key))
     }
 
     /// All the parts of an EXISTS must see its row. And a query that stops early should not begin with a large table.
-    fn may_evaluate_alone(&self, line: &Line, other: &Relation) -> bool {
-        line.substituted.is_empty() && other.cost <= CHEAP.max(self.rows_wanted * LOOK_UP)
+    fn may_evaluate_alone(&self, line: &Line, other: &Relation, is_next: bool) -> bool {
+        line.substituted.is_empty()
+            && other.cost <= CHEAP.max(self.rows_wanted * LOOK_UP)
+            && self.has_room_for(line, other, is_next)
+    }
+
+    fn has_room_for(&self, line: &Line, table: &Relation, is_next: bool) -> bool {
+        line.can_shuffle(is_next)
+            || table.size.rows * MEMORY_BYTES_PER_TABLE_ROW <= self.budget.memory_bytes() as f64
     }
 }
 
@@ -189,7 +198,8 @@ impl Search<'_> {
         let is_key = |variable: &Var| order.certain.contains(variable) && atom.certain.contains(variable);
         let alone = Trial { way: Way::Alone, cost: hash_join(size, relation, is_key), fan_out, home: None };
         let or_alone = |driven: Trial| {
-            let is_better = alone.cost < driven.cost && self.compiler.may_evaluate_alone(self.line, relation);
+            let is_better = alone.cost < driven.cost
+                && self.compiler.may_evaluate_alone(self.line, relation, order.choices.is_empty());
             if is_better && size.rows > 1.0 { alone } else { driven }
         };
         Some(match &atom.kind {
@@ -209,7 +219,8 @@ impl Search<'_> {
                 // Seeds may lead it into a worse order than it would take by itself.
                 let saved = (1.0 - 2.0 * part) * (relation.cost + relation.size.rows * BUILD);
                 let cost = alone.cost - saved + size.combinations(&seeds) * LOOK_UP;
-                let is_better = !seeds.is_empty() && cost < alone.cost;
+                let has_room = self.compiler.has_room_for(self.line, relation, order.choices.is_empty());
+                let is_better = !seeds.is_empty() && (cost < alone.cost || !has_room);
                 if is_better { Trial { way: Way::Driven, cost, ..alone } } else { alone }
             }
             Kind::Optional(..) => driven(share, fan_out.max(1.0)),
@@ -255,7 +266,7 @@ impl Search<'_> {
                 (size.rows * terms.size.rows * ROW, terms.size.rows)
             }
             (Proposal::Exists(..), Some(inside))
-                if self.compiler.may_evaluate_alone(self.line, inside)
+                if self.compiler.may_evaluate_alone(self.line, inside, order.choices.is_empty())
                     && atom.waits.iter().all(|wait| {
                         !wait.atoms.is_empty()
                             || wait.variable.is_none_or(|it| !self.line.maybe.contains(&it))

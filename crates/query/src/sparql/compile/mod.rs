@@ -140,6 +140,8 @@ struct Line {
     steps: Plan,
     /// Whether rows enter it from outside. Otherwise it starts from one empty row.
     driven: bool,
+    /// Whether it is the inside of an OPTIONAL or MINUS whose first join can be shuffled.
+    has_leading_join: bool,
     maybe: Vars,
     certain: Vars,
     /// Variables whose values these steps may decode, or bind to particular terms.
@@ -181,6 +183,16 @@ impl Line {
             size: self.size.clone(),
             ..Line::default()
         }
+    }
+
+    /// Whether a heavy query could shuffle a join that came next, or after some more steps. If not, its table must fit the memory.
+    fn can_shuffle(&self, is_next: bool) -> bool {
+        !self.driven && self.seeds.is_empty() || self.has_leading_join && is_next && self.steps.is_empty()
+    }
+
+    /// A [branch](Self::branch) for an OPTIONAL or MINUS.
+    fn clause(&self) -> Line {
+        Line { has_leading_join: self.can_shuffle(false), ..self.branch() }
     }
 
     fn is_at_start(&self) -> bool {
