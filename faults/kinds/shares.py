@@ -97,6 +97,8 @@ def crowd_of_exports(t):
 
 def guard_between_attempts(t):
     """A run has been set back once. Withdrawals then wait at the door while its coordinator dies, and cost it nothing."""
+    # Otherwise the run may be over before the kill, since the workers run ahead of the chains' later rounds.
+    restart_all(t, "worker-after-round=sleep:30")
     nodes, name = t.others(), f"guarded-{len(t.history.events)}"
     coordinator = t.ranked()[0]
     others, batches = t.others(coordinator), [f"{name}-{number}" for number in range(5)]
