@@ -54,6 +54,12 @@ impl Problem {
         Self::new(StatusCode::GONE, detail)
     }
 
+    /// Makes a 503 of a 410.
+    #[must_use]
+    pub(crate) fn retry_if_gone(self) -> Self {
+        if self.status == StatusCode::GONE { Self::retry(self.detail) } else { self }
+    }
+
     /// 500: a bug.
     pub fn internal(detail: impl Display) -> Self {
         Error::internal(detail).into()

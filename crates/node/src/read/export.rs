@@ -80,6 +80,8 @@ pub(super) async fn changes(
         Ok(sum.finish()?)
     })
     .await
+    // A version may have been dropped since the route was chosen, and its changes still be kept.
+    .map_err(Problem::retry_if_gone)
 }
 
 /// `None` is the latest.
