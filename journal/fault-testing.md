@@ -314,3 +314,20 @@ closings, a lost message and another sender's repeated one would have cancelled,
 
 Still open: no failpoint lies between a round's copies and its own sync, no test changes the rules in mid-run now that a withdrawal no longer makes a rebuild, and a purge
 whose run no client saw published excuses the loss of any one later version.
+
+## An outside check of the upper layer and of heavy queries
+Someone who had only the documents and the binary recorded 48,842 requests on five virtual machines, at ebeef50 and 04d3e34. The faults included 14 power losses, 13 kills, 17 pauses, 26 partitions, and old, wiped, full and
+corrupt disks. No closure was wrong, no batch was lost, and every purge erased. It found six defects:
+
+| found | mended in |
+|---|---|
+| `SERVICE` took an answer in XML that broke off for a whole one | 017bce9 |
+| `verify` failed right versions under recursive rules of the upper layer | fc467b5 |
+| one full disk made heavy queries a final 422 | 09ca590 |
+| a join on a computed variable was a cross product, and some small joins ran out of memory | 6c4bc84, de1221f |
+| `diff` was a 410 just as its older version was dropped, twice in 2,500 | ede36d0. We could not make it happen on one machine, so that has no test. |
+
+That check has not been repeated since these changes.
+
+`guard` then failed on its own precondition: the run was over before the kill. Since workers run ahead, its 600 steps take only 69 rounds, and those a fifth of a second. Each round now
+sleeps for 30 ms, and the demands are as before. A second reader agreed that it is as strict about the guard. Checkpoints now keep up more easily, so it says less about the promise of three rounds, which other tests demand.
