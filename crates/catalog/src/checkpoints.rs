@@ -14,9 +14,9 @@ pub struct Checkpoint {
     pub number: u32,
     /// The last round that it includes.
     pub round: u32,
-    /// How many of the attempt's feeds it includes.
-    pub feeds_taken: u32,
-    /// Whether nothing is left to derive from those feeds.
+    /// How many of the attempt's changesets it includes.
+    pub changesets_taken: u32,
+    /// Whether nothing is left to derive from those changesets.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
     pub header: Patch,
@@ -70,11 +70,12 @@ impl Catalog {
             return Ok(());
         }
         require(checkpoint.number == attempt.checkpoints, "checkpoints in order")?;
-        let taken = attempt.feeds.get(attempt.feeds_taken as usize..checkpoint.feeds_taken as usize);
-        require(taken.is_some(), "only feeds that were given")?;
+        let taken =
+            attempt.changesets.get(attempt.changesets_taken as usize..checkpoint.changesets_taken as usize);
+        require(taken.is_some(), "only changesets that were given")?;
 
         let mut closure = self.checkpointed().clone();
-        taken.into_iter().flatten().for_each(|feed| self.apply_feed(feed, &mut closure));
+        taken.into_iter().flatten().for_each(|changeset| self.apply_changeset(changeset, &mut closure));
         closure.header = checkpoint.header.applied_to(&closure.header)?;
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();
@@ -89,7 +90,7 @@ impl Catalog {
         self.run_mut().closure = Some(Arc::new(closure));
         self.run_mut().round = Some(checkpoint.round);
         self.attempt_mut().checkpoints += 1;
-        self.attempt_mut().feeds_taken = checkpoint.feeds_taken;
+        self.attempt_mut().changesets_taken = checkpoint.changesets_taken;
         replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
         self.report_mut().add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);

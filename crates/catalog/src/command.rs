@@ -94,12 +94,12 @@ pub enum Command {
     /// The leader of `term` starts an attempt, ending any other. It goes on from the run's checkpoint,
     /// or builds from nothing if there is none or `afresh` says so. Yields [`Outcome::Job`].
     StartAttempt { term: u64, run: u64, placement: Placement, afresh: bool, at_ms: u64 },
-    /// At the fixpoint of feed `feed - 1`: is there a feed `feed`? Everyone who asks gets the same
-    /// [`Outcome::Feed`]. The log of batches is sealed with the last feed, or when there is none.
-    NextFeed { attempt: JobId, feed: u32 },
+    /// At the fixpoint of changeset `changeset - 1`: is there a changeset `changeset`? Everyone who asks gets the same
+    /// [`Outcome::Changeset`]. The log of batches is sealed with the last changeset, or when there is none.
+    NextChangeset { attempt: JobId, changeset: u32 },
     /// Records the state after a round.
     Checkpoint { attempt: JobId, checkpoint: Checkpoint },
-    /// A feed has taken a triple from its last graph. Ends the attempt, and has the next one build from nothing.
+    /// A changeset has taken a triple from its last graph. Ends the attempt, and has the next one build from nothing.
     TurnToRebuild { attempt: JobId },
     /// Lets deletions, withdrawals and changes of rules set the run back again, if this guard is still on it.
     LiftGuard { guard: Guard },
@@ -154,8 +154,8 @@ pub enum Outcome {
     },
     /// The run in progress.
     Run(u64),
-    /// Whether there is the feed that was asked for. If not, the attempt has had its last.
-    Feed(bool),
+    /// Whether there is the changeset that was asked for. If not, the attempt has had its last.
+    Changeset(bool),
     /// The version that was published, or the first in which the command has effect.
     Version(u64),
 }

@@ -7,10 +7,10 @@
 
 mod batches;
 mod change_log;
+mod changesets;
 mod checkpoints;
 mod command;
 pub mod coordinator;
-mod feeds;
 mod files;
 mod ids;
 mod jobs;
@@ -36,9 +36,9 @@ use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows};
+pub use changesets::Changeset;
 pub use checkpoints::{Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
-pub use feeds::Feed;
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};

@@ -1,8 +1,8 @@
-//! Runs, their attempts and their feeds.
+//! Runs, their attempts and their changesets.
 //!
 //! Invariants: at most one attempt is open, and only it can record anything. It ends as soon as one of its
 //! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint follows the current
-//! rules, so any attempt may go on from it. Its first feed takes back the withdrawn batches.
+//! rules, so any attempt may go on from it. Its first changeset takes back the withdrawn batches.
 
 use std::sync::Arc;
 
@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, ClosureFiles, Feed, JobId, LayoutId, NodeId, Placement, Refusal, Report,
+    AttemptReport, Catalog, Changeset, ClosureFiles, JobId, LayoutId, NodeId, Placement, Refusal, Report,
     RunState, planted, policy,
 };
 
-/// The log is sealed with an attempt's third feed, so a steady stream of batches cannot keep it going.
-const FEEDS_MAX: usize = 3;
+/// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
+const CHANGESETS_MAX: usize = 3;
 
 /// The run in progress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,14 +50,14 @@ pub struct Attempt {
     pub id: JobId,
     /// The homes of its partitions, in the order of their processes.
     pub participants: Vec<NodeId>,
-    /// What it has been given. The first feed is known from the start, and may be empty.
-    pub feeds: Vec<Feed>,
-    /// Whether it has been given its last feed.
+    /// What it has been given. The first changeset is known from the start, and may be empty.
+    pub changesets: Vec<Changeset>,
+    /// Whether it has been given its last changeset.
     pub sealed: bool,
     /// How many checkpoints it has recorded.
     pub checkpoints: u32,
-    /// How many feeds the last of them includes.
-    pub feeds_taken: u32,
+    /// How many changesets the last of them includes.
+    pub changesets_taken: u32,
 }
 
 impl Catalog {
@@ -136,22 +136,23 @@ impl Catalog {
         let report =
             AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
         self.report_mut().add_attempt(report);
-        let feeds = vec![self.unfed_changes()];
-        let attempt = Attempt { id, participants, feeds, sealed: false, checkpoints: 0, feeds_taken: 0 };
+        let changesets = vec![self.pending_changes()];
+        let attempt =
+            Attempt { id, participants, changesets, sealed: false, checkpoints: 0, changesets_taken: 0 };
         self.run_mut().attempt = Some(Arc::new(attempt));
         Ok(id)
     }
 
-    pub(crate) fn next_feed(&mut self, id: JobId, feed: u32) -> Result<bool, Refusal> {
-        let (attempt, feed) = (self.open_attempt(id)?, feed as usize);
-        require(feed <= attempt.feeds.len(), "feeds to be asked for in order")?;
-        if feed == attempt.feeds.len() && !attempt.sealed {
-            let next = if planted("omitted-batch") { Feed::default() } else { self.unfed_changes() };
+    pub(crate) fn next_changeset(&mut self, id: JobId, changeset: u32) -> Result<bool, Refusal> {
+        let (attempt, changeset) = (self.open_attempt(id)?, changeset as usize);
+        require(changeset <= attempt.changesets.len(), "changesets to be asked for in order")?;
+        if changeset == attempt.changesets.len() && !attempt.sealed {
+            let next = if planted("omitted-batch") { Changeset::default() } else { self.pending_changes() };
             let attempt = self.attempt_mut();
-            attempt.sealed = next.is_empty() || feed + 1 == FEEDS_MAX;
-            attempt.feeds.extend((!next.is_empty()).then_some(next));
+            attempt.sealed = next.is_empty() || changeset + 1 == CHANGESETS_MAX;
+            attempt.changesets.extend((!next.is_empty()).then_some(next));
         }
-        Ok(self.open_attempt(id)?.feeds.len() > feed)
+        Ok(self.open_attempt(id)?.changesets.len() > changeset)
     }
 
     pub(crate) fn give_up(&mut self, id: JobId, last_round: u32, reason: &str) {
@@ -235,9 +236,13 @@ impl Catalog {
         let Some(run) = &self.run else { return Ok(()) };
         let is_held =
             run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
-        let mut fed = run.attempt.iter().flat_map(|attempt| &attempt.feeds).flat_map(|feed| &feed.batches);
+        let mut loaded = run
+            .attempt
+            .iter()
+            .flat_map(|attempt| &attempt.changesets)
+            .flat_map(|changeset| &changeset.batches);
         let is_lost = is_held && run.round.is_some();
-        if is_lost || (is_held && run.attempt.is_some()) || fed.any(|fed| fed == id) {
+        if is_lost || (is_held && run.attempt.is_some()) || loaded.any(|loaded| loaded == id) {
             self.set_back("a batch was withdrawn")?;
         }
         match is_lost {
@@ -265,8 +270,8 @@ impl Catalog {
     }
 
     pub(crate) fn turn_to_rebuild(&mut self, id: JobId) -> Result<(), Refusal> {
-        // To learn this from the run's first feed throws no work away.
-        if self.open_attempt(id)?.feeds.len() > 1 || self.next_round() > 0 {
+        // To learn this from the run's first changeset throws no work away.
+        if self.open_attempt(id)?.changesets.len() > 1 || self.next_round() > 0 {
             self.note_setback();
         }
         self.end_attempt("a rebuild is cheaper than the deletion");
@@ -315,11 +320,14 @@ impl Catalog {
         self.drop_closure(closure);
     }
 
-    /// The changes that are neither in the checkpoint nor in a feed of the open attempt.
-    fn unfed_changes(&self) -> Feed {
+    /// The changes that are neither in the checkpoint nor in a changeset of the open attempt.
+    fn pending_changes(&self) -> Changeset {
         let mut closure = self.checkpointed().clone();
-        self.attempt().iter().flat_map(|it| &it.feeds).for_each(|feed| self.apply_feed(feed, &mut closure));
-        self.feed_for(&closure)
+        self.attempt()
+            .iter()
+            .flat_map(|it| &it.changesets)
+            .for_each(|changeset| self.apply_changeset(changeset, &mut closure));
+        self.changeset_for(&closure)
     }
 
     pub(crate) fn open_attempt(&self, id: JobId) -> Result<Arc<Attempt>, Refusal> {

@@ -156,7 +156,9 @@ impl Catalog {
             C::StartAttempt { term, run, placement, afresh, at_ms } => {
                 return self.start_attempt(*term, *run, placement, *afresh, *at_ms).map(Outcome::Job);
             }
-            C::NextFeed { attempt, feed } => return self.next_feed(*attempt, *feed).map(Outcome::Feed),
+            C::NextChangeset { attempt, changeset } => {
+                return self.next_changeset(*attempt, *changeset).map(Outcome::Changeset);
+            }
             C::Checkpoint { attempt, checkpoint } => self.checkpoint(*attempt, checkpoint)?,
             C::TurnToRebuild { attempt } => self.turn_to_rebuild(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Observation, Step};
 use tessera_catalog::{
-    Batch, Catalog, Change, Event, Feed, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
+    Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
     NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
 };
 use tessera_rules::RuleFile;
@@ -53,7 +53,8 @@ fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
 fn checkpoint_of(attempt: JobId, fixpoint: bool, holders: &[u32]) -> Command {
     let holders = holders.iter().copied().map(NodeId).collect();
     let changes = vec![Change { partition: 0, keep: 0, segments: vec![label(attempt.0)], holders }];
-    let checkpoint = tessera_catalog::Checkpoint { feeds_taken: 1, fixpoint, changes, ..Default::default() };
+    let checkpoint =
+        tessera_catalog::Checkpoint { changesets_taken: 1, fixpoint, changes, ..Default::default() };
     Checkpoint { attempt, checkpoint }
 }
 
@@ -79,7 +80,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     use Refusal::*;
     let done = || checkpoint(true, &[0, 1]);
     let save_b = || save(1, "b", &[0, 1, 2]);
-    let seal = || NextFeed { attempt: ATTEMPT, feed: 1 };
+    let seal = || NextChangeset { attempt: ATTEMPT, changeset: 1 };
     let withdraw = || Withdraw { batch: "a".into(), if_match: None };
     let set_rules =
         || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]) };
@@ -127,7 +128,7 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
     let mut catalog = running();
     for (command, outcome) in [
         (checkpoint(true, &[0, 1]), Outcome::Done),
-        (NextFeed { attempt: ATTEMPT, feed: 1 }, Outcome::Feed(false)),
+        (NextChangeset { attempt: ATTEMPT, changeset: 1 }, Outcome::Changeset(false)),
         (save(0, "a", &[]), saved(false, 1)),
         (publish(), Outcome::Version(1)),
         (save(1, "b", &[0, 1, 3]), saved(true, 2)),
@@ -328,7 +329,10 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
         for command in rounds.iter().chain(&[TurnToRebuild { attempt: ATTEMPT }, start_attempt(0)]) {
             catalog.apply(command).unwrap();
         }
-        assert_eq!(catalog.attempt().unwrap().feeds, [Feed { batches: vec!["a".into()], forgotten: vec![] }]);
+        assert_eq!(
+            catalog.attempt().unwrap().changesets,
+            [Changeset { batches: vec!["a".into()], forgotten: vec![] }]
+        );
         assert_eq!(catalog.apply(&TurnToRebuild { attempt: ATTEMPT }), Err(Refusal::Superseded));
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
         assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());

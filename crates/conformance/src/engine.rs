@@ -8,7 +8,7 @@ use std::thread;
 
 use fastrand::Rng;
 use tessera_engine::{
-    Execution, Feed, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd, Statistics, Tuning,
+    Changeset, Execution, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd, Statistics, Tuning,
 };
 use tessera_query::{Closure, Form};
 use tessera_rdf::Chunk;
@@ -24,8 +24,8 @@ pub struct Checkpoint {
     pub header: Header,
     /// All of them, in order.
     pub partitions: Vec<Partition>,
-    /// How many of its execution's feeds it holds.
-    pub feeds: usize,
+    /// How many of its execution's changesets it holds.
+    pub changesets: usize,
     /// What the round that it ends did.
     pub statistics: Statistics,
 }
@@ -36,7 +36,7 @@ impl Checkpoint {
         Self {
             header: Header::empty(partitions),
             partitions: (0..partitions).map(|index| Partition::new(index, Vec::new())).collect(),
-            feeds: 0,
+            changesets: 0,
             statistics: Statistics::default(),
         }
     }
@@ -120,16 +120,17 @@ impl Setting {
         start: &Checkpoint,
         batches: &[Vec<Chunk>],
     ) -> Result<Vec<Checkpoint>, String> {
-        let feeds = (start.header.generation + 1..).map(Feed::of_one_batch).zip(batches.iter().cloned());
-        self.run_feeds(rules, start, &Vec::from_iter(feeds))
+        let changesets =
+            (start.header.generation + 1..).map(Changeset::of_one_batch).zip(batches.iter().cloned());
+        self.run_changesets(rules, start, &Vec::from_iter(changesets))
     }
 
-    /// The same for any `feeds`.
-    pub fn run_feeds(
+    /// The same for any `changesets`.
+    pub fn run_changesets(
         &self,
         rules: &RuleSet,
         start: &Checkpoint,
-        feeds: &[(Feed, Vec<Chunk>)],
+        changesets: &[(Changeset, Vec<Chunk>)],
     ) -> Result<Vec<Checkpoint>, String> {
         let mut rng = Rng::with_seed(self.placement);
         let execution = Execution {
@@ -141,11 +142,11 @@ impl Setting {
             tuning: self.tuning.clone(),
         };
         let rounds =
-            self.run_processes(execution, start, feeds).map_err(|error| format!("{self:?}: {error}"))?;
+            self.run_processes(execution, start, changesets).map_err(|error| format!("{self:?}: {error}"))?;
 
-        let mut checkpoints = vec![Checkpoint { feeds: 0, ..start.clone() }];
+        let mut checkpoints = vec![Checkpoint { changesets: 0, ..start.clone() }];
         for ends in rounds.into_values() {
-            let (first, feeds) = &ends[0];
+            let (first, changesets) = &ends[0];
             assert!(ends.len() == self.workers && ends.iter().all(|(end, _)| end.header == first.header));
             let mut partitions: Vec<_> = ends.iter().flat_map(|(end, _)| end.partitions.clone()).collect();
             partitions.sort_by_key(|partition| partition.index);
@@ -154,7 +155,7 @@ impl Setting {
             checkpoints.push(Checkpoint {
                 header: first.header.clone(),
                 partitions,
-                feeds: *feeds,
+                changesets: *changesets,
                 statistics,
             });
         }
@@ -166,17 +167,17 @@ impl Setting {
         &self,
         execution: Execution,
         start: &Checkpoint,
-        feeds: &[(Feed, Vec<Chunk>)],
+        changesets: &[(Changeset, Vec<Chunk>)],
     ) -> Result<Rounds, tessera_engine::Error> {
         let (sender, outcomes) = mpsc::channel();
         let grid = [Grid::one_column, Grid::square][self.placement as usize % 2](self.processes);
         for (process, sockets) in connect(grid, self.processes).into_iter().enumerate() {
-            let share = |(feed, chunks): &(Feed, Vec<Chunk>)| {
-                (feed.clone(), chunks.iter().skip(process).step_by(self.processes).cloned().collect())
+            let share = |(changeset, chunks): &(Changeset, Vec<Chunk>)| {
+                (changeset.clone(), chunks.iter().skip(process).step_by(self.processes).cloned().collect())
             };
             let host = Recorder {
                 start: start.clone(),
-                feeds: feeds.iter().map(share).collect(),
+                changesets: changesets.iter().map(share).collect(),
                 record: Mutex::default(),
             };
             let (execution, sender) = (execution.clone(), sender.clone());
@@ -197,9 +198,9 @@ impl Setting {
         &self,
         rules: &RuleSet,
         start: &Checkpoint,
-        feeds: &[Vec<Chunk>],
+        changesets: &[Vec<Chunk>],
     ) -> Result<Checkpoint, String> {
-        Ok(self.run(rules, start, feeds)?.pop().expect("at least the start"))
+        Ok(self.run(rules, start, changesets)?.pop().expect("at least the start"))
     }
 }
 
@@ -232,18 +233,18 @@ fn connect(grid: Grid, processes: usize) -> Vec<BTreeMap<Neighbour, TcpStream>> 
     sockets
 }
 
-/// Each worker's end of each round, with the number of feeds opened by then.
+/// Each worker's end of each round, with the number of changesets opened by then.
 type Rounds = BTreeMap<u32, Vec<(RoundEnd, usize)>>;
 
 struct Recorder {
     start: Checkpoint,
-    feeds: Vec<(Feed, Vec<Chunk>)>,
+    changesets: Vec<(Changeset, Vec<Chunk>)>,
     record: Mutex<Record>,
 }
 
 #[derive(Default)]
 struct Record {
-    feeds_opened: usize,
+    changesets_opened: usize,
     unread: Vec<Chunk>,
     rounds: Rounds,
 }
@@ -253,11 +254,11 @@ impl Host for Recorder {
         Ok(self.start.partitions[partition].segments.clone())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
-        let Some((opened, chunks)) = self.feeds.get(feed as usize) else { return Ok(None) };
+    fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
+        let Some((opened, chunks)) = self.changesets.get(changeset as usize) else { return Ok(None) };
         let mut record = self.record.lock().expect("no panic");
-        assert_eq!(record.feeds_opened, feed as usize, "feeds are opened once each, in order");
-        (record.feeds_opened, record.unread) = (feed as usize + 1, chunks.clone());
+        assert_eq!(record.changesets_opened, changeset as usize, "changesets are opened once each, in order");
+        (record.changesets_opened, record.unread) = (changeset as usize + 1, chunks.clone());
         Ok(Some(opened.clone()))
     }
 
@@ -271,8 +272,8 @@ impl Host for Recorder {
             "without an exchange, a worker could be a whole round ahead of another"
         );
         let mut record = self.record.lock().expect("no panic");
-        let feeds = record.feeds_opened;
-        record.rounds.entry(end.round).or_default().push((end, feeds));
+        let changesets = record.changesets_opened;
+        record.rounds.entry(end.round).or_default().push((end, changesets));
         Ok(())
     }
 }

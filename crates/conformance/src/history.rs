@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use tessera_engine::Feed;
+use tessera_engine::Changeset;
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 use crate::Triple;
@@ -31,8 +31,8 @@ pub struct History {
     pub batches: Vec<Batch>,
     triples: Vec<Triple>,
     graphs: Vec<Graph>,
-    /// The numbers of the batches that the feeds so far have left in the closure.
-    fed: BTreeSet<usize>,
+    /// The numbers of the batches that the changesets so far have left in the closure.
+    loaded: BTreeSet<usize>,
     rng: Rng,
 }
 
@@ -42,7 +42,7 @@ impl History {
         let subjects = triples.iter().map(|[subject, ..]| subject).filter(|subject| subject.starts_with('<'));
         let mut graphs = vec![None, Some("<g:1>".to_owned())];
         graphs.extend(subjects.take(2).cloned().map(Some));
-        Self { batches: Vec::new(), triples, graphs, fed: BTreeSet::new(), rng: Rng::with_seed(seed) }
+        Self { batches: Vec::new(), triples, graphs, loaded: BTreeSet::new(), rng: Rng::with_seed(seed) }
     }
 
     /// Saves a batch, or now and then withdraws one. Returns the batch's number.
@@ -158,34 +158,34 @@ impl History {
         dataset
     }
 
-    /// The next feed is for a closure that has nothing.
+    /// The next changeset is for a closure that has nothing.
     pub fn start_over(&mut self) {
-        self.fed.clear();
+        self.loaded.clear();
     }
 
-    /// All that has changed since the last feed, with no more batches loaded again than must be. The chunks are cut at random
+    /// All that has changed since the last changeset, with no more batches loaded again than must be. The chunks are cut at random
     /// and shuffled, each with its position.
-    pub fn feed(&mut self) -> (Feed, Vec<Chunk>) {
-        let (mut feed, mut builders) = (Feed::default(), Vec::new());
+    pub fn changeset(&mut self) -> (Changeset, Vec<Chunk>) {
+        let (mut changeset, mut builders) = (Changeset::default(), Vec::new());
         // The graphs that no batch has cleared since the last withdrawn one.
         let mut in_doubt = BTreeSet::new();
         for (number, batch) in self.batches.iter().enumerate() {
             let clearings = batch.rows.iter().filter(|row| row.0 == Action::Clear).map(|row| &row.1);
             let cleared = clearings.chain(batch.replaces.is_some().then_some(&batch.replaces));
-            let is_forgotten = self.fed.contains(&number)
+            let is_forgotten = self.loaded.contains(&number)
                 && (batch.is_withdrawn
                     || cleared.filter(|graph| in_doubt.remove(graph)).count() > 0
-                    || (!feed.forgotten.is_empty()
+                    || (!changeset.forgotten.is_empty()
                         && batch.rows.iter().any(|row| row.0 == Action::DeleteEverywhere)));
             if is_forgotten {
-                self.fed.remove(&number);
-                feed.forgotten.push(number as u64);
+                self.loaded.remove(&number);
+                changeset.forgotten.push(number as u64);
                 in_doubt.extend(self.graphs.iter().filter(|_| batch.is_withdrawn));
             }
-            if batch.is_withdrawn || !self.fed.insert(number) {
+            if batch.is_withdrawn || !self.loaded.insert(number) {
                 continue;
             }
-            feed.batches.push((builders.len() as u32, number as u64));
+            changeset.batches.push((builders.len() as u32, number as u64));
             let first = builders.push_mut(ChunkBuilder::default());
             batch.replaces.iter().for_each(|graph| first.clear(Some(graph.as_bytes())));
             for (action, graph, triple) in &batch.rows {
@@ -201,7 +201,7 @@ impl History {
         let chunk = |(position, builder): (_, ChunkBuilder)| Chunk { position, ..builder.finish() };
         let mut chunks = Vec::from_iter((0..).zip(builders).map(chunk));
         self.rng.shuffle(&mut chunks);
-        (feed, chunks)
+        (changeset, chunks)
     }
 }
 

@@ -60,7 +60,7 @@ fn with_lists_in_over_a_thousand_partitions() {
         check(
             case,
             &setting,
-            &setting.finish(&case.rule_set(), &Checkpoint::empty(1025), &[feeds(case).concat()])?,
+            &setting.finish(&case.rule_set(), &Checkpoint::empty(1025), &[changesets(case).concat()])?,
         )
     });
 }
@@ -103,7 +103,7 @@ fn a_replaced_hub_does_not_come_back_from_a_broadcast_table() {
         vec![star("_:hub", 0..400), vec![triple(["_:hub", SAME_AS, "<c:hub>"])], star("<c:0>", 400..550)];
     let (case, mut setting) = (Case { seed: 0, rules, increments }, Setting::usual(1));
     (setting.tuning.memory_bytes, setting.tuning.hub_subject_entries_min) = (Some(1 << 20), 100);
-    let closure = setting.finish(&case.rule_set(), &Checkpoint::empty(1), &feeds(&case)).unwrap();
+    let closure = setting.finish(&case.rule_set(), &Checkpoint::empty(1), &changesets(&case)).unwrap();
     check(&case, &setting, &closure).unwrap();
 }
 
@@ -120,7 +120,7 @@ fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
     let case = Case { seed: 0, rules: rules.map(String::from).into(), increments };
     let (mut small, large) = (Setting::usual(1), Setting::usual(1));
     small.tuning.memory_bytes = Some(1);
-    for checkpoint in &small.run(&case.rule_set(), &Checkpoint::empty(1), &feeds(&case)).unwrap()[1..] {
+    for checkpoint in &small.run(&case.rule_set(), &Checkpoint::empty(1), &changesets(&case)).unwrap()[1..] {
         check(&case, &large, &large.finish(&case.rule_set(), checkpoint, &[]).unwrap()).unwrap();
     }
 }
@@ -145,33 +145,34 @@ fn check_in_one_go(case: &Case) -> Result<(), String> {
     let workers = workers(&mut rng);
     let start = Checkpoint::empty(rng.usize(1..=workers * 3));
     let setting = if rng.bool() { Setting::usual(workers) } else { cramped(case, workers, &mut rng) };
-    check(case, &setting, &setting.finish(&case.rule_set(), &start, &[feeds(case).concat()])?)
+    check(case, &setting, &setting.finish(&case.rule_set(), &start, &[changesets(case).concat()])?)
 }
 
 /// Each increment is an execution of its own, with its own workers, as nights are.
 fn check_in_increments(case: &Case) -> Result<(), String> {
     let mut rng = Rng::with_seed(!case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..=12));
-    for (number, feed) in feeds(case).into_iter().enumerate() {
+    for (number, changeset) in changesets(case).into_iter().enumerate() {
         let setting = cramped(case, workers(&mut rng), &mut rng);
-        closure = setting.finish(&case.rule_set(), &closure, &[feed])?;
+        closure = setting.finish(&case.rule_set(), &closure, &[changeset])?;
         check(&Case { increments: case.increments[..=number].to_vec(), ..case.clone() }, &setting, &closure)?;
     }
     Ok(())
 }
 
-/// The increments are feeds of one run, which loses its workers twice. The result is then doubted.
+/// The increments are changesets of one run, which loses its workers twice. The result is then doubted.
 fn check_resumed(case: &Case) -> Result<(), String> {
     let mut rng = Rng::with_seed(!case.seed);
-    let (rules, mut feeds) = (case.rule_set(), feeds(case));
+    let (rules, mut changesets) = (case.rule_set(), changesets(case));
     let mut checkpoint = Checkpoint::empty(rng.usize(1..=12));
     for _ in 0..2 {
-        let mut checkpoints = cramped(case, workers(&mut rng), &mut rng).run(&rules, &checkpoint, &feeds)?;
+        let mut checkpoints =
+            cramped(case, workers(&mut rng), &mut rng).run(&rules, &checkpoint, &changesets)?;
         checkpoint = checkpoints.swap_remove((rng.f64() * checkpoints.len() as f64) as usize);
-        feeds.drain(..checkpoint.feeds);
+        changesets.drain(..checkpoint.changesets);
     }
     let setting = cramped(case, workers(&mut rng), &mut rng);
-    let closure = setting.finish(&rules, &checkpoint, &feeds)?;
+    let closure = setting.finish(&rules, &checkpoint, &changesets)?;
     check(case, &setting, &closure)?;
 
     // With every rule unsettled, the first round applies all of them to all triples.
@@ -188,6 +189,6 @@ fn check_with_a_chain(case: &Case) -> Result<(), String> {
     [check_in_increments, check_resumed][case.seed as usize % 2](&with_a_chain(case))
 }
 
-fn feeds(case: &Case) -> Vec<Vec<Chunk>> {
+fn changesets(case: &Case) -> Vec<Vec<Chunk>> {
     case.increments.iter().map(|triples| triples.chunks(7).map(chunk).collect()).collect()
 }

@@ -67,15 +67,15 @@ fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
             closure.header = Header::empty(closure.partitions.len());
         }
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
-        let mut feeds = vec![history.feed()];
+        let mut changesets = vec![history.changeset()];
         let setting = loop {
             let mut setting = cramped(case, workers(&mut rng), &mut rng);
             setting.tuning.deletion_work_max = f64::INFINITY;
-            let mut checkpoints = setting.run_feeds(&rules, &closure, &feeds)?;
+            let mut checkpoints = setting.run_changesets(&rules, &closure, &changesets)?;
             let last = checkpoints.len() - 1;
             let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
             closure = checkpoints.swap_remove(kept);
-            feeds.drain(..closure.feeds);
+            changesets.drain(..closure.changesets);
             if kept == last {
                 break setting;
             }
@@ -242,7 +242,8 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
         let mut closure = Checkpoint::empty(3);
         for night in 0..25 {
             (0..rng.usize(1..5)).for_each(|_| history.harder_step());
-            closure = setting.run_feeds(&rules, &closure, &[history.feed()]).unwrap().pop().unwrap();
+            closure =
+                setting.run_changesets(&rules, &closure, &[history.changeset()]).unwrap().pop().unwrap();
             merge_some_segments(&mut closure, &mut rng);
             assert_eq!(dataset(&closure), history.replay(), "seed {seed}, night {night}");
         }
@@ -267,7 +268,7 @@ fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
     (setting.tuning.memory_bytes, setting.tuning.wave_bytes) = (Some(1 << 20), 1 << 16);
     let triple = |number: u32| ["<e:s>".to_owned(), "<e:p>".to_owned(), format!("<e:{number}>")];
     let graph = |number: u32| Some(format!("<g:{number}>"));
-    let feed = |rows: &mut dyn Iterator<Item = (Action, Option<String>, [String; 3])>| {
+    let changeset = |rows: &mut dyn Iterator<Item = (Action, Option<String>, [String; 3])>| {
         let mut chunk = ChunkBuilder::default();
         for (action, graph, triple) in rows {
             let graph = graph.as_deref().map(str::as_bytes);
@@ -282,7 +283,7 @@ fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
     let copies = |action| (2..3_000).map(move |number| (action, graph(number), triple(0)));
 
     let first = setting
-        .finish(&rules, &Checkpoint::empty(4), &feed(&mut giant().chain(copies(Action::Add))))
+        .finish(&rules, &Checkpoint::empty(4), &changeset(&mut giant().chain(copies(Action::Add))))
         .unwrap();
     assert!(
         first.partitions.iter().all(|it| (27_000..36_000).contains(&it.quads().within(Span::ALL).count()))
@@ -292,7 +293,7 @@ fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
         .into_iter()
         .chain(giant())
         .chain(copies(Action::Clear));
-    let second = setting.finish(&rules, &first, &feed(&mut { again })).unwrap();
+    let second = setting.finish(&rules, &first, &changeset(&mut { again })).unwrap();
     let written = second
         .partitions
         .iter()

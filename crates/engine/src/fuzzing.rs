@@ -1,12 +1,11 @@
 //! Lets a fuzzer at what one process of the dataflow sends another.
 
+use tessera_store::{Entry, Id};
+
 use crate::{
-    broadcast::UPDATES,
-    candidates::{CANDIDATES, PRODUCTS},
-    cardinalities::COUNTS,
-    exchange::{Channel, Packet, Payload},
-    join::ROWS,
-    numbering::TERMS,
+    dataflow::{Channel, Packet, Payload},
+    operators::{PRODUCTS, ROWS},
+    state::{Count, Update},
 };
 
 /// The part of a message that is ours; timely puts a header before it.
@@ -21,12 +20,12 @@ impl Envelopes {
         }
         for (channel, bytes) in self.0.into_encoded() {
             match channel % 6 {
-                0 => decode(CANDIDATES, &bytes),
+                0 => drop(Vec::<Entry>::decode(&bytes)),
                 1 => decode(PRODUCTS, &bytes),
                 2 => decode(ROWS, &bytes),
-                3 => decode(UPDATES, &bytes),
-                4 => decode(COUNTS, &bytes),
-                _ => decode(TERMS, &bytes),
+                3 => drop(Vec::<Update>::decode(&bytes)),
+                4 => drop(Vec::<(Id, Count)>::decode(&bytes)),
+                _ => drop(Vec::<u8>::decode(&bytes)),
             }
         }
     }

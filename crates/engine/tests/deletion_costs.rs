@@ -29,12 +29,12 @@ fn fingerprint(closure: StoredClosure) -> String {
     closure.fingerprint(&closure.all_partitions(), 2).unwrap().to_string()
 }
 
-/// Builds the closure of the `input`, deletes the triples that are `doomed`, and holds the outcome against a rebuild.
-fn delete(rules: &[RuleFile], input: Vec<Chunk>, mut doomed: impl FnMut([&[u8]; 3]) -> bool) -> Outcome {
+/// Builds the closure of the `input`, deletes the triples that `is_deleted` picks, and holds the outcome against a rebuild.
+fn delete(rules: &[RuleFile], input: Vec<Chunk>, mut is_deleted: impl FnMut([&[u8]; 3]) -> bool) -> Outcome {
     let (rules, [mut patch, mut rest]) =
         (RuleSet::parse(rules).unwrap(), [(); 2].map(|()| ChunkBuilder::default()));
     for triple in input.iter().flat_map(Chunk::iter) {
-        match doomed(triple) {
+        match is_deleted(triple) {
             true => patch.push(Action::Delete, None, triple),
             false => rest.push(Action::Add, None, triple),
         }

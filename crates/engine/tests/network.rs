@@ -13,7 +13,7 @@ use std::{
 
 use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{
-    Execution, Feed, Grid, Header, Hop, Host, HostError, Peers, RoundEnd, StoredClosure, Tuning, run,
+    Changeset, Execution, Grid, Header, Hop, Host, HostError, Peers, RoundEnd, StoredClosure, Tuning, run,
 };
 use tessera_rdf::Chunk;
 use tessera_store::Segment;
@@ -32,8 +32,8 @@ impl Host for Process<'_> {
         Ok(Vec::new())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
-        Ok((feed == 0).then(|| Feed::of_one_batch(1)))
+    fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
+        Ok((changeset == 0).then(|| Changeset::of_one_batch(1)))
     }
 
     fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
@@ -138,7 +138,7 @@ impl Host for Failing {
         Err("the real cause".into())
     }
 
-    fn open_feed(&self, _: u32) -> Result<Option<Feed>, HostError> {
+    fn open_changeset(&self, _: u32) -> Result<Option<Changeset>, HostError> {
         unreachable!()
     }
 

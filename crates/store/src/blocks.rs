@@ -36,12 +36,12 @@ pub(crate) struct ReadAhead {
 
 /// An open file that knows its name.
 #[derive(Debug)]
-pub(crate) struct Source {
+pub(crate) struct OpenFile {
     pub file: File,
     pub path: PathBuf,
 }
 
-impl Source {
+impl OpenFile {
     fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
         let path = directory.to_owned();
         match disk::watched(|| tempfile::tempfile_in(directory)) {
@@ -71,12 +71,12 @@ impl Source {
 }
 
 #[derive(Clone, Debug)]
-enum Place {
+enum Backing {
     Memory(Vec<u8>),
-    File { source: Arc<Source>, offset: u64 },
+    File { source: Arc<OpenFile>, offset: u64 },
 }
 
-impl Default for Place {
+impl Default for Backing {
     fn default() -> Self {
         Self::Memory(Vec::new())
     }
@@ -88,7 +88,7 @@ pub struct Blocks {
     /// Where each block ends, and its checksum.
     ends: Vec<(u64, u32)>,
     #[serde(skip)]
-    place: Place,
+    place: Backing,
     #[serde(skip)]
     cache: OnceLock<Arc<Cache>>,
 }
@@ -96,13 +96,13 @@ pub struct Blocks {
 impl Blocks {
     /// None yet, with room for `bytes`.
     pub(crate) fn with_capacity(bytes: usize) -> Self {
-        Self { place: Place::Memory(Vec::with_capacity(bytes)), ..Self::default() }
+        Self { place: Backing::Memory(Vec::with_capacity(bytes)), ..Self::default() }
     }
 
     /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
     pub fn new(scratch: Option<&Path>) -> Self {
-        let in_file = |directory| Source::nameless(directory).unwrap_or_else(|error| error.raise());
-        let place = scratch.map(in_file).map(|source| Place::File { source, offset: 0 });
+        let in_file = |directory| OpenFile::nameless(directory).unwrap_or_else(|error| error.raise());
+        let place = scratch.map(in_file).map(|source| Backing::File { source, offset: 0 });
         Self { place: place.unwrap_or_default(), ..Self::default() }
     }
 
@@ -110,8 +110,8 @@ impl Blocks {
     pub fn push(&mut self, block: &[u8]) {
         let start = self.bytes();
         match &mut self.place {
-            Place::Memory(bytes) => bytes.extend_from_slice(block),
-            Place::File { source, offset } => {
+            Backing::Memory(bytes) => bytes.extend_from_slice(block),
+            Backing::File { source, offset } => {
                 disk::watched(|| source.file.write_all_at(block, *offset + start))
                     .unwrap_or_else(|e| source.failed(e).raise())
             }
@@ -121,7 +121,7 @@ impl Blocks {
 
     /// Gives back the room that was kept for more.
     pub fn shrink_to_fit(&mut self) {
-        if let Place::Memory(bytes) = &mut self.place {
+        if let Backing::Memory(bytes) = &mut self.place {
             bytes.shrink_to_fit();
         }
     }
@@ -134,7 +134,7 @@ impl Blocks {
     /// The same for a reader that keeps `ahead` between calls.
     #[inline]
     pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> Cow<'a, [u8]> {
-        if let Place::Memory(bytes) = &self.place {
+        if let Backing::Memory(bytes) = &self.place {
             return Cow::Borrowed(self.within(bytes, 0, index));
         }
         let cached = |cache: &'a Arc<Cache>| cache.get(index, |it| self.bytes_of(it), |it| self.read(it));
@@ -163,7 +163,7 @@ impl Blocks {
     }
 
     fn read_unchecked(&self, blocks: Range<usize>, bytes: &mut Vec<u8>) {
-        let Place::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
+        let Backing::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
         bytes.resize(self.bytes_of(blocks.clone()) as usize, 0);
         let outcome = disk::read_into(&source.file, offset + self.start(blocks.start), bytes);
         outcome.unwrap_or_else(|error| source.unreadable(error).raise());
@@ -200,8 +200,8 @@ impl Blocks {
     /// Reports a block that is damaged, or makes no sense.
     pub(crate) fn refuse(&self, problem: &'static str) -> ! {
         match &self.place {
-            Place::Memory(_) => panic!("{problem}"),
-            Place::File { source, .. } => source.corrupt(problem).raise(),
+            Backing::Memory(_) => panic!("{problem}"),
+            Backing::File { source, .. } => source.corrupt(problem).raise(),
         }
     }
 
@@ -217,7 +217,7 @@ impl Blocks {
 
     /// How much [`Blocks::spill`] would free.
     pub fn memory_bytes(&self) -> u64 {
-        if matches!(self.place, Place::Memory(_)) { self.bytes() } else { 0 }
+        if matches!(self.place, Backing::Memory(_)) { self.bytes() } else { 0 }
     }
 
     /// Whether the blocks follow one another, as they do unless the table of contents is forged.
@@ -227,12 +227,12 @@ impl Blocks {
 
     pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         match &self.place {
-            Place::Memory(bytes) => {
+            Backing::Memory(bytes) => {
                 // From here on another checksum takes over, which must not vouch for a bit that flipped in memory.
                 assert!(self.are_sound(), "a block in memory fails its checksum");
                 out.write_all(bytes)
             }
-            Place::File { .. } => (0..self.len()).step_by(BLOCKS_AT_ONCE).try_for_each(|first| {
+            Backing::File { .. } => (0..self.len()).step_by(BLOCKS_AT_ONCE).try_for_each(|first| {
                 out.write_all(&self.read(first..self.len().min(first + BLOCKS_AT_ONCE)))
             }),
         }
@@ -243,14 +243,14 @@ impl Blocks {
     }
 
     /// Says that the blocks are in `source`, from `offset` on.
-    pub(crate) fn attach(&mut self, source: Arc<Source>, offset: u64) {
-        self.place = Place::File { source, offset };
+    pub(crate) fn attach(&mut self, source: Arc<OpenFile>, offset: u64) {
+        self.place = Backing::File { source, offset };
     }
 
     /// Moves the blocks to a nameless file in `directory`.
     pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
         if self.memory_bytes() > 0 {
-            let source = Source::nameless(directory)?;
+            let source = OpenFile::nameless(directory)?;
             self.write_to(&mut disk::Watched(&source.file)).map_err(|error| source.failed(error))?;
             self.attach(source, 0);
         }

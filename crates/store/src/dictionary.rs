@@ -143,14 +143,18 @@ impl Dictionary {
     }
 
     /// Calls `take` with each of the `wanted` and its text. They must be sorted, and this dictionary's.
-    pub(crate) fn visit(&self, wanted: &[Wanted], take: &mut impl FnMut(Wanted, &[u8])) {
+    pub(crate) fn visit(&self, wanted: &[WantedTerm], take: &mut impl FnMut(WantedTerm, &[u8])) {
         if self.try_to_visit(wanted, take).is_none() {
             self.text.refuse("a block of text does not unpack, or lacks a term");
         }
     }
 
-    fn try_to_visit(&self, mut wanted: &[Wanted], take: &mut impl FnMut(Wanted, &[u8])) -> Option<()> {
-        let block_of = |wanted: &Wanted| self.firsts.partition_point(|&first| first <= wanted.0) - 1;
+    fn try_to_visit(
+        &self,
+        mut wanted: &[WantedTerm],
+        take: &mut impl FnMut(WantedTerm, &[u8]),
+    ) -> Option<()> {
+        let block_of = |wanted: &WantedTerm| self.firsts.partition_point(|&first| first <= wanted.0) - 1;
         let (mut ahead, mut text) = (ReadAhead::default(), Vec::new());
         while let Some(next) = wanted.first() {
             let later = self.tables.partition_point(|&table| table <= block_of(next));
@@ -178,7 +182,7 @@ impl Dictionary {
 }
 
 /// The sequence number of a term, and its position in the caller's list.
-pub(crate) type Wanted = (u32, usize);
+pub(crate) type WantedTerm = (u32, usize);
 
 /// Adds to a `block` the length of a term that comes in two `parts`, and those.
 fn append(parts: [&[u8]; 2], block: &mut Vec<u8>) {

@@ -6,7 +6,7 @@ use tessera_rdf::{Kind, Terms};
 
 use crate::{
     Dictionary, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
-    dictionary::{Wanted, index_hash},
+    dictionary::{WantedTerm, index_hash},
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -144,7 +144,7 @@ impl Partition {
     }
 
     /// Reads each block of text once, however many of the `wanted` lie in it.
-    fn visit_terms(&self, mut wanted: Vec<Wanted>, mut take: impl FnMut(Wanted, &[u8])) {
+    fn visit_terms(&self, mut wanted: Vec<WantedTerm>, mut take: impl FnMut(WantedTerm, &[u8])) {
         wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
         let (dictionaries, mut wanted) =
             (self.segments.iter().map(|segment| &segment.dictionary), &wanted[..]);

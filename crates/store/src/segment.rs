@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
-    blocks::{Blocks, Source},
+    blocks::{Blocks, OpenFile},
     guarded,
     run::births,
 };
@@ -119,7 +119,7 @@ impl Segment {
 
     /// The segment in the first `file_bytes` of `file`, which errors call `path`.
     pub fn from_file(file: File, path: &Path, file_bytes: u64) -> Result<Self, Error> {
-        let source = Arc::new(Source { file, path: path.to_owned() });
+        let source = Arc::new(OpenFile { file, path: path.to_owned() });
         let before =
             |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
 

@@ -242,7 +242,7 @@ impl RetryState {
 /// could only fail, and might discard a checkpoint whose holders will return.
 fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
     let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it));
-    let batches = catalog.feed_for(&held.cloned().unwrap_or_default()).batches;
+    let batches = catalog.changeset_for(&held.cloned().unwrap_or_default()).batches;
     let mut chunks = batches.iter().flat_map(|batch| catalog.chunks_to_load(batch));
     chunks.all(|chunk| catalog.files[&chunk.file].holders.iter().any(|holder| catalog.is_up(*holder)))
 }

@@ -11,9 +11,9 @@ pub struct Saved {
     pub member: NodeId,
     /// The round.
     pub round: u32,
-    /// How many of the attempt's feeds it includes.
-    pub feeds_taken: u32,
-    /// Whether nothing is left to derive from those feeds.
+    /// How many of the attempt's changesets it includes.
+    pub changesets_taken: u32,
+    /// Whether nothing is left to derive from those changesets.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
     pub header: Patch,
@@ -25,23 +25,24 @@ pub struct Saved {
 
 impl Saved {
     pub(super) fn agrees_with(&self, other: &Self) -> bool {
-        (self.feeds_taken, self.fixpoint, &self.header) == (other.feeds_taken, other.fixpoint, &other.header)
+        (self.changesets_taken, self.fixpoint, &self.header)
+            == (other.changesets_taken, other.fixpoint, &other.header)
     }
 }
 
-/// What a member gets of a feed.
+/// What a member gets of a changeset.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Share {
-    /// There is such a feed.
+    /// There is such a changeset.
     Chunks {
-        /// The chunks to load, which may be none, each with its position in the feed.
+        /// The chunks to load, which may be none, each with its position in the changeset.
         chunks: Vec<(u32, FileId)>,
-        /// For each batch of the feed, the position of its first chunk and its sequence number.
+        /// For each batch of the changeset, the position of its first chunk and its sequence number.
         batches: Vec<(u32, u64)>,
         /// The sequence numbers of the batches whose changes are to be forgotten first.
         forgotten: Vec<u64>,
     },
-    /// The attempt has had its last feed.
+    /// The attempt has had its last changeset.
     Finished,
 }
 
@@ -54,7 +55,7 @@ pub enum Fault {
     Disk(NodeId, String),
     Lacks(String),
     Crashed(String),
-    /// Its feed has taken a triple from its last graph.
+    /// Its changeset has taken a triple from its last graph.
     NeedsRebuild,
     /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
     Stopped(String),

@@ -1,4 +1,4 @@
-//! Which member loads which chunk of a feed.
+//! Which member loads which chunk of a changeset.
 //!
 //! Loading ends when the last member is done, and fetching a chunk costs less than loading it. So balance
 //! comes first, and a chunk is read from a local copy where that costs no balance.
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use crate::policy::{PARTITIONS_PER_WORKER, capacities};
 use crate::{Catalog, FileId, NodeId, planted};
 
-/// The chunks of each member, with their positions in the feed.
+/// The chunks of each member, with their positions in the changeset.
 pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.

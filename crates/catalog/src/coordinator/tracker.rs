@@ -13,7 +13,7 @@ use super::avoided::AvoidedNodes;
 use super::runaway::{self, DiskUse};
 use super::shares::{ChunkShares, share_out};
 use super::{Fault, LOOK_EVERY, Observation, Saved, Share, Step};
-use crate::{Attempt, Catalog, Checkpoint, Command, Feed, JobId, NodeId, Refusal, planted};
+use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
 const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -29,8 +29,8 @@ pub struct AttemptTracker {
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// The lines of the canonical form, if the last checkpoint is a fixpoint.
     lines: u64,
-    /// A feed is shared out once, so every chunk goes to exactly one member. With it, where each batch starts, and its sequence number.
-    feeds: BTreeMap<u32, (ChunkShares, Vec<(u32, u64)>)>,
+    /// A changeset is shared out once, so every chunk goes to exactly one member. With it, where each batch starts, and its sequence number.
+    changesets: BTreeMap<u32, (ChunkShares, Vec<(u32, u64)>)>,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
     failing_since: Option<Instant>,
@@ -52,7 +52,7 @@ impl AttemptTracker {
             members: attempt.participants.clone(),
             waiting: BTreeMap::new(),
             lines: 0,
-            feeds: BTreeMap::new(),
+            changesets: BTreeMap::new(),
             faults: Vec::new(),
             disks: BTreeMap::new(),
             failing_since: None,
@@ -87,14 +87,14 @@ impl AttemptTracker {
             .get_or_insert(Ending { reason: refusal.to_string(), is_explained: refusal.retry_may_help() });
     }
 
-    /// A member's share of a feed. `None` until `catalog` shows what [`Command::NextFeed`] has decided about it.
-    pub fn share(&mut self, catalog: &Catalog, member: NodeId, feed: u32) -> Option<Share> {
+    /// A member's share of a changeset. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
+    pub fn share(&mut self, catalog: &Catalog, member: NodeId, changeset: u32) -> Option<Share> {
         let attempt = catalog.attempt().filter(|attempt| attempt.id == self.attempt)?;
-        let Some(Feed { batches, forgotten }) = attempt.feeds.get(feed as usize) else {
+        let Some(Changeset { batches, forgotten }) = attempt.changesets.get(changeset as usize) else {
             return attempt.sealed.then_some(Share::Finished);
         };
         if planted("shared-out-anew") {
-            self.feeds.clear();
+            self.changesets.clear();
         }
         let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
         let start = |id: &String| {
@@ -102,7 +102,7 @@ impl AttemptTracker {
             (std::mem::replace(&mut next, end), sequence(id))
         };
         let share = || (share_out(catalog, &self.members, batches), batches.iter().map(start).collect());
-        let (shares, starts) = self.feeds.entry(feed).or_insert_with(share);
+        let (shares, starts) = self.changesets.entry(changeset).or_insert_with(share);
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
             batches: starts.clone(),
@@ -148,7 +148,8 @@ impl AttemptTracker {
             return Ok(Step::Propose(Command::Checkpoint { attempt, checkpoint }));
         }
         let closure = catalog.checkpointed();
-        let is_finished = open.sealed && open.feeds_taken as usize == open.feeds.len() && closure.fixpoint;
+        let is_finished =
+            open.sealed && open.changesets_taken as usize == open.changesets.len() && closure.fixpoint;
         // The catalog refuses the publication if the copies are still not there.
         if is_finished
             && (catalog.partition_short_of_copies(closure).is_none()
@@ -189,7 +190,7 @@ impl AttemptTracker {
         Ok(Some(Checkpoint {
             number: open.checkpoints,
             round,
-            feeds_taken: first.feeds_taken,
+            changesets_taken: first.changesets_taken,
             fixpoint: first.fixpoint,
             header: first.header.clone(),
             changes: reports.values().flat_map(|report| report.changes.clone()).collect(),

@@ -25,7 +25,7 @@ pub async fn take_part(world: World) {
                 members: attempt.participants.clone(),
                 lists: start.checkpointed().partitions.clone(),
                 round: start.next_round(),
-                feeds_taken: 0,
+                changesets_taken: 0,
                 files_made: 0,
                 forgotten: Vec::new(),
                 start,
@@ -42,7 +42,7 @@ struct Members {
     start: Catalog,
     lists: Vec<Vec<FileId>>,
     round: u32,
-    feeds_taken: u32,
+    changesets_taken: u32,
     files_made: u64,
     /// The batches whose facts the next round takes out.
     forgotten: Vec<String>,
@@ -73,12 +73,12 @@ impl Members {
             delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
             self.lists.iter_mut().for_each(Vec::clear);
         }
-        while let Some((chunks, forgotten)) = self.next_feed().await {
+        while let Some((chunks, forgotten)) = self.next_changeset().await {
             let catalog = world.catalog();
             let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
             self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
-            let is_first = self.feeds_taken == 0 && (is_new || facts.is_empty());
+            let is_first = self.changesets_taken == 0 && (is_new || facts.is_empty());
             for chunk in chunks {
                 read(chunk)?;
                 let catalog = world.catalog();
@@ -106,7 +106,7 @@ impl Members {
                     depth: 0,
                 }));
             }
-            self.feeds_taken += 1;
+            self.changesets_taken += 1;
             while !self.round(&delta).await {
                 delta = delta.iter().filter_map(deeper).collect();
             }
@@ -128,10 +128,10 @@ impl Members {
     }
 
     /// The chunks in all the members' shares, for which each asks in its own time, and the batches to forget.
-    async fn next_feed(&self) -> Option<(Vec<FileId>, Vec<u64>)> {
+    async fn next_changeset(&self) -> Option<(Vec<FileId>, Vec<u64>)> {
         let (mut chunks, mut to_forget) = (Vec::new(), Vec::new());
         for member in &self.members {
-            match share(&self.world, self.id, *member, self.feeds_taken).await? {
+            match share(&self.world, self.id, *member, self.changesets_taken).await? {
                 Share::Chunks { chunks: share, forgotten, .. } => {
                     chunks.extend(share.into_iter().map(|(_, file)| file));
                     to_forget = forgotten;
@@ -156,7 +156,7 @@ impl Members {
             let saved = Saved {
                 member,
                 round: self.round,
-                feeds_taken: self.feeds_taken,
+                changesets_taken: self.changesets_taken,
                 fixpoint: new.is_empty(),
                 header: Patch::between(&[], b"header"),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),

@@ -76,11 +76,13 @@ pub async fn ask<T>(
     }
 }
 
-pub async fn share(world: &World, attempt: JobId, member: NodeId, feed: u32) -> Option<Share> {
+pub async fn share(world: &World, attempt: JobId, member: NodeId, changeset: u32) -> Option<Share> {
     loop {
-        if let Some(share) = ask(world, attempt, |tracker, view| tracker.share(view, member, feed)).await? {
+        if let Some(share) =
+            ask(world, attempt, |tracker, view| tracker.share(view, member, changeset)).await?
+        {
             return Some(share);
         }
-        world.propose(Command::NextFeed { attempt, feed }).await;
+        world.propose(Command::NextChangeset { attempt, changeset }).await;
     }
 }

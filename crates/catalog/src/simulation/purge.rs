@@ -20,7 +20,7 @@ pub struct Purges {
     /// The job of the last rewrite that was recorded.
     rewritten_by: JobId,
     /// What the purge of each version had to erase.
-    doomed: BTreeMap<u64, BTreeSet<FileId>>,
+    to_erase: BTreeMap<u64, BTreeSet<FileId>>,
 }
 
 pub async fn request(world: World) {
@@ -90,19 +90,19 @@ pub fn check_command(
 fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> {
     let (now, version) = (&state.catalog, state.catalog.latest().version);
     ensure(now.closures.keys().eq([&version]), "erased", || format!("a version before {version} is kept"))?;
-    let mut doomed = BTreeSet::from_iter(state.contents.keys().copied());
-    doomed.retain(|id| id.job < state.purges.rewritten_by);
+    let mut to_erase = BTreeSet::from_iter(state.contents.keys().copied());
+    to_erase.retain(|id| id.job < state.purges.rewritten_by);
     for (id, is_withdrawn) in &state.purges.is_withdrawn {
         let (old, new) = (&before.batches[id], &now.batches[id]);
         ensure(old.acknowledgement(id) == new.acknowledgement(id), "saved", || format!("{id} has changed"))?;
         if *is_withdrawn || (old.source.kind == BatchKind::Patch && old.purged_in().is_none()) {
-            doomed.extend(old.chunks.iter().map(|chunk| chunk.file));
+            to_erase.extend(old.chunks.iter().map(|chunk| chunk.file));
         }
         let files = Vec::from_iter(new.chunks.iter().map(|chunk| chunk.file));
         let is_safe = !files.is_empty() && machines_with(state, &files) >= 3;
         ensure(*is_withdrawn || is_safe, "remains", || format!("{id} is short of copies"))?;
     }
-    state.purges.doomed.insert(version, doomed);
+    state.purges.to_erase.insert(version, to_erase);
     Ok(())
 }
 
@@ -113,10 +113,10 @@ fn check_erased(state: &State) -> Result<(), Broken> {
     let is_done = |version: u64| {
         !catalog.reports.values().any(|it| it.state == RunState::Erasing && it.version == version)
     };
-    for (version, doomed) in state.purges.doomed.iter().filter(|(version, _)| is_done(**version)) {
+    for (version, to_erase) in state.purges.to_erase.iter().filter(|(version, _)| is_done(**version)) {
         for (node, member) in catalog.nodes.iter().filter(|(node, _)| catalog.is_up(**node)) {
             let computer = &state.computers[node.0 as usize];
-            let is_clean = computer.profile != member.profile || computer.files.is_disjoint(doomed);
+            let is_clean = computer.profile != member.profile || computer.files.is_disjoint(to_erase);
             ensure(is_clean, "erased", || format!("node {node} has a file from before version {version}"))?;
         }
     }

@@ -200,8 +200,8 @@ impl World {
                 (&mut command, state.catalog.attempt())
             && checkpoint.changes.is_empty()
         {
-            (*attempt, checkpoint.number, checkpoint.feeds_taken) =
-                (open.id, open.checkpoints, open.feeds.len() as u32);
+            (*attempt, checkpoint.number, checkpoint.changesets_taken) =
+                (open.id, open.checkpoints, open.changesets.len() as u32);
             let (attempt, checkpoint) = (*attempt, checkpoint.clone());
             state.catalog.apply(&Command::Checkpoint { attempt, checkpoint })?;
             command = Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 };

@@ -197,9 +197,9 @@ impl Cluster {
         let placement = Placement { homes: vec![node.status().voters] };
         let start = Command::StartAttempt { term, run, placement, afresh: true, at_ms: 0 };
         let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };
-        let checkpoint = Checkpoint { feeds_taken: 1, fixpoint: true, ..Checkpoint::default() };
+        let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, ..Checkpoint::default() };
         for command in [
-            Command::NextFeed { attempt, feed: 0 },
+            Command::NextChangeset { attempt, changeset: 0 },
             Command::Checkpoint { attempt, checkpoint },
             Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 },
         ] {

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use tessera_store::{Id, Span};
 
 use crate::{
-    components::{Link, Links},
-    exchange::{Exchange, Item},
-    leapfrog::for_each_key,
+    algorithms::for_each_key,
+    dataflow::{Exchange, Item},
+    execution::Statistics,
+    operators::{Link, Links},
     plan::Functional,
-    statistics::Statistics,
-    store::Store,
+    state::Store,
 };
 
 /// Tells `term` the value that an equal term has under one of the functional predicates.

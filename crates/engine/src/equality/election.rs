@@ -11,12 +11,11 @@ use tessera_store::{Id, Order, Span};
 
 use super::Replacements;
 use crate::{
-    cardinalities::Cardinalities,
-    components::{self, Known, Link, Links, union_find},
-    exchange::{Channel, Exchange, Item, Outbox},
-    leapfrog::for_each_key,
+    algorithms::for_each_key,
+    dataflow::{Channel, Exchange, Item, Outbox},
+    operators::{Known, Link, Links, components, union_find},
     plan::Constants,
-    store::Store,
+    state::{Cardinalities, Store},
 };
 
 /// A term, and the one that replaces it.

@@ -7,6 +7,7 @@
 
 mod congruence;
 mod election;
+pub(crate) mod equivalence;
 mod rewrite;
 
 use hashbrown::HashMap;
@@ -15,14 +16,11 @@ use tessera_store::{Id, Order, Span};
 use self::election::Election;
 pub(crate) use self::{congruence::follow, rewrite::for_each_live};
 use crate::{
-    candidates::Candidates,
-    cardinalities::Cardinalities,
-    components::{Known, Links},
-    exchange::Exchange,
-    insert::link,
+    dataflow::Exchange,
+    execution::Statistics,
+    operators::{Candidates, Known, Links, link},
     plan::Constants,
-    statistics::Statistics,
-    store::{Age, Store},
+    state::{Age, Cardinalities, Store},
 };
 
 /// Each term that stops being a representative, and the one that replaces it.

@@ -7,11 +7,11 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use super::Replacements;
 use crate::{
-    candidates::{CandidateOutbox, Candidates},
-    exchange::{Address, Channel, Exchange, Inbox, Outbox},
-    leapfrog::find_keys,
-    statistics::Statistics,
-    store::Store,
+    algorithms::find_keys,
+    dataflow::{Address, Channel, Exchange, Inbox, Outbox},
+    execution::Statistics,
+    operators::{CandidateOutbox, Candidates},
+    state::Store,
 };
 
 /// Stored triples whose object is no longer a representative.

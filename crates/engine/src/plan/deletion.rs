@@ -1,4 +1,4 @@
-//! The joins of a [deletion](crate::deletion). Each starts from triples that it is [given](Age::Given), and is planned like any
+//! The joins of a [deletion](crate::maintain::deletion). Each starts from triples that it is [given](Age::Given), and is planned like any
 //! other.
 
 use std::{ops::Range, rc::Rc};
@@ -12,7 +12,7 @@ use super::{
     table::{self, Row},
     template::{Atom, Condition, Shape, Template},
 };
-use crate::{broadcast::Broadcast, cardinalities::Cardinalities, store::Age};
+use crate::state::{Age, Broadcast, Cardinalities};
 
 /// Instances, each with the atoms that are matched against the given triples. The [upper layer](super::upper) makes its own.
 #[derive(Default)]

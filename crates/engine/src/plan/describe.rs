@@ -10,7 +10,7 @@ use super::{
     order::{Access, JoinOrder, Operation},
     template::{Atom, Predicate},
 };
-use crate::store::Age;
+use crate::state::Age;
 
 pub(super) fn describe(
     rules: &RuleSet,

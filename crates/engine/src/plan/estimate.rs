@@ -5,10 +5,7 @@ use std::cmp::Reverse;
 use tessera_store::{Id, Order};
 
 use super::instance::{DeltaRule, Instance, Source};
-use crate::{
-    cardinalities::Cardinalities,
-    degrees::{Degrees, Question},
-};
+use crate::state::{Cardinalities, Degrees, Question};
 
 /// Of an atom with many predicates, only the largest are sampled.
 const SAMPLED_PREDICATES_MAX: usize = 16;

@@ -9,10 +9,7 @@ use super::{
     table::{Index, Row},
     template::{Register, Template},
 };
-use crate::{
-    cardinalities::{Cardinalities, Count},
-    store::Age,
-};
+use crate::state::{Age, Cardinalities, Count};
 
 /// Where a register gets its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +27,7 @@ pub(super) enum Strategy {
     Plain,
     /// The first atom needs only [`DIRECT`](tessera_store::Flags::DIRECT) triples, and the head's are not.
     Linear,
-    /// The same for transitivity, which may also [double its paths](crate::join::Doubling).
+    /// The same for transitivity, which may also [double its paths](crate::operators::join::Doubling).
     Transitive,
 }
 

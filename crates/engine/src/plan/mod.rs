@@ -27,7 +27,7 @@ pub(crate) use self::{
     constants::Constants,
     deletion::GivenJoins,
     planner::{Planner, Task, questions_for},
-    program::{Functional, Program},
+    program::{Equivalence, Functional, Program},
     steps::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
         Reduction, RowLayout, Side, Step, Take, Trigger, Visit,

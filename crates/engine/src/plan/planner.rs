@@ -20,11 +20,8 @@ use super::{
     steps::Plan,
 };
 use crate::{
-    broadcast::{Keys, Selection},
-    cardinalities::Cardinalities,
-    degrees::{Degrees, Question},
     execution::Execution,
-    store::Age,
+    state::{Age, Cardinalities, Degrees, Keys, Question, Selection},
 };
 
 /// A plan is made anew when an atom has this many times more triples, or fewer.

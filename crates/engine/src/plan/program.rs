@@ -20,11 +20,7 @@ use super::{
     table::{self, Row, Table},
     template::{Shape, Template, templates},
 };
-use crate::{
-    broadcast::{Broadcast, Keys, Selection},
-    cardinalities::Cardinalities,
-    equivalence::Equivalence,
-};
+use crate::state::{Broadcast, Cardinalities, Keys, Selection};
 
 /// How many rows a table may have beyond a few for each of its schema's triples.
 const SPARE_ROWS: usize = 1 << 14;
@@ -39,6 +35,16 @@ pub(crate) struct Functional {
     pub order: Order,
     /// The rule that says so.
     pub rule: usize,
+}
+
+/// A predicate that is symmetric and transitive.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Equivalence {
+    pub predicate: Id,
+    /// The rule that makes it transitive, which is credited with the pairs.
+    pub rule: usize,
+    /// Whether the triples before the delta are closed. If not, they are links too.
+    pub was_closed: bool,
 }
 
 /// A template, and what the schema and equality have made of it.

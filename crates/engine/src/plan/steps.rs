@@ -24,7 +24,7 @@ use super::{
     table::Index,
     template::{Atom, Comparison, Condition, Predicate, Register},
 };
-use crate::{broadcast::Selection, store::Age};
+use crate::state::{Age, Selection};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
@@ -176,7 +176,7 @@ pub(crate) enum Take {
     Older(Register),
     /// All at once, as the set for one end of the head.
     AsSet(Side),
-    /// The same while there is credit for [doubling paths](crate::join::Doubling), and from then on only the direct triples.
+    /// The same while there is credit for [doubling paths](crate::operators::join::Doubling), and from then on only the direct triples.
     DoubledPaths(Side),
 }
 

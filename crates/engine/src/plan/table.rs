@@ -6,7 +6,7 @@ use hashbrown::{HashMap, HashTable};
 use tessera_store::{Entry, Id, Order};
 
 use super::template::{Atom, Register, Template};
-use crate::broadcast::{Broadcast, Keys, Selection};
+use crate::state::{Broadcast, Keys, Selection};
 
 /// A rule's registers, with all that the table gives filled in.
 pub(super) type Row = Rc<[Id]>;

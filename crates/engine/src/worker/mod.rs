@@ -5,27 +5,24 @@
 //! and the header are the whole state, and a round that changes nothing and leaves no rule unsettled is the
 //! fixpoint. All decisions here come from what every worker knows alike, so all take them alike.
 
+mod launch;
+mod solo;
 mod steps;
 
 use std::{mem, sync::Mutex, time::Instant};
 
+pub use self::{
+    launch::{Peers, run, run_alone},
+    solo::StoredClosure,
+};
 use crate::{
-    broadcast::Broadcast,
-    candidates::{Candidates, SentFilter},
-    cardinalities::Cardinalities,
-    degrees::Degrees,
-    deletion::{Context, Deletion, Retirements},
-    exchange::Exchange,
-    execution::{Error, Execution, Header, Host, RoundEnd},
-    graphs::Feed,
-    insert::Replicated,
-    join::{Doubling, Neighbours, RunAhead},
-    load::{Loaded, load},
-    numbering::number,
+    dataflow::Exchange,
+    execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
+    load::{Loaded, load, number},
+    maintain::{Context, Deletion, Retirements, Upper},
+    operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::{Planner, Program},
-    statistics::{Phases, Statistics},
-    store::Store,
-    upper::{Progress, Upper},
+    state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
 };
 
 /// Any execution does as much work as so many triples take. That says nothing of what more of them would.
@@ -34,26 +31,26 @@ const FIXED_COST_TRIPLES: u64 = 1 << 16;
 type Phase = fn(&mut Phases) -> &mut f64;
 const LOAD: Phase = |phases| &mut phases.load;
 const JOIN: Phase = |phases| &mut phases.join;
-const ABSORB: Phase = |phases| &mut phases.absorb;
+const INSERT: Phase = |phases| &mut phases.insert;
 const EQUALITY: Phase = |phases| &mut phases.equality;
 const UPKEEP: Phase = |phases| &mut phases.upkeep;
 
 /// What the workers of one process have in common.
 #[derive(Debug, Default)]
 pub(crate) struct Shared {
-    /// A feed is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
+    /// A changeset is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
     /// another, so that it is asked once for all the workers.
-    feeds: Mutex<Vec<Option<Feed>>>,
+    changesets: Mutex<Vec<Option<Changeset>>>,
     neighbours: Neighbours,
 }
 
 impl Shared {
-    fn open_feed(&self, feed: usize, host: &dyn Host) -> Result<Option<Feed>, Error> {
-        let mut answers = self.feeds.lock().expect("no worker panicked");
-        if feed == answers.len() && answers.last() != Some(&None) {
-            answers.push(host.open_feed(feed as u32).map_err(Error::Host)?);
+    fn open_changeset(&self, changeset: usize, host: &dyn Host) -> Result<Option<Changeset>, Error> {
+        let mut answers = self.changesets.lock().expect("no worker panicked");
+        if changeset == answers.len() && answers.last() != Some(&None) {
+            answers.push(host.open_changeset(changeset as u32).map_err(Error::Host)?);
         }
-        Ok(answers.get(feed).cloned().flatten())
+        Ok(answers.get(changeset).cloned().flatten())
     }
 }
 
@@ -71,7 +68,7 @@ pub(crate) struct Worker<'a> {
     doubling: Doubling,
     run_ahead: RunAhead,
     sent: SentFilter,
-    upper: Progress,
+    upper: UpperProgress,
     statistics: Statistics,
     /// The present round, and when it began.
     round: u32,
@@ -142,7 +139,7 @@ impl<'a> Worker<'a> {
 
     /// Runs rounds until there is a fixpoint and no more input.
     pub fn run(mut self) -> Result<(), Error> {
-        let outcome = self.run_feeds();
+        let outcome = self.run_changesets();
         // All workers learn of the need for a rebuild at once, and can leave in order.
         if matches!(outcome, Ok(()) | Err(Error::NeedsRebuild)) {
             self.exchange.finish();
@@ -150,16 +147,16 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    fn run_feeds(&mut self) -> Result<(), Error> {
+    fn run_changesets(&mut self) -> Result<(), Error> {
         self.resume()?;
         for number in 0.. {
-            let feed = self.shared.open_feed(number, self.host)?;
+            let changeset = self.shared.open_changeset(number, self.host)?;
             // Even with no input, a new closure needs a first round: rules may have empty bodies.
-            if feed.is_none() && self.store.generation > 0 {
+            if changeset.is_none() && self.store.generation > 0 {
                 break;
             }
             self.started = Instant::now();
-            let candidates = match self.timed(LOAD, |worker| worker.load(feed))? {
+            let candidates = match self.timed(LOAD, |worker| worker.load(changeset))? {
                 Loaded::Gained(candidates) => candidates,
                 Loaded::Lost { triples, on_all_workers } => {
                     let deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, it));
@@ -172,7 +169,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Completes the feed that the checkpoint was in the middle of, if any.
+    /// Completes the changeset that the checkpoint was in the middle of, if any.
     fn resume(&mut self) -> Result<(), Error> {
         let candidates = match self.store.deleting_from {
             Some(from) => {
@@ -191,7 +188,7 @@ impl<'a> Worker<'a> {
     fn retract(&mut self, mut deletion: Deletion, mut next: Retirements) -> Result<Candidates, Error> {
         loop {
             self.begin_delta();
-            let retired = self.lend(ABSORB, |it| deletion.retire(next, it))?;
+            let retired = self.lend(INSERT, |it| deletion.retire(next, it))?;
             if retired.is_empty() {
                 break;
             }
@@ -206,7 +203,7 @@ impl<'a> Worker<'a> {
     fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
         loop {
             self.begin_delta();
-            let inserted = self.timed(ABSORB, |it| it.insert(candidates));
+            let inserted = self.timed(INSERT, |it| it.insert(candidates));
             let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
             if !changed && self.program.unsettled().is_empty() {
@@ -238,12 +235,12 @@ impl<'a> Worker<'a> {
         self.end_round(false)
     }
 
-    fn load(&mut self, feed: Option<Feed>) -> Result<Loaded, Error> {
+    fn load(&mut self, changeset: Option<Changeset>) -> Result<Loaded, Error> {
         (self.doubling, self.run_ahead) = Default::default();
-        let has_input = feed.is_some();
+        let has_input = changeset.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
         let Self { program, store, exchange, statistics, .. } = self;
-        load((&feed.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)
+        load((&changeset.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)
     }
 
     /// What is filed from now on is the delta.

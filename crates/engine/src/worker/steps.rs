@@ -6,14 +6,12 @@ use tessera_store::{Id, Span};
 
 use super::{JOIN, UPKEEP, Worker};
 use crate::{
-    broadcast::Purpose,
-    candidates::{Candidates, Derivations},
-    equality, equivalence,
+    equality::{self, equivalence},
     execution::Error,
-    insert::{Inserted, Replicated, insert},
-    join::{Input, RunAhead, join},
-    numbering::number,
+    load::number,
+    operators::{Candidates, Derivations, Input, Inserted, RunAhead, insert, join},
     plan::{Plan, questions_for},
+    state::{Purpose, Replicated},
 };
 
 impl Worker<'_> {

@@ -27,7 +27,7 @@ pub struct SavedRound {
 pub struct RoundState {
     pub header: Patch,
     pub fixpoint: bool,
-    pub feeds_taken: u32,
+    pub changesets_taken: u32,
 }
 
 /// What a round cost one member. Only reports and the choice of members depend on it.
@@ -57,12 +57,12 @@ impl Call for SavedRound {
     type Reply = Option<()>;
 }
 
-/// A member has come to a fixpoint and asks for its share of the next feed.
+/// A member has come to a fixpoint and asks for its share of the next changeset.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NextShare {
     pub attempt: JobId,
     pub member: NodeId,
-    pub feed: u32,
+    pub changeset: u32,
 }
 
 impl Call for NextShare {

@@ -1,7 +1,7 @@
 //! The main job: from the published closure and the saved batches to the next version.
 //!
 //! ```text
-//! coordinator (on the catalog's leader)    starts attempts, shares out feeds, checkpoints, publishes
+//! coordinator (on the catalog's leader)    starts attempts, shares out changesets, checkpoints, publishes
 //!   └─ member (on each node in an attempt)   fetches input, makes new segments durable and copies them
 //!        └─ child (a process of its own)       runs the engine, writes new segments
 //! ```

@@ -54,9 +54,9 @@ impl AttemptSpec {
 pub enum Order {
     /// The segments that it starts with are on the disk.
     Begin,
-    /// Answers [`Event::FeedWanted`]: the feed and how many chunks are in its share, if there is one.
-    Feed(Option<(tessera_engine::Feed, usize)>),
-    /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the feed.
+    /// Answers [`Event::ChangesetWanted`]: the changeset and how many chunks are in its share, if there is one.
+    Changeset(Option<(tessera_engine::Changeset, usize)>),
+    /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the changeset.
     Chunk(u32, Bytes),
     /// Answers [`Event::TurnWanted`]: the dataflow may send this many more bytes.
     Turn(usize),
@@ -69,7 +69,7 @@ pub enum Order {
 pub enum Event {
     /// Sent steadily, however long a round takes.
     Alive,
-    FeedWanted(u32),
+    ChangesetWanted(u32),
     ChunkWanted,
     TurnWanted,
     /// A worker is in this round.

@@ -8,7 +8,7 @@ use crate::{Entry, Id, Span, blocks::ReadAhead};
 #[derive(Debug)]
 pub struct QuadReader<'a> {
     /// Oldest first.
-    cursors: Vec<Cursor<'a>>,
+    cursors: Vec<QuadCursor<'a>>,
     /// Quads of triples before this are passed over.
     start: Entry,
     /// No quad of this triple or a later one has been passed yet.
@@ -16,7 +16,7 @@ pub struct QuadReader<'a> {
 }
 
 #[derive(Debug)]
-struct Cursor<'a> {
+struct QuadCursor<'a> {
     run: &'a QuadRun,
     /// The graphs that are wanted, and their bits, unless all are.
     wanted: Option<(&'a [Id], u64)>,
@@ -32,7 +32,7 @@ struct Cursor<'a> {
 impl<'a> QuadReader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a QuadRun>) -> Self {
-        let cursor = |run| Cursor {
+        let cursor = |run| QuadCursor {
             run,
             wanted: None,
             times: None,
@@ -113,7 +113,7 @@ impl Iterator for QuadReader<'_> {
     }
 }
 
-impl Cursor<'_> {
+impl QuadCursor<'_> {
     /// Moves to the first quad from `start` on, and returns it if it is before `end`.
     #[inline]
     fn head(&mut self, start: Entry, end: Entry) -> Option<Quad> {

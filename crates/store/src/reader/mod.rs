@@ -4,7 +4,7 @@ mod layers;
 
 use crate::{
     Entry, Flags, Id, SortedRun, Span,
-    run::{Cursor, WANTED_MAX, Wanted},
+    run::{Cursor, WANTED_MAX, WantedTriples},
 };
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
@@ -101,7 +101,7 @@ impl<'a> Reader<'a> {
             let stored = entries.iter().enumerate().filter_map(|(at, &it)| Some((at, self.get(it)?)));
             return stored.for_each(|(position, stored)| found(position, stored));
         }
-        let mut wanted = Wanted::default();
+        let mut wanted = WantedTriples::default();
         for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
             wanted.replace(portion);
             for cursor in &mut self.cursors {

@@ -92,7 +92,7 @@ impl Born {
 }
 
 /// One of the runs that are being merged.
-struct Source<'a> {
+struct MergeInput<'a> {
     run: &'a SortedRun,
     generation: u64,
     next_block: usize,
@@ -103,7 +103,7 @@ struct Source<'a> {
     merged: usize,
 }
 
-impl Source<'_> {
+impl MergeInput<'_> {
     /// Returns false at the end of the run.
     fn refill(&mut self, entries: &mut Vec<Entry>) -> bool {
         if self.merged < self.unpacked.len() {
@@ -132,7 +132,7 @@ impl Source<'_> {
 
 /// Hands over what a [`Reader`](crate::Reader) of `runs` would yield, and the births. Each run comes with its generation.
 pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a SortedRun, u64)>, mut take: impl FnMut(Entry, u32)) {
-    let source = |(run, generation)| Source {
+    let source = |(run, generation)| MergeInput {
         run,
         generation,
         next_block: 0,

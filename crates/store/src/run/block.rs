@@ -22,7 +22,7 @@ pub(super) const WORD_BITS_MAX: usize = 56;
 
 /// How to unpack one block.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Header {
+pub(super) struct BlockHeader {
     /// The least value and the least flags. The least key is that of the block's first entry.
     pub value_base: u64,
     pub flags_base: u8,
@@ -35,7 +35,7 @@ pub(super) struct Header {
     pub weight_through: i64,
 }
 
-impl Header {
+impl BlockHeader {
     /// Whether a block of `bytes` can be unpacked with this header, whatever is in it.
     pub fn fits(&self, bytes: u64) -> bool {
         let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
@@ -133,7 +133,7 @@ impl<'a> Block<'a> {
 
     /// The birth that is stored for an entry, given the block's `header`.
     #[inline]
-    pub fn birth(&self, header: &Header, index: usize) -> u32 {
+    pub fn birth(&self, header: &BlockHeader, index: usize) -> u32 {
         let bit = 8 * header.bytes_for(self.layout.record_bits) + index * usize::from(header.birth_width);
         let distance = (bits_from(&self.bytes, bit) % (1 << header.birth_width)) as u32;
         if distance == 0 { 0 } else { header.birth_base.saturating_add(distance) }

@@ -3,7 +3,7 @@
 use super::{
     SortedRun,
     block::{BLOCK_ENTRIES, Block, gallop},
-    wanted::Wanted,
+    wanted::WantedTriples,
 };
 use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
@@ -98,7 +98,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Calls `found` with the position and the stored entry of each of the `wanted` triples that the run has.
-    pub fn get_each(&mut self, wanted: &mut Wanted, mut found: impl FnMut(usize, Entry)) {
+    pub fn get_each(&mut self, wanted: &mut WantedTriples, mut found: impl FnMut(usize, Entry)) {
         let (entries, needed, mut position) = (wanted.entries, self.needed, 0);
         while let Some(entry) = entries.get(position) {
             let (mut next, block_end) = (self.seek(entry.bare()).bare(), self.horizon(0));

@@ -10,11 +10,11 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use self::block::{Block, Header};
+use self::block::{Block, BlockHeader};
 pub use self::{block::gallop, writer::SortedRunWriter};
 pub(crate) use self::{
     cursor::Cursor,
-    wanted::{WANTED_MAX, Wanted},
+    wanted::{WANTED_MAX, WantedTriples},
 };
 use crate::{
     Entry, Error, Id,
@@ -26,7 +26,7 @@ use crate::{
 pub struct SortedRun {
     /// The first entry of each block, without flags.
     firsts: Vec<Entry>,
-    headers: Vec<Header>,
+    headers: Vec<BlockHeader>,
     entries: u64,
     amendments: u64,
     /// Whether its blocks end with [`births`].

@@ -14,7 +14,7 @@ pub(super) const HASH_FACTORS: [u64; 3] =
     [0xa076_1d64_78bd_642f, 0xd6e8_feb8_6659_fd93, 0x2c59_e377_9b97_f4a7];
 
 #[derive(Debug, Default)]
-pub(crate) struct Wanted<'e> {
+pub(crate) struct WantedTriples<'e> {
     /// Sorted, and no more than [`WANTED_MAX`].
     pub entries: &'e [Entry],
     /// For each hash, one more than the position of the last entry that has it, or 0. Empty until it is needed.
@@ -23,7 +23,7 @@ pub(crate) struct Wanted<'e> {
     earlier: Vec<u16>,
 }
 
-impl<'e> Wanted<'e> {
+impl<'e> WantedTriples<'e> {
     pub fn replace(&mut self, entries: &'e [Entry]) {
         self.entries = entries;
         self.slots.clear();

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use super::{
     SortedRun, births,
-    block::{BLOCK_ENTRIES, Header, PADDING_BYTES, WORD_BITS_MAX},
+    block::{BLOCK_ENTRIES, BlockHeader, PADDING_BYTES, WORD_BITS_MAX},
 };
 use crate::{Entry, Flags, blocks::Blocks};
 
@@ -125,7 +125,7 @@ impl SortedRunWriter {
 
         self.run.firsts.push(entries[0].bare());
         let (value_base, flags_base, entries) = (least[1], least[2] as u8, entries.len() as u16);
-        self.run.headers.push(Header {
+        self.run.headers.push(BlockHeader {
             value_base,
             flags_base,
             shifts,

@@ -10,7 +10,7 @@ use crate::{
         steps::{Grouping, Intersection, Operator, Probe, Step, Take},
         template::Register,
     },
-    store::Age,
+    state::Age,
 };
 
 pub(super) type Registers = BTreeSet<Register>;

@@ -21,7 +21,7 @@ use super::{
     },
     template::{Atom, Condition, Register, Shape},
 };
-use crate::store::Age;
+use crate::state::Age;
 
 /// If the table gives a row more predicates than this, it is cheaper to read a key's triples under any predicate.
 const PREDICATES_TRIED_MAX: f64 = 8.0;

@@ -24,7 +24,7 @@ use super::{
     instance::{DeltaRule, Instance},
     template::{Atom, Shape},
 };
-use crate::{execution::Execution, store::Age};
+use crate::{execution::Execution, state::Age};
 
 /// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
 /// known best: with and without measured degrees.

@@ -13,7 +13,7 @@ use crate::{
         instance::{DeltaRule, Instance, Source},
         template::{Atom, Register, Shape},
     },
-    store::Age,
+    state::Age,
 };
 
 /// Costs, in units of one look-up that needs no message.

@@ -6,13 +6,13 @@ use tessera_store::{Id, Span};
 
 use super::{Clause, Groups, Relation};
 use crate::{
-    cardinalities::Cardinalities,
     plan::{
         Computation, Evaluation, GivenJoins, Operator,
         instance::{Instance, Strategy},
         planner::{Planned, Task},
         template::{Atom, Predicate, Shape, Template},
     },
+    state::Cardinalities,
 };
 
 /// What a join is given.

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tessera_catalog::Label;
-use tessera_engine::{Feed, Host, HostError, RoundEnd};
+use tessera_engine::{Changeset, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_rdf::Chunk;
 use tessera_store::{CacheRoom, Entry, Id, Segment};
@@ -36,9 +36,9 @@ pub struct ClusterHost {
 
 #[derive(Default)]
 struct Input {
-    feeds_taken: u32,
+    changesets_taken: u32,
     chunks_left: usize,
-    /// The latest round that a worker has finished, and how many feeds had been taken then.
+    /// The latest round that a worker has finished, and how many changesets had been taken then.
     latest: Option<(u32, u32)>,
 }
 
@@ -67,16 +67,16 @@ impl ClusterHost {
         }
     }
 
-    /// The first worker out of a round decides, as it may open another feed before the last is out.
-    fn feeds_in(&self, round: u32) -> u32 {
+    /// The first worker out of a round decides, as it may open another changeset before the last is out.
+    fn changesets_in(&self, round: u32) -> u32 {
         let mut input = self.input.lock();
         match input.latest {
-            Some((latest, feeds)) if latest == round => feeds,
+            Some((latest, changesets)) if latest == round => changesets,
             latest => {
                 assert!(latest.is_none_or(|(latest, _)| latest < round), "a worker is a whole round behind");
-                assert_eq!(input.chunks_left, 0, "a round has ended with part of its feed unread");
-                input.latest = Some((round, input.feeds_taken));
-                input.feeds_taken
+                assert_eq!(input.chunks_left, 0, "a round has ended with part of its changeset unread");
+                input.latest = Some((round, input.changesets_taken));
+                input.changesets_taken
             }
         }
     }
@@ -106,10 +106,10 @@ impl Host for ClusterHost {
         Ok(self.start[partition].clone())
     }
 
-    fn open_feed(&self, feed: u32) -> Result<Option<Feed>, HostError> {
+    fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
         let mut input = self.input.lock();
-        let Some((opened, chunks)) = self.parent.feed(feed) else { return Ok(None) };
-        (input.feeds_taken, input.chunks_left) = (feed + 1, chunks);
+        let Some((opened, chunks)) = self.parent.changeset(changeset) else { return Ok(None) };
+        (input.changesets_taken, input.chunks_left) = (changeset + 1, chunks);
         if let Some((round, _)) = input.latest {
             self.parent.tell(&Event::Reached(round + 1));
         }
@@ -137,7 +137,7 @@ impl Host for ClusterHost {
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
         let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
         failpoint("worker-after-round");
-        let feeds_taken = self.feeds_in(end.round);
+        let changesets_taken = self.changesets_in(end.round);
         self.note_bytes(end.statistics.work * size_of::<Entry>() as u64);
         self.meter.set_segment_bytes(end.partitions.iter().map(|partition| {
             let kept = partition.segments.iter().zip(&self.start[partition.index]);
@@ -145,7 +145,7 @@ impl Host for ClusterHost {
             (partition.index, made.map(|segment| segment.bytes()).sum())
         }));
         let mut worker = self.workers[end.worker % self.workers.len()].lock();
-        let unwritten = Unwritten { end, feeds_taken, held_seconds: worker.held_seconds };
+        let unwritten = Unwritten { end, changesets_taken, held_seconds: worker.held_seconds };
         worker.writer.send(unwritten).map_err(|_| "segments can no longer be written")?;
 
         let held_since = Instant::now();

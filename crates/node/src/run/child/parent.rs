@@ -9,7 +9,7 @@ use std::{process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use tessera_engine::Feed;
+use tessera_engine::Changeset;
 use tessera_store::disk;
 
 use crate::run::calls::Fault;
@@ -31,7 +31,7 @@ struct Shared {
 #[derive(Default)]
 struct ReceivedOrders {
     begin: bool,
-    feeds: VecDeque<Option<(Feed, usize)>>,
+    changesets: VecDeque<Option<(Changeset, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
     next_turn: Option<usize>,
     first_unsaved_round: u32,
@@ -76,13 +76,13 @@ impl Parent {
         self.wait(|heard| heard.begin.then_some(()));
     }
 
-    /// A feed and how many of its chunks this process has to load, if there is one.
-    pub fn feed(&self, feed: u32) -> Option<(Feed, usize)> {
-        self.tell(&Event::FeedWanted(feed));
-        self.wait(|heard| heard.feeds.pop_front())
+    /// A changeset and how many of its chunks this process has to load, if there is one.
+    pub fn changeset(&self, changeset: u32) -> Option<(Changeset, usize)> {
+        self.tell(&Event::ChangesetWanted(changeset));
+        self.wait(|heard| heard.changesets.pop_front())
     }
 
-    /// One more chunk of the feed, with its position.
+    /// One more chunk of the changeset, with its position.
     pub fn chunk(&self) -> (u32, Bytes) {
         self.tell(&Event::ChunkWanted);
         self.wait(|heard| heard.chunks.pop_front())
@@ -121,7 +121,7 @@ impl Parent {
             let mut heard = self.0.heard.lock();
             match order {
                 Order::Begin => heard.begin = true,
-                Order::Feed(chunks) => heard.feeds.push_back(chunks),
+                Order::Changeset(chunks) => heard.changesets.push_back(chunks),
                 Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),
                 Order::Turn(bytes) => heard.next_turn = Some(bytes),
                 Order::Checkpointed(round) => heard.first_unsaved_round = round + 1,

@@ -22,7 +22,7 @@ use crate::run::{file_error, stage};
 /// A worker's state after a round, on its way to the disk.
 pub struct Unwritten {
     pub end: RoundEnd,
-    pub feeds_taken: u32,
+    pub changesets_taken: u32,
     pub held_seconds: f64,
 }
 
@@ -90,7 +90,7 @@ impl Writer {
 
     fn write_round(
         &mut self,
-        Unwritten { end, feeds_taken, held_seconds }: Unwritten,
+        Unwritten { end, changesets_taken, held_seconds }: Unwritten,
     ) -> Result<Written, FileError> {
         assert_eq!(
             end.partitions.len(),
@@ -110,7 +110,7 @@ impl Writer {
             worker: self.worker,
             round: end.round,
             lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
-            state: RoundState { header: patch, fixpoint: end.header.fixpoint, feeds_taken },
+            state: RoundState { header: patch, fixpoint: end.header.fixpoint, changesets_taken },
             changes,
             new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
             statistics: end.statistics,

@@ -25,8 +25,8 @@ pub struct CoordinatorHandle {
     /// The statistics are those of the attempt being tracked.
     current: Mutex<Option<(Coordinator, Option<AttemptStatistics>)>>,
     tracked: watch::Sender<Option<JobId>>,
-    /// Of all the members that want a feed, one at a time asks the catalog.
-    feeding: tokio::sync::Mutex<()>,
+    /// Of all the members that want a changeset, one at a time asks the catalog.
+    asking: tokio::sync::Mutex<()>,
     /// A member has reported.
     pub news: Notify,
 }
@@ -133,14 +133,15 @@ impl CoordinatorHandle {
         }
     }
 
-    async fn share(&self, node: &Node, NextShare { attempt, member, feed }: NextShare) -> Option<Share> {
-        let share = || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, feed));
+    async fn share(&self, node: &Node, NextShare { attempt, member, changeset }: NextShare) -> Option<Share> {
+        let share =
+            || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, changeset));
         if let Some(share) = share().await? {
             return Some(share);
         }
-        let _turn = self.feeding.lock().await;
+        let _turn = self.asking.lock().await;
         if share().await?.is_none() {
-            node.consensus.propose(Command::NextFeed { attempt, feed }).await.ok()?;
+            node.consensus.propose(Command::NextChangeset { attempt, changeset }).await.ok()?;
         }
         share().await?
     }

@@ -1,7 +1,7 @@
 //! A node's part in attempts.
 //!
 //! Every node follows its own copy of the catalog: while that shows an open attempt with the node in it,
-//! the node runs a reasoning process, feeds it, and copies what it writes. A node whose copy is stale may
+//! the node runs a reasoning process, supplies it, and copies what it writes. A node whose copy is stale may
 //! go on for a while, but the catalog refuses all that comes of it.
 
 mod growth;
@@ -114,7 +114,7 @@ impl Member {
         if spec.first_round > 0 {
             failpoint("attempt-resuming");
         }
-        let (feeds, feeds_wanted) = mpsc::unbounded_channel();
+        let (changesets, changesets_wanted) = mpsc::unbounded_channel();
         let (chunks, chunks_wanted) = mpsc::unbounded_channel();
         let (turns, turns_wanted) = mpsc::unbounded_channel();
         let (written, unsaved) = mpsc::unbounded_channel();
@@ -122,7 +122,7 @@ impl Member {
             // A receiver is dropped only together with this closure.
             match event {
                 Event::Alive => {}
-                Event::FeedWanted(feed) => _ = feeds.send(feed),
+                Event::ChangesetWanted(changeset) => _ = changesets.send(changeset),
                 Event::ChunkWanted => _ = chunks.send(()),
                 Event::TurnWanted => _ = turns.send(()),
                 Event::Reached(round) => self.reach(round),
@@ -136,7 +136,7 @@ impl Member {
         tokio::try_join!(
             process.converse(&spec, orders, on_event),
             self.fetch_segments(),
-            self.supply_chunks(feeds_wanted, chunks_wanted),
+            self.supply_chunks(changesets_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
             self.save_rounds(spec.workers, unsaved),
             self.follow_checkpoints(),

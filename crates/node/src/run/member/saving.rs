@@ -52,8 +52,8 @@ impl Member {
         for change in &mut changes {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
-        let RoundState { header, fixpoint, feeds_taken } = state;
-        let saved = Saved { member: self.id, round, feeds_taken, fixpoint, header, changes, lines };
+        let RoundState { header, fixpoint, changesets_taken } = state;
+        let saved = Saved { member: self.id, round, changesets_taken, fixpoint, header, changes, lines };
         self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
         Ok(())
     }

@@ -1,8 +1,8 @@
-//! Brings a member's process what it needs: the segments to start from, the chunks of each feed, and turns to send.
+//! Brings a member's process what it needs: the segments to start from, the chunks of each changeset, and turns to send.
 
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
-use tessera_engine::Feed;
+use tessera_engine::Changeset;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -51,20 +51,20 @@ impl Member {
         }
     }
 
-    /// Answers the process's requests for feeds and for their chunks.
+    /// Answers the process's requests for changesets and for their chunks.
     pub(super) async fn supply_chunks(
         &self,
-        mut feeds_wanted: UnboundedReceiver<u32>,
+        mut changesets_wanted: UnboundedReceiver<u32>,
         mut chunks_wanted: UnboundedReceiver<()>,
     ) -> Result<(), Fault> {
-        while let Some(feed) = feeds_wanted.recv().await {
+        while let Some(changeset) = changesets_wanted.recv().await {
             let Share::Chunks { chunks: ids, batches, forgotten } =
-                self.ask(&NextShare { attempt: self.attempt, member: self.id, feed }).await
+                self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await
             else {
-                self.order(Order::Feed(None));
+                self.order(Order::Changeset(None));
                 break;
             };
-            self.order(Order::Feed(Some((Feed { batches, forgotten }, ids.len()))));
+            self.order(Order::Changeset(Some((Changeset { batches, forgotten }, ids.len()))));
             // Each read is a task, so that it goes on while this one waits for the workers.
             let start = |(position, id)| {
                 let node = self.node.clone();

@@ -1,0 +1,15 @@
+//! Sorting, sets and searches on plain data. Nothing here knows of rules or of other workers.
+
+mod bloom;
+mod leapfrog;
+mod sets;
+mod sort;
+mod union;
+
+pub(crate) use self::{
+    bloom::BloomFilter,
+    leapfrog::{find_keys, for_each_key},
+    sets::{Set, Sets, hash},
+    sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits},
+    union::Union,
+};

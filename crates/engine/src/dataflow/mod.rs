@@ -1,0 +1,282 @@
+//! Moves messages between workers, and decides when an exchange is over.
+//!
+//! All workers go through the same sequence of exchanges. A simple one is a single call of one of the [`operators`]. In the
+//! others they send on several channels and then call [`Exchange::barrier`]. Either way an exchange is over once timely's
+//! frontier has passed it. The frontier cannot overtake a message, so silence proves nothing and no clock is involved.
+//! The [`Tally`] then confirms it independently, and also that all workers were at the same step.
+//!
+//! All the messages that one worker has for another at a time travel in one [`Envelope`]. Between processes a
+//! [`router`] carries it. A message then waits in an [`Inbox`] until it is opened.
+//!
+//! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
+//! when it is more waves ahead of the slowest than its budget allows.
+
+mod grid;
+mod inbox;
+mod message;
+mod operators;
+mod outbox;
+mod router;
+mod tally;
+mod transport;
+
+use std::{
+    cell::Cell,
+    mem,
+    panic::{self, Location},
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use tessera_failpoints::planted;
+use xxhash_rust::const_xxh32::xxh32;
+
+pub use self::grid::{Grid, Hop, Neighbour};
+use self::{
+    inbox::SpillBuffer,
+    message::{Message, MessageBody, Recipient},
+    tally::Tally,
+    transport::{END, Envelope, Transport},
+};
+pub(crate) use self::{
+    inbox::{Delivery, Inbox},
+    message::{Address, Channel, Item, Payload, decode, encode},
+    outbox::Outbox,
+    router::route,
+    tally::Votes,
+    transport::Packet,
+};
+use crate::execution::{Budget, Execution};
+
+/// A timestamp is the exchange, followed by this many bits for the wave.
+const WAVE_BITS: u32 = 28;
+/// So much for other processes leaves before its wave is full. Then the network is busy while the workers are.
+const OUTBOUND_BYTES_MAX: usize = 1 << 20;
+/// How often a waiting worker looks whether another of its process has failed.
+const ABANDON_CHECK: Duration = Duration::from_millis(50);
+
+/// What a worker unwinds with when another of its process has failed.
+pub(crate) struct Abandoned;
+
+#[inline]
+pub(crate) fn unwind_if(abandoned: &AtomicBool) {
+    if abandoned.load(Ordering::Relaxed) {
+        panic::resume_unwind(Box::new(Abandoned));
+    }
+}
+
+/// What the exchanges have cost since this was last taken.
+#[derive(Debug, Default)]
+pub(crate) struct Traffic {
+    pub bytes_shipped: u64,
+    pub exchanges: u64,
+    pub waited: Duration,
+}
+
+/// One worker's end of the dataflow.
+pub(crate) struct Exchange<'a> {
+    pub execution: &'a Execution,
+    pub budget: Budget,
+    pub abandoned: &'a AtomicBool,
+    index: usize,
+    timely: timely::worker::Worker,
+    outward: Transport,
+    /// From the router. A process that is alone has none, and its workers send straight to each other.
+    inward: Option<Transport>,
+    number: u64,
+    /// The next wave, by recipient.
+    wave: Vec<Vec<Message>>,
+    /// Its part for all workers, which is copied only where their ways part.
+    wave_for_all: Vec<Message>,
+    wave_bytes: usize,
+    /// How much of it waits here for other processes.
+    outbound_bytes: usize,
+    buffer: SpillBuffer<'a>,
+    /// This exchange and the next, which a faster worker may already have begun.
+    open: [(Inbox, Tally); 2],
+    pub traffic: Traffic,
+}
+
+impl<'a> Exchange<'a> {
+    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and any router.
+    pub fn new(
+        mut timely: timely::worker::Worker,
+        process: usize,
+        processes: usize,
+        execution: &'a Execution,
+        abandoned: &'a AtomicBool,
+    ) -> Self {
+        let (workers, budget) = (processes * execution.workers, execution.budget());
+        let (outward, inward) = if processes == 1 {
+            (Transport::new(&mut timely, 0..workers, 0..workers), None)
+        } else {
+            let (outward, inward) = router::local_transports(&mut timely);
+            (outward, Some(inward))
+        };
+        Self {
+            execution,
+            budget,
+            abandoned,
+            index: process * execution.workers + timely.index(),
+            timely,
+            outward,
+            inward,
+            number: 0,
+            wave: (0..workers).map(|_| Vec::new()).collect(),
+            wave_for_all: Vec::new(),
+            wave_bytes: 0,
+            outbound_bytes: 0,
+            buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
+            open: Default::default(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// This worker's number among all.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Whether there are workers in other processes.
+    pub fn is_distributed(&self) -> bool {
+        self.inward.is_some()
+    }
+
+    /// Sends `payload` to whoever is at `address`. May wait for slower workers.
+    pub fn send<T: Payload>(&mut self, channel: Channel<T>, address: Address, payload: T) {
+        let to =
+            if let Address::Partition(index) = address { Some(self.execution.owners[index]) } else { None };
+        self.enqueue(to, channel, address, payload);
+    }
+
+    /// Sends `payload` to a worker, whoever owns the `address` under which it will wait there.
+    pub fn send_to_worker<T: Payload>(
+        &mut self,
+        to: usize,
+        channel: Channel<T>,
+        address: Address,
+        payload: T,
+    ) {
+        self.enqueue(Some(to), channel, address, payload);
+    }
+
+    /// Keeps `payload` for later, in a file if the memory for messages is used up.
+    pub fn keep<T: Payload>(&mut self, payload: T) -> Delivery<T> {
+        self.buffer.keep(self.index, payload.items(), MessageBody::plain(payload))
+    }
+
+    /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
+    #[track_caller]
+    pub fn barrier(&mut self, votes: Votes) -> (Inbox, Votes) {
+        let step = Location::caller();
+        self.open[0].1.step = xxh32(step.file().as_bytes(), step.line());
+        let next = (self.number + 1) << WAVE_BITS;
+        self.ship(Some(votes), next);
+        self.wait_for(next);
+
+        self.number += 1;
+        self.traffic.exchanges += 1;
+        self.open.swap(0, 1);
+        let (inbox, tally) = mem::take(&mut self.open[1]);
+        let votes = tally.close(self.index, self.wave.len());
+        (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}")))
+    }
+
+    /// A [barrier](Self::barrier) without votes.
+    #[track_caller]
+    pub fn receive_all(&mut self) -> Inbox {
+        self.barrier(Votes::default()).0
+    }
+
+    /// Leaves the dataflow, once every worker does.
+    pub fn finish(mut self) {
+        self.ship(None, END);
+        while self.timely.step_or_park(Some(ABANDON_CHECK)) {
+            unwind_if(self.abandoned);
+        }
+    }
+
+    fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {
+        let (workers, items) = (self.execution.workers, payload.items());
+        let (wave, recipients, other_processes) = match to {
+            Some(to) => (&mut self.wave[to], 1, usize::from(to / workers != self.index / workers)),
+            None => (&mut self.wave_for_all, self.wave.len(), self.wave.len() / workers - 1),
+        };
+        let body = if other_processes == 0 {
+            MessageBody::plain(payload)
+        } else {
+            MessageBody::Encoded(payload.encode())
+        };
+        self.traffic.bytes_shipped += (body.bytes() * other_processes) as u64;
+        self.outbound_bytes += body.bytes() * other_processes;
+        self.wave_bytes += body.bytes() * recipients;
+        wave.push(Message { channel: channel.id, address, items, body });
+        if self.wave_bytes >= self.budget.wave_bytes {
+            let next = self.outward.time() + 1;
+            assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
+            self.ship(None, next);
+            self.wait_for(next.saturating_sub(self.budget.waves_ahead));
+        } else if self.outbound_bytes >= OUTBOUND_BYTES_MAX {
+            self.ship(None, self.outward.time());
+        }
+    }
+
+    /// Sends what there is of the wave, and moves on to the time `next`.
+    fn ship(&mut self, votes: Option<Votes>, next: u64) {
+        let (mut packet, tally) = (Packet::default(), &mut self.open[0].1);
+        let waves = (0..).map(Some).zip(&mut self.wave).chain([(None, &mut self.wave_for_all)]);
+        for (to, messages) in waves.filter(|(_, messages)| !messages.is_empty()) {
+            tally.count_sent(self.index, to, messages);
+            let (from, exchange, messages) = (self.index, self.number, mem::take(messages));
+            packet.envelopes.push(Envelope { from, to, exchange, messages });
+        }
+        packet.closings.extend(votes.map(|votes| (self.number, tally.closing(self.index, votes))));
+        let route = |to| if self.inward.is_some() { 0..1 } else { router::among(self.execution.workers, to) };
+        if next > self.outward.time() {
+            self.wave_bytes = 0;
+        }
+        self.outward.send(packet, route, next);
+        self.outbound_bytes = 0;
+    }
+
+    /// Takes in what arrives until nothing before `time` can.
+    fn wait_for(&mut self, time: u64) {
+        let mut patience = Duration::ZERO;
+        loop {
+            let started = Instant::now();
+            self.timely.step_or_park(Some(patience));
+            self.traffic.waited += started.elapsed();
+            let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
+            self.receive(arrived);
+            unwind_if(self.abandoned);
+            if frontier >= time {
+                return;
+            }
+            patience = ABANDON_CHECK;
+        }
+    }
+
+    fn receive(&mut self, Packet { envelopes, closings }: Packet) {
+        let ahead = |exchange: u64| {
+            exchange.checked_sub(self.number).expect("nothing arrives behind the frontier") as usize
+        };
+        for (exchange, closing) in closings {
+            self.open[ahead(exchange)].1.closings.add(&closing);
+        }
+        for Envelope { from, exchange, mut messages, .. } in envelopes {
+            let (inbox, tally) = &mut self.open[ahead(exchange)];
+            tally.count_received(from, &messages);
+            if planted("message-in-flight") && self.number > 12 && from == (self.index + 1) % self.wave.len()
+            {
+                // As if the round had been ended without waiting for one worker's envelope.
+                let lost = [Channel::<()>::new("candidates").id, Channel::<()>::new("candidate products").id];
+                thread_local!(static STRUCK: Cell<u64> = const { Cell::new(0) });
+                let is_lost = |message: &Message| lost.contains(&message.channel);
+                if messages.iter().any(is_lost) && STRUCK.replace(exchange) != exchange {
+                    messages.retain(|message| !is_lost(message));
+                }
+            }
+            messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
+        }
+    }
+}

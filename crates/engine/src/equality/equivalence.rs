@@ -1,0 +1,197 @@
+//! Closes the predicates that are both symmetric and transitive, by finding connected components.
+//!
+//! Joining would derive each pair of a component once for every path between them. Instead the delta's triples are
+//! taken as links, and a component that they enlarge gets its new pairs at once. A component of n terms has n² pairs, so
+//! it is no burden for one worker to list its members.
+//!
+//! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs.
+//! Retiring the triples of a replaced term keeps that so. Hence the old objects of any term are its whole old component,
+//! with the literals that any member has, and the first of them can stand for it.
+
+use std::collections::BTreeSet;
+
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Flags, Id, Order, Span};
+
+use crate::{
+    dataflow::{Address, Channel, Exchange, Item, Outbox},
+    operators::{Candidates, Derivations, Forest, Links, Vertex, components},
+    plan::Equivalence,
+    state::{Age, Store},
+};
+
+/// A term under the equivalence at this position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct Member {
+    equivalence: usize,
+    term: Id,
+}
+
+impl Item for Member {}
+
+impl Vertex for Member {
+    fn term(self) -> Id {
+        self.term
+    }
+}
+
+/// One of the objects that every member of a component is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Object {
+    /// Any member of the component; or its root, once that is known.
+    component: Member,
+    /// The term that stands for the old component that has this object already, if one does.
+    old_component: Option<Id>,
+    object: Id,
+}
+
+impl Item for Object {}
+
+const OBJECTS: Channel<Vec<Object>> = Channel::new("objects of components");
+/// Members whose old component is wanted.
+const TOUCHED: Channel<Vec<Member>> = Channel::new("touched members");
+/// Members that stand for an old component.
+const FIRSTS: Channel<Vec<Member>> = Channel::new("first members");
+
+/// Returns the pairs that the `equivalences` lack, and a few that they have.
+pub(crate) fn close(
+    equivalences: &[Equivalence],
+    store: &Store,
+    derivations: &mut Derivations,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Candidates {
+    let mut links = link_new_triples(equivalences, store, exchange, work);
+    let mut inbox = exchange.receive_all();
+    let new_objects = inbox.take_all(OBJECTS);
+
+    // Each touched term is linked to the first member of its old component.
+    let mut firsts = BTreeSet::new();
+    for stored in store.stored() {
+        let mut touched = inbox.take_items(TOUCHED, Address::Partition(stored.index));
+        touched.sort_unstable();
+        touched.dedup();
+        let (mut reader, mut entries) = (store.reader(stored, Order::BySubject, Age::Old), Vec::new());
+        for member in touched {
+            let mut span = Span::key(equivalences[member.equivalence].predicate, member.term);
+            while reader.read(&mut span, &mut entries) {
+                let Some(object) = entries.iter().find(|entry| entry.is_live()).map(|entry| entry.value())
+                else {
+                    continue;
+                };
+                let first = if object.is_resource() { Member { term: object, ..member } } else { member };
+                firsts.insert(first);
+                links.extend((first != member).then_some((member, first)));
+                break;
+            }
+        }
+    }
+    exchange.send_each(FIRSTS, firsts.into_iter().map(|first| (first.partition(), first)));
+    let (links, mut inbox) = Links::exchange(links.into(), exchange);
+    let firsts = BTreeSet::from_iter(inbox.take_all(FIRSTS));
+    let links = links.into_known(exchange);
+    let roots: HashMap<Member, Member> = components::roots(links, exchange, work).into_iter().collect();
+    let root = |member: Member| roots.get(&member).copied().unwrap_or(member);
+
+    let to_holders =
+        |first: Member| holders(first.term, store).map(move |holder| (holder, (first, root(first))));
+    let rooted = BTreeSet::from_iter(exchange.shuffle(firsts.into_iter().flat_map(to_holders)));
+    let objects = exchange.shuffle_with(|send| {
+        for new in new_objects {
+            let component = root(new.component);
+            send(Address::Partition(component.partition()), Object { component, ..new });
+        }
+        for stored in store.stored() {
+            let mut reader = store.reader(stored, Order::BySubject, Age::Old);
+            for &(first, component) in
+                rooted.iter().filter(|it| holders(it.0.term, store).contains(&stored.index))
+            {
+                reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
+                    let old = Object { component, old_component: Some(first.term), object: entry.value() };
+                    entry.is_live().then(|| send(Address::Partition(component.partition()), old));
+                });
+            }
+        }
+    });
+    let mut objects = objects.unwrap_or_default();
+    *work += objects.len() as u64;
+    objects.sort_unstable();
+    for component in objects.chunk_by(|a, b| a.component == b.component) {
+        derive_pairs(equivalences[component[0].component.equivalence], component, derivations, exchange);
+    }
+    derivations.flush(exchange);
+    Candidates::from_inbox(exchange.receive_all(), store)
+}
+
+/// The partitions that may have triples with this subject.
+fn holders(subject: Id, store: &Store) -> std::ops::Range<usize> {
+    let owner = subject.partition();
+    if store.is_spread(Order::BySubject, subject) { 0..store.layout.partitions } else { owner..owner + 1 }
+}
+
+/// Sends the objects that new triples bring, and the terms that they touch. Returns links with the same components.
+fn link_new_triples(
+    equivalences: &[Equivalence],
+    store: &Store,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Vec<(Member, Member)> {
+    let mut forest = Forest::default();
+    let (mut objects, mut touched) = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
+    let mut bring = |member: Member, object: Id, exchange: &mut Exchange| {
+        objects.push(exchange, member.partition(), Object { component: member, old_component: None, object });
+        if equivalences[member.equivalence].was_closed {
+            holders(member.term, store).for_each(|holder| touched.push(exchange, holder, member));
+        }
+    };
+    for (equivalence, &Equivalence { predicate, was_closed, .. }) in equivalences.iter().enumerate() {
+        for stored in store.stored() {
+            let mut reader =
+                store.reader(stored, Order::BySubject, if was_closed { Age::Delta } else { Age::All });
+            reader.for_each(Span::predicate(predicate), |entry| {
+                *work += 1;
+                let [subject, object] = [entry.key(), entry.value()].map(|term| Member { equivalence, term });
+                match entry.is_live() {
+                    true if object.term.is_resource() => forest.join((subject, object)),
+                    true => bring(subject, object.term, exchange),
+                    false => {}
+                }
+            });
+        }
+    }
+    let mut links = forest.into_roots();
+    links.iter().for_each(|&(member, _)| bring(member, member.term, exchange));
+    objects.flush(exchange);
+    touched.flush(exchange);
+    links.retain(|(member, root)| member != root);
+    links
+}
+
+/// Gives every member of one component all its `objects`, except that the largest old component keeps what it has.
+fn derive_pairs(
+    equivalence: Equivalence,
+    objects: &[Object],
+    derivations: &mut Derivations,
+    exchange: &mut Exchange,
+) {
+    let sorted = |terms: &mut dyn Iterator<Item = Id>| Vec::from_iter(BTreeSet::from_iter(terms));
+    let objects_of = |objects: &[Object]| sorted(&mut objects.iter().map(|it| it.object));
+    let members_of = |objects: &[Object]| {
+        let terms = objects.iter().flat_map(|it| [Some(it.object), it.old_component]).flatten();
+        sorted(&mut terms.filter(|term| term.is_resource()))
+    };
+    let old = objects.chunk_by(|a, b| a.old_component == b.old_component);
+    let largest =
+        old.filter(|old| old[0].old_component.is_some()).max_by_key(|old| old.len()).unwrap_or_default();
+    let without = |all: &[Id], some: &[Id]| {
+        Vec::from_iter(all.iter().copied().filter(|term| some.binary_search(term).is_err()))
+    };
+
+    let (all_objects, staying) = (objects_of(objects), members_of(largest));
+    let (joining, gained) =
+        (without(&members_of(objects), &staying), without(&all_objects, &objects_of(largest)));
+    let like = Entry::new(equivalence.predicate, Id::MIN, Id::MIN).with(Flags::DIRECT);
+    derivations.derive_all(exchange, equivalence.rule, like, &joining, &all_objects);
+    derivations.derive_all(exchange, equivalence.rule, like, &staying, &gained);
+}

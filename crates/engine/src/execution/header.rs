@@ -1,0 +1,74 @@
+//! What a checkpoint holds besides segments.
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Id, Layout};
+
+/// All the state of a closure that is not in its partitions' segments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Where things lie. It comes first, so that the bytes of two rounds' headers mostly differ only at the end.
+    pub layout: Layout,
+    /// The number of rounds in the closure's life. The segments of this generation are the delta.
+    pub generation: u64,
+    /// Whether the closure is complete.
+    pub fixpoint: bool,
+    /// The rules that must next run over all triples, because their schema or their constants have changed.
+    pub unsettled: Vec<usize>,
+    /// The symmetric and transitive predicates that have all their pairs, the delta's included.
+    pub equivalences: Vec<Id>,
+    /// While triples are being deleted: the generation of the last fixpoint. All later segments hold what has been retired.
+    pub deleting_from: Option<u64>,
+    /// How much [work](super::Statistics::work) each stored triple took when the closure last doubled, or 0.
+    pub work_per_triple: u64,
+    /// That of the upper layer of rules.
+    pub upper: UpperProgress,
+}
+
+impl Header {
+    /// The header of a closure that has no triples yet. If it is given the segments of another, it takes over their terms
+    /// and quads, and so computes that closure anew, under any rules.
+    pub fn empty(partitions: usize) -> Self {
+        let (unsettled, equivalences, deleting_from, work_per_triple, upper) = Default::default();
+        Self {
+            layout: Layout::new(partitions),
+            generation: 0,
+            fixpoint: true,
+            unsettled,
+            equivalences,
+            deleting_from,
+            work_per_triple,
+            upper,
+        }
+    }
+}
+
+/// How far the upper layer has followed the lower one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpperProgress {
+    /// The generation in which it was last complete, unless it has to start from nothing.
+    pub complete_in: Option<u64>,
+    /// Those of its constants that another term represented then, by their positions, with that term.
+    pub(crate) aliases: Vec<(usize, Id)>,
+    /// Where it is, while the lower layer is complete and this one is not.
+    pub(crate) next: Option<UpperPosition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UpperPosition {
+    pub component: usize,
+    pub phase: UpperPhase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum UpperPhase {
+    Starting,
+    /// The delta is what the component has just retired. It began after this generation.
+    Retiring(u64),
+    Deriving,
+}
+
+impl UpperProgress {
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.next.is_some()
+    }
+}

@@ -1,0 +1,106 @@
+//! What the engine is asked to do, and what it needs from the process that it runs in.
+
+mod changeset;
+mod header;
+mod host;
+mod statistics;
+mod tuning;
+
+use tessera_rules::RuleSet;
+use tessera_store::Entry;
+
+pub(crate) use self::header::{UpperPhase, UpperPosition};
+pub use self::{
+    changeset::Changeset,
+    header::{Header, UpperProgress},
+    host::{Error, Host, HostError, RoundEnd},
+    statistics::{Phases, RuleStatistics, Statistics},
+    tuning::Tuning,
+};
+
+/// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    /// The rules, which must be those that the closure was begun with.
+    pub rules: RuleSet,
+    /// Where to start: nothing, a finished closure, or a checkpoint.
+    pub start: Header,
+    /// What to call the first round.
+    pub first_round: u32,
+    /// The number of workers in each process. Worker `w` is in process `w / workers`.
+    pub workers: usize,
+    /// The worker that owns each partition. A worker may own none.
+    pub owners: Vec<usize>,
+    /// Limits that change the speed and the memory needed, but never the closure.
+    pub tuning: Tuning,
+}
+
+/// One worker's share of the memory.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    pub wave_bytes: usize,
+    /// How far a worker may be ahead of the slowest.
+    pub waves_ahead: u64,
+    pub inbox_bytes: usize,
+    pub segment_bytes: u64,
+    /// How many candidates are sorted at a time.
+    pub sorted_entries: usize,
+    /// How many triples all workers together may broadcast to spare look-ups a message.
+    pub broadcast_entries: usize,
+    /// The same for the schema.
+    pub schema_entries: usize,
+    /// How many links are merged at a time.
+    pub links: usize,
+    /// For the terms that are numbered at a time, and for a segment while it is merged.
+    pub portion_bytes: usize,
+}
+
+/// Each bucket of a join repeats its look-ups, so one with buckets may ship this many times [`Tuning::join_cells_min`].
+pub(crate) const BUCKET_CELLS_FACTOR: usize = 4;
+/// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
+const WORKING_BYTES: u64 = 192 << 20;
+/// In a message, and in a hash table.
+const BROADCAST_ENTRY_BYTES: u64 = 64;
+/// Every worker takes in every broadcast triple, so memory is not the only limit.
+const BROADCAST_ENTRIES_MAX: u64 = 2 << 20;
+/// In a broadcast table, and in the tables and indexes that are made of it.
+const SCHEMA_ENTRY_BYTES: u64 = 256;
+/// With its two terms, in the search for cliques and in the election.
+const LINK_BYTES: u64 = 256;
+
+impl Execution {
+    /// The number of workers in all processes, leaving out the last ones if they own nothing.
+    pub(crate) fn owning_workers(&self) -> usize {
+        self.owners.iter().max().map_or(0, |last| last + 1)
+    }
+
+    /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
+    /// so many `triples`. Unlike the budget, this is the same in every process.
+    pub(crate) fn cells_per_bucket(&self, triples: u64) -> f64 {
+        let floor =
+            BUCKET_CELLS_FACTOR * self.tuning.join_cells_min * self.owning_workers().div_ceil(self.workers);
+        (triples as f64 * self.tuning.join_cells_per_triple).max(floor as f64) / 2.0
+    }
+
+    pub(crate) fn budget(&self) -> Budget {
+        let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
+        let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
+        let for_data = share.saturating_sub(WORKING_BYTES).max(share / 4);
+        let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
+        let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
+        // The last third is for them, and a vector that grows may take twice its length.
+        let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
+        let broadcast_entries = (share / 16 / BROADCAST_ENTRY_BYTES).min(BROADCAST_ENTRIES_MAX) as usize;
+        Budget {
+            wave_bytes,
+            waves_ahead,
+            inbox_bytes,
+            segment_bytes,
+            sorted_entries,
+            broadcast_entries,
+            schema_entries: (share / 4 / SCHEMA_ENTRY_BYTES).min(2 * BROADCAST_ENTRIES_MAX) as usize,
+            links: (share / 4 / LINK_BYTES).max(4) as usize,
+            portion_bytes: (inbox_bytes / 2).max(wave_bytes),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The settings of the engine. Tests set them to extremes, so that small data takes every path.
+
+use std::path::PathBuf;
+
+/// Limits that change the speed and the memory needed, but never the closure.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Roughly how much memory this process may use. Beyond it, data waits in files.
+    pub memory_bytes: Option<u64>,
+    /// Where those files go. They have no names, so nothing is left behind.
+    pub scratch: PathBuf,
+    /// Whether to compress the text of terms, which pays if segments are to be saved.
+    pub compress_terms: bool,
+    /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added.
+    pub keep_graphs: bool,
+    /// How much a worker sends before it lets the others catch up.
+    pub wave_bytes: usize,
+    /// How often an object must seem to occur in one delta, at the least, to become a hub.
+    pub hub_entries_min: usize,
+    /// The same for a subject.
+    pub hub_subject_entries_min: usize,
+    /// Up to this many links between terms go to all workers, who each resolve them.
+    pub shared_links_max: usize,
+    /// How many segments of like size are merged.
+    pub merge_fan_in: usize,
+    /// How many objects a subject must get at once, at the least, for them to travel as a set.
+    pub set_members_min: usize,
+    /// How many joins new input gets before transitive rules may double their paths.
+    pub rounds_before_doubling: u64,
+    /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
+    pub round_cost_triples: u64,
+    /// How many nearly empty rounds new input gets before workers run ahead of the rounds.
+    pub rounds_before_running_ahead: u64,
+    /// How many cells of partial matches, of 16 bytes each, the workers of a process may ship before the join pauses, however small the closure.
+    pub join_cells_min: usize,
+    /// The same for all workers together and each triple of the closure, where that is more.
+    pub join_cells_per_triple: f64,
+    /// How many matches of one look-up are held at a time.
+    pub matches_max: usize,
+    /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
+    pub plain_matches_max: f64,
+    /// An atom with up to so many triples may be part of a schema, however small the closure.
+    pub schema_triples_min: u64,
+    /// What an index for one join costs however small it is, in look-ups.
+    pub index_cost: f64,
+    /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
+    /// about twice as long for the same work.
+    pub deletion_work_max: f64,
+    /// A group with fewer members than this is aggregated afresh when it changes, and stores nothing but its result.
+    pub tallied_members_min: u64,
+    /// That is unless a worker stores no more groups than this at once. Their few members may take a large join to find.
+    pub few_groups_max: usize,
+    /// Whether [`Statistics::plans`](super::Statistics::plans) describes each new plan.
+    pub describe_plans: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            memory_bytes: None,
+            scratch: std::env::temp_dir(),
+            compress_terms: true,
+            keep_graphs: true,
+            wave_bytes: 16 << 20,
+            hub_entries_min: 4096,
+            hub_subject_entries_min: 32_768,
+            shared_links_max: 30_000,
+            merge_fan_in: 6,
+            rounds_before_doubling: 4,
+            rounds_before_running_ahead: 64,
+            join_cells_min: 1 << 20,
+            join_cells_per_triple: 1.0,
+            matches_max: 1 << 16,
+            plain_matches_max: 4.0,
+            schema_triples_min: 1 << 14,
+            index_cost: 10_000.0,
+            deletion_work_max: 0.2,
+            tallied_members_min: 32,
+            few_groups_max: 64,
+            describe_plans: false,
+            round_cost_triples: 32_000,
+            set_members_min: 4,
+        }
+    }
+}

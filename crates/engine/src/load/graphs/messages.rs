@@ -1,0 +1,30 @@
+//! What the senders of changes tell the partitions that keep the graphs.
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Id};
+
+use crate::dataflow::{Channel, Payload};
+
+pub(super) const CHANGES: Channel<Changes> = Channel::new("changes to graphs");
+/// The representatives of the terms in the changes, as [`Id::ALIAS_OF`] entries.
+pub(crate) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
+/// Graphs that are cleared, and when.
+pub(super) const CLEARINGS: Channel<Vec<(Id, u64)>> = Channel::new("cleared graphs");
+
+/// Additions to graphs and deletions from them, as [`Quad::pack`](tessera_store::Quad::pack) writes them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Changes {
+    pub count: usize,
+    #[serde(with = "serde_bytes")]
+    pub packed: Vec<u8>,
+}
+
+impl Payload for Changes {
+    fn bytes(&self) -> usize {
+        self.packed.len()
+    }
+
+    fn items(&self) -> usize {
+        self.count
+    }
+}

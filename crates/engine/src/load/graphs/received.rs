@@ -1,0 +1,137 @@
+//! Sorts the changes that a worker was sent, in portions that fit its memory.
+
+use std::{iter, mem, path::Path, sync::Arc};
+
+use tessera_store::{
+    Change, Entry, Partition, Quad, QuadReader, QuadRun, Segment, SortedRun, Span, Stamp, segments_to_merge,
+};
+
+use super::{
+    Clearings, Netted,
+    messages::{ALIASES, CHANGES, CLEARINGS, Changes},
+    net::net,
+};
+use crate::{
+    algorithms::{consolidate, sort_by_bits},
+    dataflow::{Address, Delivery, Inbox},
+    execution::{Changeset, Execution},
+    state::SPILLED_BYTES_MIN,
+};
+
+/// How many sorted portions of like size are merged, which keeps the number of open files low.
+const MERGE_FAN_IN: usize = 12;
+/// A larger portion sorts no faster, and the memory for it has to be touched first.
+const PORTION_QUADS_MAX: usize = 4 << 20;
+
+/// A packed change takes less than half as much as one that is being sorted.
+fn packed_bytes(changes: usize) -> u64 {
+    (changes * size_of::<Quad>() / 2) as u64
+}
+
+/// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
+pub(crate) struct Received<'a> {
+    execution: &'a Execution,
+    inbox: Inbox,
+    clearings: Clearings,
+}
+
+impl<'a> Received<'a> {
+    pub fn new(execution: &'a Execution, mut inbox: Inbox) -> Self {
+        let mut clearings = inbox.take_items(CLEARINGS, Address::Everyone);
+        clearings.sort_unstable();
+        let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
+        let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
+        Self { execution, inbox, clearings }
+    }
+
+    /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.
+    pub fn net(&mut self, changeset: &Changeset, stored: &Partition, gain: &mut dyn FnMut(Entry)) -> Netted {
+        let messages = self.inbox.take(CHANGES, Address::Partition(stored.index));
+        let cleared = Vec::from_iter(self.clearings.keys().copied());
+        let touched = [
+            (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
+            (!changeset.forgotten.is_empty()).then(|| stored.quads().only_at(&changeset.forgotten)),
+        ];
+        let mut changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
+        let (runs, last_portion) = self.sort(messages);
+        changes.extend(runs);
+        let bytes = changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(last_portion.len());
+        let (changeset, scratch, mut unpacked) =
+            ((changeset, &self.clearings), self.scratch_for(bytes), last_portion.into_iter());
+        if changes.is_empty() {
+            return net(unpacked, changeset, stored.quads(), scratch, gain);
+        }
+        let mut packed = QuadReader::new(&changes).peekable();
+        let merged = iter::from_fn(|| {
+            let next = unpacked.as_slice().first();
+            packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
+        });
+        net(merged, changeset, stored.quads(), scratch, gain)
+    }
+
+    /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
+    pub fn aliases(&mut self, index: usize) -> Partition {
+        let mut messages = self.inbox.take(ALIASES, Address::Partition(index)).into_iter();
+        let (mut segments, mut aliases) = (Vec::new(), Vec::new());
+        while let Some(message) = messages.next() {
+            aliases.extend(message.open());
+            if messages.len() == 0 || aliases.len() >= self.portion_quads() {
+                consolidate(&mut aliases);
+                let mut by_subject = SortedRun::of_sorted(&mem::take(&mut aliases));
+                if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
+                    by_subject.spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
+                }
+                segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
+            }
+        }
+        Partition::new(index, segments)
+    }
+
+    /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
+    fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, Vec<Quad>) {
+        let count = messages.iter().map(|message| message.items).sum::<usize>();
+        let scratch = self.scratch_for(packed_bytes(count));
+        let mut portion = Vec::with_capacity(self.portion_quads().min(count));
+        let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
+        while let Some(message) = messages.next() {
+            Quad::unpack(&message.open().packed, &mut portion).expect("changes as they were packed");
+            if messages.peek().is_some_and(|next| portion.len() + next.items <= self.portion_quads()) {
+                continue;
+            }
+            // Few triples have several changes, and to compare only triples is much quicker.
+            sort_by_bits(&mut portion, |change| change.triple.bits());
+            portion.chunk_by_mut(|a, b| a.triple == b.triple).for_each(<[Quad]>::sort_unstable);
+            portion.dedup();
+            if messages.peek().is_none() {
+                break;
+            }
+            runs.push(QuadRun::of_sorted(portion.drain(..), scratch));
+            if let Some(range) =
+                segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
+            {
+                let merged = QuadRun::of_sorted(QuadReader::new(&runs[range.clone()]), scratch);
+                runs.splice(range, [merged]);
+            }
+        }
+        (runs, portion)
+    }
+
+    /// A change that does nothing for each triple and graph of some `stored` quads, so that netting looks at them.
+    fn mark(&self, mut quads: QuadReader, stored: &Partition) -> QuadRun {
+        let scratch = self.scratch_for(stored.segments.iter().map(|segment| segment.quads.bytes()).sum());
+        let marks =
+            quads.history(Span::ALL).map(|quad| Quad { stamp: Stamp::new(0, Change::Forgotten), ..quad });
+        let mut last = None;
+        QuadRun::of_sorted(marks.filter(|&mark| last.replace(mark) != Some(mark)), scratch)
+    }
+
+    fn portion_quads(&self) -> usize {
+        (self.execution.budget().portion_bytes / size_of::<Quad>()).min(PORTION_QUADS_MAX)
+    }
+
+    /// Where to write runs that may take `bytes`, if not to memory. Up to four such lots exist at once.
+    fn scratch_for(&self, bytes: u64) -> Option<&'a Path> {
+        let room_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64 / 4);
+        (bytes > room_bytes).then_some(&*self.execution.tuning.scratch)
+    }
+}

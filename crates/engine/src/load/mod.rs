@@ -1,0 +1,157 @@
+//! Turns the input into candidates.
+//!
+//! Its chunks get their ids from [`numbering`](crate::load::numbering), and are then changes to [`graphs`](crate::load::graphs). Only a
+//! triple that gains its first graph is a candidate, or, when a closure is computed anew, each that a graph holds.
+
+mod graphs;
+mod numbering;
+
+use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
+use tessera_store::{Entry, Flags, Id, Partition, QuadReader, SortedRun, Span};
+
+pub(crate) use self::{
+    graphs::{ALIASES, Received},
+    numbering::{Numbered, number, number_made_terms},
+};
+use self::{
+    graphs::{ChangeOutbox, Netted},
+    numbering::NumberedChunk,
+};
+use crate::{
+    dataflow::{Exchange, Votes},
+    execution::{Changeset, Error, Statistics},
+    operators::{CandidateOutbox, Candidates},
+    plan::Constants,
+    state::Store,
+};
+
+/// What a changeset comes to.
+pub(crate) enum Loaded {
+    /// The candidates, if no triple has lost its last graph and no batch is withdrawn.
+    Gained(Candidates),
+    /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads.
+    Lost { triples: Vec<SortedRun>, on_all_workers: u64 },
+}
+
+/// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
+pub(crate) fn load(
+    (changeset, input): (&Changeset, impl Fn() -> Result<Option<Chunk>, Error>),
+    constants: &mut Constants,
+    store: &mut Store,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Result<Loaded, Error> {
+    let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
+    let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
+    let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
+    let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
+    let is_new = store.generation == 0;
+    if store.execution.tuning.keep_graphs {
+        let mut changes = ChangeOutbox::new(&layout, exchange);
+        chunks.for_each(|chunk| changes.push(exchange, &chunk));
+        changes.flush(exchange);
+        let mut received = Received::new(store.execution, exchange.receive_all());
+        for place in 0..store.partitions.len() {
+            let stored = &store.partitions[place].stored;
+            let aliases = received.aliases(stored.index);
+            let send = |triple, exchange: &mut Exchange| assert_triple(triple, &mut candidates, exchange);
+            let Netted { mut quads, lost } = for_each_numbered(&aliases, exchange, send, |take| {
+                if !is_new || stored.quads().next().is_none() {
+                    return received.net(changeset, stored, take);
+                }
+                let netted = received.net(changeset, stored, &mut drop);
+                let runs = stored.segments.iter().map(|segment| &segment.quads).chain([&netted.quads]);
+                let mut quads = QuadReader::new(runs);
+                loaded += quads.within(Span::ALL).map(|quad| take(quad.triple)).count() as u64;
+                netted
+            });
+            votes.lost += lost.len();
+            losses.push(lost);
+            store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
+            store.partitions[place].new_quads = quads;
+        }
+    } else {
+        let mut take = with_asserted(&store.execution.rules, |it, exchange| {
+            assert_triple(it, &mut candidates, exchange)
+        });
+        for NumberedChunk { ids, chunk } in chunks {
+            for triple in chunk.triples {
+                take(triple.map(|position| ids[position as usize]), exchange);
+            }
+        }
+    }
+    statistics.derived += loaded;
+    statistics.shipped += loaded;
+    candidates.flush(exchange);
+    let (inbox, votes) = exchange.barrier(votes);
+    // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
+    Ok(if !is_new && (votes.lost > 0 || !changeset.forgotten.is_empty()) {
+        Loaded::Lost { triples: losses, on_all_workers: votes.lost }
+    } else {
+        Loaded::Gained(Candidates::from_inbox(inbox, store))
+    })
+}
+
+/// Gives `take` the triples of the input that `find` comes up with, with the representatives that `aliases` has for their terms.
+pub(crate) fn for_each_numbered<T>(
+    aliases: &Partition,
+    exchange: &mut Exchange,
+    take: impl FnMut([Numbered; 3], &mut Exchange),
+    find: impl FnOnce(&mut dyn FnMut(Entry)) -> T,
+) -> T {
+    let mut take = with_asserted(&exchange.execution.rules, take);
+    // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
+    let ids_max =
+        if aliases.segments.is_empty() { 1 << 10 } else { exchange.budget.wave_bytes / size_of::<Id>() };
+    let mut hand_over = |ids: &mut Vec<Id>| {
+        let representatives = aliases.representatives(ids);
+        for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {
+            take([0, 1, 2].map(|place| (own[place], others[place])), exchange);
+        }
+        ids.clear();
+    };
+    let mut ids = Vec::new();
+    let outcome = find(&mut |triple| {
+        ids.extend([triple.key(), triple.predicate(), triple.value()]);
+        if ids.len() >= ids_max {
+            hand_over(&mut ids);
+        }
+    });
+    hand_over(&mut ids);
+    outcome
+}
+
+/// Gives `take` each triple of the input, and also its fact of `tessera:asserted` if the rules read that. So the two are
+/// loaded and deleted together.
+fn with_asserted(
+    rules: &RuleSet,
+    mut take: impl FnMut([Numbered; 3], &mut Exchange),
+) -> impl FnMut([Numbered; 3], &mut Exchange) {
+    const { assert!(Id::ASSERTED_RELATION == tessera_rules::ASSERTED) };
+    let is_read = rules.reads_asserted();
+    move |[subject, predicate, object], exchange| {
+        take([subject, predicate, object], exchange);
+        if is_read {
+            let predicate = predicate.0.asserted();
+            take([subject, (predicate, predicate), object], exchange);
+        }
+    }
+}
+
+/// Sends the candidates for a triple of the input.
+#[inline]
+pub(crate) fn assert_triple(
+    [subject, predicate, object]: [Numbered; 3],
+    candidates: &mut CandidateOutbox,
+    exchange: &mut Exchange,
+) {
+    let as_written = Entry::new(predicate.0, subject.0, object.0);
+    let canonical = Entry::new(predicate.1, subject.1, object.1);
+    if as_written == canonical {
+        candidates.push(exchange, as_written.with(Flags::ASSERTED | Flags::DIRECT));
+    } else {
+        candidates.push(exchange, as_written.with(Flags::ASSERTED | Flags::RETIRED));
+        candidates.push(exchange, canonical.with(Flags::DIRECT));
+    }
+}

@@ -1,0 +1,268 @@
+//! Gives the terms of chunks their ids, by having each term's owner number it.
+//!
+//! An owner answers each message of terms with a message of ids in the same order, so a worker only has to
+//! remember to which partition each term went. The owner also knows the term's representative, which is why
+//! input, like everything derived, reaches the store in canonical terms.
+
+use std::{mem, sync::Arc, vec};
+
+use serde::{Deserialize, Serialize};
+use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
+use tessera_store::{Dictionary, Id, Layout, Segment};
+
+use crate::{
+    dataflow::{Address, Channel, Delivery, Exchange, Outbox, Payload},
+    execution::Error,
+    plan::Constants,
+    state::{OwnedPartition, Store},
+};
+
+/// What numbering a term takes beside its text.
+const TERM_BYTES: usize = 64;
+
+/// Terms that need ids, one to a line.
+const TERMS: Channel<Vec<u8>> = Channel::new("terms");
+const IDS: Channel<Ids> = Channel::new("ids");
+
+/// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Ids {
+    /// For each term, four times the step from the last one's sequence number to its own, plus its kind.
+    steps: Vec<i32>,
+    /// The positions of the terms that another represents, each with the id of that one.
+    representatives: Vec<(usize, Id)>,
+}
+
+impl Ids {
+    fn new(numbered: impl ExactSizeIterator<Item = Numbered>) -> Self {
+        let (mut last, mut representatives) = (0, Vec::new());
+        let step = |(position, (id, representative)): (usize, Numbered)| {
+            if id != representative {
+                representatives.push((position, representative));
+            }
+            let sequence = id.sequence() as i32;
+            4 * (sequence - mem::replace(&mut last, sequence)) + id.kind() as i32
+        };
+        Self { steps: numbered.enumerate().map(step).collect(), representatives }
+    }
+
+    fn numbered(self, partition: usize) -> impl Iterator<Item = Numbered> {
+        let (mut sequence, mut representatives) = (0, self.representatives.into_iter().peekable());
+        self.steps.into_iter().enumerate().map(move |(position, step)| {
+            sequence += step >> 2;
+            let kind = [Kind::Iri, Kind::Blank, Kind::Literal][step as usize % 4];
+            let id = Id::new(kind, partition, sequence as u32);
+            (id, representatives.next_if(|it| it.0 == position).map_or(id, |it| it.1))
+        })
+    }
+}
+
+impl Payload for Ids {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.steps[..]) + size_of_val(&self.representatives[..])
+    }
+}
+
+/// A term's own id, and its representative's.
+pub(crate) type Numbered = (Id, Id);
+
+/// A chunk whose terms are `ids`, and no longer text.
+pub(crate) struct NumberedChunk {
+    pub ids: Vec<Numbered>,
+    pub chunk: Chunk,
+}
+
+/// A chunk that waits for its ids.
+#[derive(Clone, Serialize, Deserialize)]
+struct PendingChunk {
+    /// The partition that each term went to.
+    owners: Vec<u16>,
+    /// The triples' positions among the terms, each as narrow as it can be. Fresh memory is among the dearest parts of loading.
+    #[serde(with = "serde_bytes")]
+    triples: Vec<u8>,
+    operations: Vec<Operation>,
+    position: u32,
+}
+
+impl Payload for PendingChunk {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.owners[..]) + self.triples.len() + size_of_val(&self.operations[..])
+    }
+}
+
+/// Numbers the rules' `constants`, and returns the chunks of the `input` with their ids. Takes two exchanges.
+pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
+    constants: &mut Constants,
+    input: I,
+    store: &mut Store,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Result<impl Iterator<Item = NumberedChunk> + use<I>, Error> {
+    let mut requests = Outbox::new(TERMS, exchange);
+    let of_rules = request(
+        &mut requests,
+        Chunk { terms: constants.terms(), ..Chunk::default() },
+        &store.layout,
+        exchange,
+    );
+    let mut waiting = Vec::new();
+    while let Some(chunk) = input().inspect_err(|_| requests.discard())? {
+        waiting.push(request(&mut requests, chunk, &store.layout, exchange));
+    }
+    requests.flush(exchange);
+    drop(requests);
+
+    let (mut inbox, mut distinct) = (exchange.receive_all(), Interner::default());
+    for place in 0..store.partitions.len() {
+        let mut requests =
+            inbox.take(TERMS, Address::Partition(store.partitions[place].stored.index)).into_iter();
+        let text_bytes = requests.as_slice().iter().map(|request| request.items).sum::<usize>();
+        distinct.reserve_text(text_bytes.min(exchange.budget.portion_bytes));
+        // In portions, since one partition's terms may be more than fit.
+        while requests.len() > 0 {
+            *work += answer_some(place, &mut requests, &mut distinct, store, exchange) as u64;
+            distinct.clear();
+        }
+    }
+
+    let mut inbox = exchange.receive_all();
+    let answers = |partition| {
+        let messages = inbox.take(IDS, Address::Partition(partition));
+        messages.into_iter().flat_map(move |message| message.open().numbered(partition))
+    };
+    let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();
+    constants.set(of_rules.open().with_ids(&mut answers).ids);
+    Ok(waiting.into_iter().map(move |chunk| chunk.open().with_ids(&mut answers)))
+}
+
+/// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
+fn request(
+    requests: &mut Outbox<u8>,
+    chunk: Chunk,
+    layout: &Layout,
+    exchange: &mut Exchange,
+) -> Delivery<PendingChunk> {
+    let owners = chunk.terms.iter().map(|term| request_id(term, requests, layout, exchange)).collect();
+    // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
+    let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
+    let mut triples = vec![0; width * positions.len() + 4];
+    for (index, position) in positions.iter().enumerate() {
+        triples[width * index..][..4].copy_from_slice(&position.to_le_bytes());
+    }
+    exchange.keep(PendingChunk { owners, triples, operations: chunk.operations, position: chunk.position })
+}
+
+/// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
+fn answer_some(
+    place: usize,
+    waiting: &mut vec::IntoIter<Delivery<Vec<u8>>>,
+    distinct: &mut Interner,
+    store: &mut Store,
+    exchange: &mut Exchange,
+) -> usize {
+    let (mut requests, mut asked) = (Vec::new(), 0);
+    let held_bytes =
+        |terms: &Terms, asked| terms.text_bytes() + terms.len() * TERM_BYTES + asked * size_of::<u32>();
+    while held_bytes(distinct.terms(), asked) < exchange.budget.portion_bytes
+        && let Some(request) = waiting.next()
+    {
+        let (from, positions) = (request.from, distinct.intern_lines(&request.open()));
+        asked += positions.len();
+        requests.push((from, positions));
+    }
+    let numbered = number_terms(place, distinct.terms(), store);
+    for (from, positions) in requests {
+        let ids = Ids::new(positions.into_iter().map(|position| numbered[position as usize]));
+        exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), ids);
+    }
+    asked
+}
+
+/// Looks up distinct terms, and gives those that are new the next sequence numbers.
+fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered> {
+    let OwnedPartition { stored, new_terms: earlier_portion, .. } = &mut store.partitions[place];
+    if !earlier_portion.sequences().is_empty() {
+        let (dictionary, generation) = (mem::take(earlier_portion), store.generation + 1);
+        stored.segments.push(Arc::new(Segment { dictionary, generation, ..Segment::default() }));
+    }
+    let known = stored.ids(terms);
+    let mut representatives =
+        stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
+    let (first_sequence, mut new_terms) = (stored.term_count(), Vec::new());
+    let number = |(term, known): (_, Option<Id>)| match known {
+        Some(id) => (id, representatives.next().expect("one for each known term")),
+        None => {
+            let id = Id::new(Kind::of(term), stored.index, first_sequence + new_terms.len() as u32);
+            new_terms.push(term);
+            (id, id)
+        }
+    };
+    let numbered = terms.iter().zip(known).map(number).collect();
+    let mut dictionary = Dictionary::new(first_sequence, &new_terms, store.execution.tuning.compress_terms);
+    store.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
+    store.partitions[place].new_terms = dictionary;
+    numbered
+}
+
+impl PendingChunk {
+    fn with_ids(self, answers: &mut [impl Iterator<Item = Numbered>]) -> NumberedChunk {
+        let Self { owners, triples, operations, position } = self;
+        let width = position_bytes(owners.len());
+        let at = |index: usize| {
+            let word = u32::from_le_bytes(*triples[width * index..].first_chunk().expect("four bytes"));
+            word & u32::MAX >> (32 - 8 * width)
+        };
+        let triples =
+            (0..(triples.len() - 4) / width / 3).map(|n| [at(3 * n), at(3 * n + 1), at(3 * n + 2)]).collect();
+        let ids = owners
+            .into_iter()
+            .map(|owner| answers[usize::from(owner)].next().expect("an id for each term"))
+            .collect();
+        NumberedChunk { ids, chunk: Chunk { terms: Terms::default(), triples, operations, position } }
+    }
+}
+
+/// How wide a position among so many terms is while it waits.
+fn position_bytes(term_count: usize) -> usize {
+    (term_count | 1).ilog2() as usize / 8 + 1
+}
+
+/// The ids of `terms` that rules have made. Their owners number those that are new. Takes two exchanges.
+pub(crate) fn number_made_terms(terms: &Terms, store: &Store, exchange: &mut Exchange) -> Vec<Id> {
+    const MADE_IDS: Channel<Vec<Id>> = Channel::new("ids of made terms");
+    let (mut requests, layout) = (Outbox::new(TERMS, exchange), &store.layout);
+    let owners = Vec::from_iter(terms.iter().map(|term| request_id(term, &mut requests, layout, exchange)));
+    requests.flush(exchange);
+
+    let mut inbox = exchange.receive_all();
+    for index in store.stored().map(|stored| stored.index) {
+        for request in inbox.take(TERMS, Address::Partition(index)) {
+            let (from, mut asked) = (request.from, Terms::default());
+            request
+                .open()
+                .split_inclusive(|&it| it == b'\n')
+                .for_each(|line| asked.push(&line[..line.len() - 1]));
+            exchange.send_to_worker(
+                from,
+                MADE_IDS,
+                Address::Partition(index),
+                store.make_terms(index, &asked),
+            );
+        }
+    }
+    let mut inbox = exchange.receive_all();
+    let answers = |partition| inbox.take_items(MADE_IDS, Address::Partition(partition)).into_iter();
+    let mut answers = Vec::from_iter((0..layout.partitions).map(answers));
+    owners.into_iter().map(|owner| answers[usize::from(owner)].next().expect("an id for each term")).collect()
+}
+
+/// Sends `term` to its owner, and returns which partition that is.
+#[inline]
+fn request_id(term: &[u8], requests: &mut Outbox<u8>, layout: &Layout, exchange: &mut Exchange) -> u16 {
+    let partition = layout.partition_of(term);
+    requests.append(exchange, partition, |lines| {
+        lines.extend_from_slice(term);
+        lines.push(b'\n');
+    });
+    partition as u16
+}

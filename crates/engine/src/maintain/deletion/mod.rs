@@ -1,0 +1,122 @@
+//! Takes back what followed from the triples that have left the input, by deleting too much and rederiving.
+//!
+//! 1. The changeset's first round retires the triples that lost their last graph.
+//! 2. Each further round joins what the last one retired with the closure as it was before the changeset. What that derives is
+//!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care.
+//! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
+//!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
+//!
+//! If all this takes more than its [`allowance`], it fails, and the closure is rebuilt instead.
+//!
+//! A retirement is an entry in an ordinary segment, and the old closure is the segments before those. So a checkpoint needs
+//! only the generation between the two: [`Header::deleting_from`](crate::Header::deleting_from).
+//! An execution that resumes there finds the suspects of all the earlier rounds again.
+
+mod allowance;
+mod cliques;
+mod context;
+mod input;
+mod retirements;
+mod support;
+mod terms;
+mod triples;
+
+use std::mem;
+
+use tessera_failpoints::planted;
+use tessera_store::SortedRun;
+
+use self::{
+    allowance::Allowance,
+    context::Earlier,
+    support::{Support, Suspects},
+};
+pub(crate) use self::{context::Context, retirements::Retirements, support::unsupported, triples::Triples};
+use crate::{execution::Error, operators::Candidates, plan::GivenJoins, state::Broadcast};
+
+/// A deletion that is still retiring triples.
+pub(crate) struct Deletion<'a> {
+    before: Earlier<'a>,
+    overdeleting: GivenJoins,
+    support: Support,
+    /// The suspects that stay unless they turn out to have a clique among their terms.
+    spared: Triples,
+    allowance: Allowance,
+}
+
+impl<'a> Deletion<'a> {
+    /// Of the closure as it was after generation `from`, which the worker's program and broadcast tables must reflect.
+    pub fn begin(from: u64, worker: &mut Context<'_, 'a>) -> Self {
+        worker.store.keep_apart(from);
+        worker.store.deleting_from = Some(from);
+        let with_births = Broadcast::with_births(worker.store.execution);
+        let broadcast = mem::replace(&mut worker.replicated.broadcast, with_births);
+        Self {
+            before: Earlier { store: worker.store.as_of(from), broadcast },
+            overdeleting: GivenJoins::overdeleting(worker.program),
+            support: Support::default(),
+            spared: Triples::none(worker.store),
+            allowance: Allowance::new(from, worker),
+        }
+    }
+
+    /// What has to go first: the triples that each of this worker's partitions found to be `lost`, of so many `in_all`.
+    pub fn start(&self, lost: &[SortedRun], in_all: u64, worker: &mut Context) -> Result<Retirements, Error> {
+        // All workers have the same allowance, and have used none of it.
+        if self.allowance.left_for(in_all, worker) == 0 {
+            return Err(Error::NeedsRebuild);
+        }
+        Ok(input::retract(lost, worker))
+    }
+
+    /// All that it has retired, in this execution and in earlier ones. Takes an exchange.
+    fn retired(&self, worker: &mut Context) -> Triples {
+        Triples::since(self.before.store.generation + 1, worker.store).counted(worker.exchange)
+    }
+
+    /// What an execution that resumes this deletion has to retire next.
+    pub fn resume(&mut self, worker: &mut Context) -> Result<Retirements, Error> {
+        if planted("resume-without-suspects") {
+            return Ok(Retirements::none(worker.store));
+        }
+        self.consequences(&self.retired(worker), worker)
+    }
+
+    /// What has to go because these triples were `retired`.
+    pub fn consequences(&mut self, retired: &Triples, worker: &mut Context) -> Result<Retirements, Error> {
+        let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
+        let derived = worker.join(&plans, retired, Some(&self.before), &self.allowance)?;
+        let Suspects { asserted, derived, hopeless } = Suspects::among(derived, worker);
+        let [supported, unsupported] = self.support.divide(derived, &self.allowance, worker)?;
+        self.spared.extend([asserted, supported]);
+
+        let mut retirements = Retirements::none(worker.store);
+        retirements.add([hopeless, unsupported]);
+        cliques::dissolve(retired, &self.before.store, &mut retirements, worker);
+        Ok(retirements)
+    }
+
+    /// Makes the round's delta of the `retirements`, and returns it.
+    pub fn retire(&mut self, retirements: Retirements, worker: &mut Context) -> Result<Triples, Error> {
+        retirements.file(&self.allowance, worker)?;
+        // This takes up to three exchanges, so it is done ever more seldom, and at the end.
+        let is_last = worker.replicated.cardinalities.total.delta == 0;
+        if is_last || (worker.store.generation - self.before.store.generation).is_power_of_two() {
+            let spared = mem::replace(&mut self.spared, Triples::none(worker.store));
+            if let Some(more) = cliques::find_among(&spared, &self.before.store, worker) {
+                more.file(&self.allowance, worker)?;
+            }
+        }
+        Ok(Triples::delta(worker))
+    }
+
+    /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of
+    /// what is left.
+    pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
+        let (retired, joins) = (self.retired(worker), GivenJoins::rederiving(worker.program));
+        let plans = worker.plan(&joins, &retired, None);
+        let mut candidates = worker.join(&plans, &retired, None, &self.allowance)?;
+        input::reassert(&retired, &self.before.store, &mut candidates, worker);
+        Ok(candidates)
+    }
+}

@@ -1,0 +1,66 @@
+//! What a round is going to retire.
+
+use tessera_store::{Entry, Flags};
+
+use super::{allowance::Allowance, context::Context, triples::Triples};
+use crate::{
+    dataflow::{Address, Channel, Inbox},
+    execution::Error,
+    operators::{Waiting, amend},
+    state::Store,
+};
+
+/// Triples that are retired whatever else speaks for them, for the partitions that decide on them.
+pub(super) const UNSPARED: Channel<Vec<Entry>> = Channel::new("triples to retire");
+/// The same for triples that are no longer asserted, as they were written.
+pub(super) const LOST: Channel<Vec<Entry>> = Channel::new("lost triples");
+
+/// Stored entries, less [`Flags::ASSERTED`] if they have lost it. They lie at the partitions that decide on them.
+pub(crate) struct Retirements(Triples);
+
+impl Retirements {
+    pub(super) fn none(store: &Store) -> Self {
+        Self(Triples::none(store))
+    }
+
+    pub(super) fn add(&mut self, stored: impl IntoIterator<Item = Triples>) {
+        self.0.extend(stored);
+    }
+
+    /// Adds those that an exchange brought.
+    pub(super) fn receive(&mut self, mut inbox: Inbox, worker: &mut Context) {
+        let [unspared, lost] = [UNSPARED, LOST].map(|channel| {
+            let at = |index| Waiting::from(inbox.take(channel, Address::Partition(index)));
+            Vec::from_iter(worker.store.stored().map(|stored| stored.index).map(at))
+        });
+        self.add([
+            Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry)),
+            Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED))),
+        ]);
+    }
+
+    /// Adds them to the delta, unless they are more than the `allowance` is enough for.
+    pub(super) fn file(self, allowance: &Allowance, worker: &mut Context) -> Result<(), Error> {
+        let own =
+            self.0.partitions.iter().flat_map(|it| &it.segments).map(|it| it.by_subject.len()).sum::<u64>();
+        let is_exhausted =
+            allowance.left_for(own * worker.store.execution.owning_workers() as u64, worker) == 0;
+        let mut retired = 0;
+        let retire = |entry: Entry| {
+            retired += u64::from(entry.is_live() && entry.predicate().is_resource());
+            // A lost triple is retired already if another stands for it, in the terms that represent its cliques.
+            if entry.is_live() {
+                entry.with(Flags::RETIRED | Flags::AMENDS)
+            } else {
+                entry.without(Flags::AMENDS)
+            }
+        };
+        let Context { store, replicated, exchange, statistics, .. } = worker;
+        if amend((self.0.readers().collect(), retire), is_exhausted, store, replicated, exchange, statistics)
+        {
+            return Err(Error::NeedsRebuild);
+        }
+        statistics.retired += retired;
+        Ok(())
+    }
+}

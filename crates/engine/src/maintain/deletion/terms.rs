@@ -1,0 +1,62 @@
+//! Asks the owners of some triples' terms about their cliques.
+
+use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
+
+use crate::{
+    dataflow::{Address, Channel, Exchange, Outbox, Votes},
+    load::{ALIASES, Received},
+    state::Store,
+};
+
+/// A term, and the partition that asks.
+const QUESTIONS: Channel<Vec<(Id, u64)>> = Channel::new("questions about terms");
+
+/// The terms of an entry by subject. The predicate of a helper relation counts as its argument.
+pub(super) fn of(entry: Entry) -> [Id; 3] {
+    let [subject, predicate, object] = entry.triple(Order::BySubject);
+    [subject, predicate.helper_argument().map_or(predicate, |(_, argument)| argument), object]
+}
+
+/// Has each term of the `triples` of each partition looked up at its owner, where `answer` makes [`Id::ALIAS_OF`] entries for
+/// some of them. Returns those entries for each of this worker's partitions, unless no worker had a triple.
+pub(super) fn ask<'r>(
+    triples: impl Iterator<Item = Reader<'r>>,
+    store: &Store,
+    exchange: &mut Exchange,
+    answer: impl Fn(&Partition, Vec<Id>) -> Vec<Entry>,
+) -> Option<Vec<Partition>> {
+    let (mut questions, mut votes) = (Outbox::new(QUESTIONS, exchange), Votes::default());
+    let (mut entries, mut terms) = (Vec::new(), Vec::new());
+    for (stored, mut reader) in store.stored().zip(triples) {
+        let (mut span, mut is_last) = (Span::ALL, false);
+        while !is_last {
+            is_last = !reader.read(&mut span, &mut entries);
+            votes.pending += entries.len() as u64;
+            let all = entries.iter().copied().flat_map(of);
+            terms.extend(all.filter(|term| term.is_resource()));
+            if is_last || size_of_val(&terms[..]) >= exchange.budget.wave_bytes {
+                terms.sort_unstable();
+                terms.dedup();
+                terms
+                    .drain(..)
+                    .for_each(|term| questions.push(exchange, term.partition(), (term, stored.index as u64)));
+            }
+        }
+    }
+    questions.flush(exchange);
+    let (mut inbox, votes) = exchange.barrier(votes);
+    (votes.pending > 0).then_some(())?;
+
+    let mut answers = Outbox::new(ALIASES, exchange);
+    for stored in store.stored() {
+        for message in inbox.take(QUESTIONS, Address::Partition(stored.index)) {
+            for questions in message.open().chunk_by(|a, b| a.1 == b.1) {
+                let entries = answer(stored, questions.iter().map(|&(term, _)| term).collect());
+                entries.into_iter().for_each(|entry| answers.push(exchange, questions[0].1 as usize, entry));
+            }
+        }
+    }
+    answers.flush(exchange);
+    let mut received = Received::new(store.execution, exchange.receive_all());
+    Some(store.stored().map(|stored| received.aliases(stored.index)).collect())
+}

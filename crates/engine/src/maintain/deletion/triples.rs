@@ -1,0 +1,119 @@
+//! Sets of triples that a deletion works on: those that a round has retired, its suspects, those that it spares.
+
+use std::sync::Arc;
+
+use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, Span};
+
+use super::context::Context;
+use crate::{
+    dataflow::Exchange,
+    operators::Waiting,
+    state::{Cardinalities, Store, keep_briefly, made_in},
+};
+
+/// Some of the store's entries, in sorted runs that may overlap, and that go to scratch files if they are large.
+pub(crate) struct Triples {
+    /// One for each of the worker's.
+    pub partitions: Vec<Partition>,
+    /// Of all workers. Empty unless they have been counted.
+    pub counts: Cardinalities,
+}
+
+impl Triples {
+    pub fn none(store: &Store) -> Self {
+        Self::since(u64::MAX, store)
+    }
+
+    /// The entries that were made in `generation` or later, in both orders.
+    pub fn since(generation: u64, store: &Store) -> Self {
+        let part = |all: &Partition| Partition::new(all.index, made_in(all, generation..));
+        Self { partitions: store.stored().map(part).collect(), counts: Cardinalities::default() }
+    }
+
+    /// The worker's delta, counted.
+    pub fn delta(worker: &Context) -> Self {
+        Self {
+            counts: worker.replicated.cardinalities.of_delta(),
+            ..Self::since(worker.store.generation, worker.store)
+        }
+    }
+
+    /// What `keep` makes of the entries that are stored for the triples that wait at each partition.
+    pub(super) fn stored(
+        waiting: impl IntoIterator<Item = Waiting>,
+        worker: &mut Context,
+        keep: impl Fn(Entry) -> Option<Entry>,
+    ) -> Self {
+        let mut triples = Self::none(worker.store);
+        for_each_portion(waiting, worker, |place, entries, store| {
+            let kept = Vec::from_iter(find(&entries, &store.partitions[place].stored).filter_map(&keep));
+            triples.push(place, SortedRun::of_sorted(&kept), store);
+        });
+        triples
+    }
+
+    /// Adds entries by subject to the partition at `place`.
+    pub(super) fn push(&mut self, place: usize, run: SortedRun, store: &Store) {
+        if !run.is_empty() {
+            let segment = Segment { by_subject: keep_briefly(run, store.execution), ..Segment::default() };
+            self.partitions[place].segments.push(Arc::new(segment));
+        }
+    }
+
+    /// Of two entries for one triple, the later counts.
+    pub(super) fn extend(&mut self, others: impl IntoIterator<Item = Self>) {
+        for other in others {
+            let both = self.partitions.iter_mut().zip(other.partitions);
+            both.for_each(|(own, other)| own.segments.extend(other.segments));
+        }
+    }
+
+    /// Takes an exchange.
+    pub fn counted(self, exchange: &mut Exchange) -> Self {
+        Self { counts: Cardinalities::of(&self.partitions, 0, exchange), ..self }
+    }
+
+    /// On all workers.
+    pub(super) fn len(&self) -> u64 {
+        self.counts.total.all()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn for_each(&self, span: Span, mut take: impl FnMut(Entry)) {
+        self.readers().for_each(|mut reader| reader.for_each(span, &mut take));
+    }
+
+    /// By subject, for each partition.
+    pub(super) fn readers(&self) -> impl Iterator<Item = Reader<'_>> {
+        self.partitions.iter().map(|partition| partition.stored_reader(Order::BySubject))
+    }
+}
+
+/// Hands over the triples that wait at each of the worker's partitions, in sorted portions that fit the memory.
+pub(super) fn for_each_portion(
+    waiting: impl IntoIterator<Item = Waiting>,
+    worker: &mut Context,
+    mut take: impl FnMut(usize, Vec<Entry>, &Store),
+) {
+    for (place, mut waiting) in waiting.into_iter().enumerate() {
+        let index = worker.store.partitions[place].stored.index;
+        while !waiting.is_empty() {
+            let portion = waiting.take_portion(worker.exchange);
+            let is_in_place = |entry: &Entry| worker.store.layout.decider(*entry) == index;
+            assert!(portion.entries.iter().all(is_in_place), "a deletion declares no hubs");
+            worker.statistics.work += portion.work;
+            take(place, portion.entries, worker.store);
+        }
+    }
+}
+
+/// The entries that are stored for those of the sorted `triples` that have one.
+pub(super) fn find(triples: &[Entry], stored: &Partition) -> impl Iterator<Item = Entry> {
+    triples
+        .iter()
+        .zip(stored.find_stored(triples))
+        .filter_map(|(triple, flags)| Some(triple.bare().with(flags?)))
+}

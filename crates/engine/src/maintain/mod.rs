@@ -1,0 +1,10 @@
+//! Keeps a closure right when triples go as well as come: by [`deletion`] in the lower layer of rules, and by following that layer's
+//! net change in the [`upper`] one.
+
+mod deletion;
+mod upper;
+
+pub(crate) use self::{
+    deletion::{Context, Deletion, Retirements},
+    upper::Upper,
+};

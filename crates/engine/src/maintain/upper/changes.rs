@@ -1,0 +1,68 @@
+//! The net change of the closure since the upper layer was last complete.
+//!
+//! Read as one, the segments since then give each triple's last state, and whether it was there before. So a triple that was
+//! retired and rederived is no change, and one that equality rewrote is a removal and an addition.
+
+use std::sync::Arc;
+
+use tessera_store::{Entry, Flags, Id, Order, Partition, Segment, SortedRunWriter, Span};
+
+use super::State;
+use crate::{
+    maintain::deletion::{Context, Triples},
+    plan::Clause,
+    state::keep_briefly,
+};
+
+pub(super) struct NetChange {
+    pub added: Triples,
+    pub removed: Triples,
+}
+
+pub(super) fn is_added(entry: Entry) -> bool {
+    entry.is_live() && !entry.flags().has(Flags::AMENDS)
+}
+
+fn is_removed(entry: Entry) -> bool {
+    !entry.is_live() && entry.flags().has(Flags::AMENDS)
+}
+
+impl State {
+    /// Those under the predicates that matter to the `clauses`. `None`, without an exchange, if these have not been touched.
+    pub(super) fn changes(&self, clauses: &[Clause], worker: &mut Context) -> Option<NetChange> {
+        let touched = |span: Span| self.touched.range(span.start.predicate()..span.end.predicate()).copied();
+        let mut predicates = Vec::<Id>::from_iter(clauses.iter().flat_map(Clause::spans).flat_map(touched));
+        predicates.sort_unstable();
+        predicates.dedup();
+        let since = Triples::since(self.complete_in.filter(|_| !predicates.is_empty())? + 1, worker.store);
+
+        let (execution, mut read) = (worker.store.execution, 0);
+        let mut both = [Triples::none(worker.store), Triples::none(worker.store)];
+        for (place, partition) in since.partitions.iter().enumerate() {
+            let mut split = |partition: &Partition, order| {
+                let (mut reader, mut writers) =
+                    (partition.stored_reader(order), [(); 2].map(|()| SortedRunWriter::new(None)));
+                for &predicate in &predicates {
+                    reader.for_each(Span::predicate(predicate), |entry| {
+                        read += 1;
+                        if is_added(entry) || is_removed(entry) {
+                            writers[usize::from(is_removed(entry))].push(entry.bare());
+                        }
+                    });
+                }
+                writers.map(|writer| keep_briefly(writer.finish(), execution))
+            };
+            let runs = split(partition, Order::BySubject).into_iter().zip(split(partition, Order::ByObject));
+            for (triples, (by_subject, by_object)) in both.iter_mut().zip(runs) {
+                triples.partitions[place].segments.push(Arc::new(Segment {
+                    by_subject,
+                    by_object,
+                    ..Segment::default()
+                }));
+            }
+        }
+        worker.statistics.work += read;
+        let [added, removed] = both.map(|triples| triples.counted(worker.exchange));
+        Some(NetChange { added, removed })
+    }
+}

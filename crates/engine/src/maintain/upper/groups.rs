@@ -1,0 +1,269 @@
+//! Aggregates groups, and keeps their results up to date.
+//!
+//! [`Members`] are never stored. Each worker aggregates those that wait there, so a giant group is spread out, and only the
+//! outcome goes to the owner of the group's key.
+//!
+//! A large group's [`GroupState`] is stored, as the label of a hidden term, and takes in the members that have come and gone. So does that
+//! of any group if there are few. Another is aggregated afresh when it changes, and so is one that loses its least or greatest value.
+
+use std::{fmt::Write, mem, sync::Arc};
+
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tessera_expression::{Accumulator, Aggregate, Value};
+use tessera_rdf::{Interner, Kind};
+use tessera_store::{Entry, Flags, Id, Order, Segment, SortedRun, Span};
+
+use super::State;
+use crate::{
+    algorithms::for_each_key,
+    dataflow::{Address, Channel, Delivery, Payload},
+    load::number_made_terms,
+    maintain::deletion::{Context, Triples},
+    operators::{Candidates, MemberCount, Members, fetch_texts},
+    plan::{GivenJoins, Groups},
+    state::Store,
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+struct GroupState {
+    members: u64,
+    accumulator: Accumulator,
+}
+
+impl GroupState {
+    fn new(groups: &Groups) -> Self {
+        Self { members: 0, accumulator: Accumulator::new(&groups.function) }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.members += other.members;
+        self.accumulator.merge(other.accumulator);
+    }
+
+    /// It has a space, which no label in the input does.
+    fn to_label(&self) -> String {
+        let mut label = "_: ".to_owned();
+        for byte in postcard::to_stdvec(self).expect("a tally is plain data") {
+            write!(label, "{byte:02x}").expect("a string takes anything");
+        }
+        label
+    }
+
+    fn from_label(label: &[u8]) -> Self {
+        let byte = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
+        let bytes: Option<Vec<u8>> = label["_: ".len()..].chunks(2).map(byte).collect();
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).expect("a tally as it was written")
+    }
+}
+
+/// So many members with one value have left a group.
+#[derive(Clone, Serialize, Deserialize)]
+struct Departure {
+    value: Option<Value<'static>>,
+    times: u64,
+}
+
+/// For the owner of these keys.
+#[derive(Clone, Serialize, Deserialize)]
+struct ByKey<T>(Vec<(Id, T)>);
+
+impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> Payload for ByKey<T> {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+impl State {
+    pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) {
+        if self.complete_in.is_none() {
+            let members = self.join_all(&groups.clauses, worker);
+            let mut tallies = self.tally(members, groups, worker);
+            let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && tallies.is_empty();
+            tallies.extend(groups.only_key.filter(is_own).map(|key| (key, GroupState::new(groups))));
+            return self.store(&[], tallies, groups, worker);
+        }
+        let Some(changes) = self.changes(&groups.clauses, worker) else { return };
+        let mut departures = Vec::new();
+        if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker) {
+            for_each_value(lost.members, groups, worker, |key, value, times| {
+                departures
+                    .push((key, Departure { value: value.map(|it| it.borrowed().into_owned()), times }));
+            });
+            departures = to_owners(departures, worker);
+        }
+        let gained = self.gained(&groups.clauses, &changes, worker);
+        let arrivals = self.tally(gained, groups, worker);
+
+        let mut keys = Vec::from_iter(arrivals.iter().map(|it| it.0).chain(departures.iter().map(|it| it.0)));
+        keys.sort_unstable_by_key(|&key| (key.partition(), key));
+        keys.dedup();
+        if worker.exchange.all_gather([keys.len() as u64]).iter().all(|&keys| keys == 0) {
+            return;
+        }
+        let mut tallies = read_tallies(&keys, groups, worker);
+        for (key, more) in arrivals {
+            tallies.entry(key).and_modify(|tally| tally.merge(more));
+        }
+        for (key, Departure { value, times }) in departures {
+            let Some(tally) = tallies.get_mut(&key) else { continue };
+            tally.members -= times;
+            if !tally.accumulator.remove(value.as_ref(), times) {
+                tallies.remove(&key);
+            }
+        }
+
+        let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !tallies.contains_key(key)));
+        let joins = GivenJoins::of_keys(groups, &worker.replicated.cardinalities);
+        let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
+        let members = self.join_given(&joins, &given, worker);
+        tallies.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
+        tallies.extend(self.tally(members, groups, worker));
+        self.store(&keys, Vec::from_iter(tallies), groups, worker);
+    }
+
+    /// The tallies of the members that a join has `found`, at the owners of their keys.
+    fn tally(
+        &mut self,
+        found: Option<Candidates>,
+        groups: &Groups,
+        worker: &mut Context,
+    ) -> Vec<(Id, GroupState)> {
+        let Some(mut found) = found else { return Vec::new() };
+        let (members, mut tallies) = (mem::take(&mut found.members), Vec::<(Id, GroupState)>::new());
+        // What is left are the columns of keys that are tuples.
+        self.file(found, worker);
+        for_each_value(members, groups, worker, |key, value, times| {
+            if tallies.last().is_none_or(|last| last.0 != key) {
+                tallies.push((key, GroupState::new(groups)));
+            }
+            let (_, tally) = tallies.last_mut().expect("one was just added");
+            tally.members += times;
+            tally.accumulator.add(value, times);
+        });
+        let mut tallies = to_owners(tallies, worker);
+        tallies.sort_by_key(|&(key, _)| key);
+        tallies.dedup_by(|later, kept| {
+            let is_same = later.0 == kept.0;
+            if is_same {
+                kept.1.merge(mem::replace(&mut later.1, GroupState::new(groups)));
+            }
+            is_same
+        });
+        tallies
+    }
+
+    /// Stores the results of the `tallies`, in place of all that is stored for the `keys`.
+    fn store(&mut self, keys: &[Id], tallies: Vec<(Id, GroupState)>, groups: &Groups, worker: &mut Context) {
+        let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
+        let tuning = &worker.store.execution.tuning;
+        let are_few = tallies.len() <= tuning.few_groups_max;
+        for (key, tally) in tallies {
+            let exists = tally.members > 0 || groups.only_key.is_some();
+            if let Some(result) = tally.accumulator.result().filter(|_| exists) {
+                text.clear();
+                result.write(&mut text);
+                triples.push((groups.results, key, texts.intern(&text)));
+            }
+            if tally.members >= tuning.tallied_members_min || (are_few && exists) {
+                triples.push((groups.tallies, key, texts.intern(tally.to_label().as_bytes())));
+            }
+        }
+        let ids = number_made_terms(texts.terms(), worker.store, worker.exchange);
+        let entry = |(relation, key, text): (Id, Id, u32)| Entry::new(relation, key, ids[text as usize]);
+        let mut new = Vec::from_iter(triples.into_iter().map(entry));
+        new.retain(|entry| !groups.are_cliques || entry.key() != entry.value());
+        new.sort_unstable();
+
+        let old = [groups.results, groups.tallies].map(|relation| stored(relation, keys, worker.store));
+        self.file_each(worker, |_, propose| {
+            let gone = old.into_iter().flatten().filter(|entry| new.binary_search(entry).is_err());
+            gone.map(|entry| entry.with(Flags::RETIRED)).chain(new.iter().copied()).for_each(propose);
+        });
+    }
+}
+
+/// Calls `take` with a key, a value and how many of the distinct `members` have those, for all that have come to this worker.
+fn for_each_value(
+    members: Members,
+    groups: &Groups,
+    worker: &mut Context,
+    mut take: impl FnMut(Id, Option<&Value>, u64),
+) {
+    let is_count = groups.function == Aggregate::Count;
+    let mut portions = members.into_portions(groups.width(), worker.exchange);
+    let most = if is_count {
+        0
+    } else {
+        worker.exchange.all_gather([portions.len() as u64]).into_iter().fold(0, u64::max)
+    };
+    portions.resize_with(portions.len().max(most as usize), Members::default);
+    for portion in portions {
+        let counts = portion.into_counts(groups.width());
+        worker.statistics.work += counts.len() as u64;
+        let values = || counts.iter().map(|count| count.value).collect();
+        let texts = (!is_count).then(|| fetch_texts(values(), worker.store, worker.exchange));
+        for MemberCount { key, value, times } in counts {
+            let value = match &texts {
+                None => Some(Value::Boolean(true)),
+                Some(_) if value.kind() == Kind::Blank && !groups.are_cliques => None,
+                Some(texts) => Some(Value::parse(&texts[&value])),
+            };
+            take(key, value.as_ref(), times);
+        }
+    }
+}
+
+/// Sends each of `items` to the owner of its key, and returns those that have come here.
+fn to_owners<T>(items: Vec<(Id, T)>, worker: &mut Context) -> Vec<(Id, T)>
+where
+    ByKey<T>: Payload,
+{
+    let (channel, exchange) = (Channel::<ByKey<T>>::new("parts of groups"), &mut *worker.exchange);
+    let mut lists = Vec::from_iter((0..worker.store.layout.partitions).map(|_| Vec::new()));
+    items.into_iter().for_each(|item| lists[item.0.partition()].push(item));
+    for (partition, list) in lists.into_iter().enumerate().filter(|(_, list)| !list.is_empty()) {
+        exchange.send(channel, Address::Partition(partition), ByKey(list));
+    }
+    let mut inbox = exchange.receive_all();
+    let deliveries =
+        worker.store.stored().flat_map(|stored| inbox.take(channel, Address::Partition(stored.index)));
+    deliveries.map(Delivery::open).flat_map(|list| list.0).collect()
+}
+
+/// The live triples of `relation` under this worker's `keys`, which are sorted within each partition. They have no flags.
+fn stored(relation: Id, keys: &[Id], store: &Store) -> Vec<Entry> {
+    let mut found = Vec::new();
+    for keys in keys.chunk_by(|a, b| a.partition() == b.partition()) {
+        let mut reader = store
+            .partition(keys[0].partition())
+            .expect("it is this worker's")
+            .stored_reader(Order::BySubject);
+        for_each_key(&mut reader, Span::predicate(relation), keys, |reader, _, span| {
+            reader.for_each(span, |entry| found.extend(entry.is_live().then_some(entry.bare())));
+        });
+    }
+    found
+}
+
+fn read_tallies(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id, GroupState> {
+    let entries = stored(groups.tallies, keys, worker.store);
+    let labels =
+        fetch_texts(entries.iter().map(|entry| entry.value()).collect(), worker.store, worker.exchange);
+    entries.iter().map(|entry| (entry.key(), GroupState::from_label(&labels[&entry.value()]))).collect()
+}
+
+/// The `keys` as [`GivenJoins::of_keys`] wants them.
+fn as_triples(keys: &[Id], groups: &Groups, store: &Store) -> Triples {
+    let mut triples = Triples::none(store);
+    for partition in &mut triples.partitions {
+        let own = keys.iter().filter(|key| key.partition() == partition.index);
+        let run = SortedRun::from_iter(own.map(|&key| Entry::new(groups.results, key, key)));
+        partition.segments.push(Arc::new(Segment {
+            by_subject: run.clone(),
+            by_object: run,
+            ..Segment::default()
+        }));
+    }
+    triples
+}

@@ -1,0 +1,133 @@
+//! The upper layer's joins. Each returns `None`, without an exchange, if none of its plans has triples to start from.
+
+use std::rc::Rc;
+
+use tessera_store::Flags;
+
+use super::State;
+use crate::{
+    maintain::deletion::{Context, Triples},
+    operators::{Candidates, Derivations, Doubling, Input, Portion, SentFilter, join},
+    plan::{Clause, GivenJoins, PairTests, Plan, Start, Task},
+    state::{Broadcast, Replicated, Store},
+};
+
+/// So many stay within a core's own cache.
+const PAIRS_AT_ONCE: usize = 1 << 14;
+
+impl State {
+    /// Applies `clauses` to all triples.
+    pub(super) fn join_all(&mut self, clauses: &[Clause], worker: &mut Context) -> Option<Candidates> {
+        let (mut plain, mut found) = (Vec::new(), Vec::new());
+        let join = |clauses: &[&Clause], worker: &mut Context| {
+            let joins = GivenJoins::of_clauses(
+                clauses.iter().copied(),
+                &[Start::Nothing],
+                &worker.replicated.cardinalities,
+            );
+            run(joins.tasks_for_all(&worker.replicated.cardinalities), None, None, &mut None, worker)
+        };
+        for clause in clauses {
+            match clause.without_pair_tests() {
+                Some((rest, tests)) => {
+                    found.extend(join(&[&rest], worker).map(|pairs| passing(pairs, &tests, worker)))
+                }
+                None => plain.push(clause),
+            }
+        }
+        found.into_iter().chain(join(&plain, worker)).reduce(Candidates::with)
+    }
+
+    pub(super) fn join_delta(&mut self, worker: &mut Context) -> Option<Candidates> {
+        let tasks = self.repeated.as_ref()?.tasks_for_delta(&worker.replicated.cardinalities);
+        run(tasks, None, None, &mut self.sent, worker)
+    }
+
+    pub(super) fn join_given(
+        &mut self,
+        joins: &GivenJoins,
+        given: &Triples,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
+        run(
+            joins.tasks(&worker.replicated.cardinalities, &given.counts),
+            Some(given),
+            None,
+            &mut None,
+            worker,
+        )
+    }
+
+    /// The same in the closure as it was after `generation`. The candidates retire their triples.
+    pub(super) fn join_earlier(
+        &mut self,
+        joins: &GivenJoins,
+        given: &Triples,
+        generation: u64,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
+        let tasks =
+            Some(joins.tasks(&worker.replicated.cardinalities, &given.counts)).filter(|it| !it.is_empty())?;
+        let broadcast = self
+            .earlier_broadcasts
+            .entry(generation)
+            .or_insert_with(|| Broadcast::new(worker.store.execution));
+        // Any term that this join makes is forgotten with its store.
+        run(tasks, Some(given), Some((&worker.store.as_of(generation), broadcast)), &mut None, worker)
+    }
+}
+
+/// Those of the `candidates` that pass the `tests`.
+fn passing(mut candidates: Candidates, tests: &PairTests, worker: &mut Context) -> Candidates {
+    let predicates =
+        tests.absent_under.iter().filter(|&&it| worker.replicated.cardinalities.get(it).all() > 0);
+    for (waiting, stored) in candidates.by_partition.iter_mut().zip(&worker.store.partitions) {
+        let mut passed = Vec::new();
+        while !waiting.is_empty() {
+            let Portion { mut entries, work } = waiting.take_portion(worker.exchange);
+            entries.retain(|entry| !tests.must_differ || entry.key() != entry.value());
+            for pairs in entries
+                .chunk_by(|a, b| a.predicate() == b.predicate())
+                .flat_map(|it| it.chunks(PAIRS_AT_ONCE))
+            {
+                let mut pairs = pairs.to_vec();
+                for &predicate in predicates.clone() {
+                    let mut found =
+                        stored.find(&Vec::from_iter(pairs.iter().map(|it| it.under(predicate)))).into_iter();
+                    pairs.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
+                }
+                passed.push(worker.exchange.keep(pairs));
+            }
+            worker.statistics.work += work;
+        }
+        // They are opened from the last on, and sorting is quickest if they then come in order.
+        passed.reverse();
+        *waiting = passed.into();
+    }
+    candidates
+}
+
+fn run(
+    tasks: Vec<Task>,
+    given: Option<&Triples>,
+    mut earlier: Option<(&Store, &mut Broadcast)>,
+    sent: &mut Option<SentFilter>,
+    worker: &mut Context,
+) -> Option<Candidates> {
+    (!tasks.is_empty()).then_some(())?;
+    let mut plans =
+        worker.plan_tasks(tasks, earlier.as_mut().map(|(store, broadcast)| (*store, &mut **broadcast)));
+    for plan in plans.iter_mut().filter(|_| earlier.is_some()) {
+        *plan = Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(plan) });
+    }
+    let Replicated { cardinalities, broadcast } = &*worker.replicated;
+    let (store, broadcast) =
+        earlier.map_or((&*worker.store, broadcast), |(store, broadcast)| (store, broadcast));
+    let mut derivations = Derivations::new(store, sent.get_or_insert_default(), worker.host, worker.exchange);
+    // They may be looked up before they are inserted.
+    derivations.withhold_nothing();
+    let given = given.map(|given| &given.partitions[..]);
+    let input = Input { store, broadcast, cardinalities, given, work_max: u64::MAX };
+    let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));
+    join(&plans, input, derivations, &mut Doubling::default(), worker.exchange, worker.statistics)
+}

@@ -1,0 +1,263 @@
+//! Keeps the upper layer's facts in step with the closure beneath, once that is complete.
+//!
+//! The [components](Component) take their turns, and each starts from the net [`changes`] of all that came before it:
+//!
+//! 1. In the closure as it was, it finds what followed from a triple that has gone, or from the absence of one that has come.
+//!    It retires that, and then what follows from that, and so on. As in a [deletion](crate::maintain::deletion), a recursive one spares
+//!    what also follows from older triples.
+//! 2. In the closure as it is, it derives what follows from the opposite changes, and the retired triples that still follow.
+//!    Then it joins each delta, until there is none.
+//!
+//! One that aggregates keeps its [`groups`] up to date instead. A fact is stored in this layer only while the lower one lacks it.
+//!
+//! The closure as it was is the segments up to a generation, and each step ends with a delta. So a checkpoint needs only the
+//! [`UpperProgress`].
+
+mod changes;
+mod groups;
+mod joins;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_failpoints::planted;
+use tessera_store::{Entry, Flags, Id, Order, Span};
+
+use self::changes::NetChange;
+use super::deletion::{Context, Triples, unsupported};
+use crate::{
+    execution::{UpperPhase, UpperPosition, UpperProgress},
+    operators::{CandidateOutbox, Candidates, SentFilter, insert},
+    plan::{Clause, Component, GivenJoins, Start, UpperProgram},
+    state::{Broadcast, OwnedPartition},
+};
+
+/// One pass through the components.
+pub(crate) struct Upper {
+    program: UpperProgram,
+    state: State,
+}
+
+/// What the steps of a pass share.
+struct State {
+    /// As in the [`UpperProgress`].
+    complete_in: Option<u64>,
+    /// The predicates that have had entries since then.
+    touched: BTreeSet<Id>,
+    /// The broadcast tables of the closure as it was after some generations.
+    earlier_broadcasts: BTreeMap<u64, Broadcast>,
+    /// For the present phase: the joins that it repeats, and what it has derived.
+    repeated: Option<GivenJoins>,
+    sent: Option<SentFilter>,
+}
+
+impl Upper {
+    /// Begins a pass, or takes up the one that is under way.
+    pub fn begin(progress: &mut UpperProgress, worker: &mut Context) -> Self {
+        let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
+        let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
+        let since =
+            progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
+        let mut state = State {
+            complete_in: progress.complete_in,
+            touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
+            earlier_broadcasts: BTreeMap::new(),
+            repeated: None,
+            sent: None,
+        };
+        if !progress.is_under_way() {
+            if program.reads_ahead || aliases != progress.aliases {
+                state.forget_all(worker);
+            }
+            state.yield_to_lower_layer(worker);
+            *progress = UpperProgress {
+                complete_in: state.complete_in,
+                aliases,
+                next: Some(UpperPosition { component: 0, phase: UpperPhase::Starting }),
+            };
+        }
+        Self { program, state }
+    }
+
+    /// Takes the next step, which may be to note that the layer is complete.
+    pub fn step(&mut self, progress: &mut UpperProgress, worker: &mut Context) {
+        let UpperPosition { component, phase } = progress.next.expect("a pass is under way");
+        let next = match self.program.components.get(component) {
+            Some(Component::Clauses { clauses, rivals }) => self.state.apply(clauses, rivals, phase, worker),
+            Some(Component::Groups(groups)) => {
+                self.state.aggregate(groups, worker);
+                None
+            }
+            None => {
+                (progress.next, progress.complete_in) = (None, Some(worker.store.generation));
+                return worker.store.keep_apart(worker.store.generation);
+            }
+        };
+        if next != Some(phase) {
+            (self.state.repeated, self.state.sent) = (None, None);
+        }
+        progress.next = Some(match next {
+            Some(phase) => UpperPosition { component, phase },
+            None => UpperPosition { component: component + 1, phase: UpperPhase::Starting },
+        });
+    }
+}
+
+impl State {
+    /// Makes one delta, and returns the phase that has to follow it up. Or else it finds that the `clauses` are done.
+    fn apply(
+        &mut self,
+        clauses: &[Clause],
+        rivals: &[Clause],
+        phase: UpperPhase,
+        worker: &mut Context,
+    ) -> Option<UpperPhase> {
+        let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
+            GivenJoins::of_clauses(
+                clauses.iter().filter(keep),
+                &[Start::Atoms],
+                &worker.replicated.cardinalities,
+            )
+        };
+        let (suspects, began) = match phase {
+            UpperPhase::Starting if self.complete_in.is_none() => {
+                let candidates = self.join_all(clauses, worker)?;
+                return self.file(candidates, worker).then_some(UpperPhase::Deriving);
+            }
+            UpperPhase::Deriving => {
+                self.repeated.get_or_insert_with(|| joins(worker, |clause| clause.repeats));
+                let candidates = self.join_delta(worker)?;
+                return self.file(candidates, worker).then_some(UpperPhase::Deriving);
+            }
+            UpperPhase::Starting => {
+                let changes = self.changes(clauses, worker)?;
+                (
+                    self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker),
+                    worker.store.generation,
+                )
+            }
+            // A triple may have been spared for a reason that has only just come, so this is not in the last complete closure.
+            UpperPhase::Retiring(began) => {
+                let repeated =
+                    self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
+                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), began, worker);
+                self.repeated = Some(repeated);
+                (suspects, began)
+            }
+        };
+        if suspects.is_some_and(|suspects| self.retire(suspects, clauses, began, worker)) {
+            return Some(UpperPhase::Retiring(began));
+        }
+
+        let changes = self.changes(clauses, worker)?;
+        let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
+        let heads = GivenJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
+        let rederived = self.join_given(&heads, &changes.removed, worker);
+        let candidates =
+            self.gained(clauses, &changes, worker).into_iter().chain(rederived).reduce(Candidates::with)?;
+        self.file(candidates, worker).then_some(UpperPhase::Deriving)
+    }
+
+    /// Returns whether any of the `suspects` has been retired, by `clauses` that `began` after that generation.
+    fn retire(&mut self, suspects: Candidates, clauses: &[Clause], began: u64, worker: &mut Context) -> bool {
+        worker.store.keep_apart(began);
+        if !clauses.iter().any(Clause::reads_own_component) {
+            return self.file(suspects, worker);
+        }
+        let reasons = GivenJoins::of_reasons(clauses, &worker.replicated.cardinalities);
+        let unspared = unsupported(suspects, &reasons, worker);
+        self.file_each(worker, |_, propose| {
+            unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
+        })
+    }
+
+    /// What followed from the `clauses` before the `changes`, by a match that those have undone.
+    fn lost<'c>(
+        &mut self,
+        clauses: impl Iterator<Item = &'c Clause> + Clone,
+        changes: &NetChange,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
+        let negations = if planted("keep-negated-facts") { Start::Replacements } else { Start::Negations };
+        let found = [(Start::Atoms, &changes.removed), (negations, &changes.added)].map(|(start, given)| {
+            let starts = [start, Start::Replacements];
+            let joins = GivenJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
+            self.join_earlier(&joins, given, self.complete_in?, worker)
+        });
+        found.into_iter().flatten().reduce(Candidates::with)
+    }
+
+    /// What follows from them now, by a match that the `changes` have brought about.
+    fn gained(
+        &mut self,
+        clauses: &[Clause],
+        changes: &NetChange,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
+        let found =
+            [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
+                let starts = [start, Start::Replacements];
+                self.join_given(
+                    &GivenJoins::of_clauses(clauses, &starts, &worker.replicated.cardinalities),
+                    given,
+                    worker,
+                )
+            });
+        found.into_iter().flatten().reduce(Candidates::with)
+    }
+
+    /// Makes a new delta of the `candidates`. Returns whether it has anything.
+    fn file(&mut self, candidates: Candidates, worker: &mut Context) -> bool {
+        let Context { store, replicated, exchange, statistics, .. } = worker;
+        store.merge_segments();
+        store.generation += 1;
+        replicated.cardinalities.begin_round();
+        let changed = insert(candidates, None, store, replicated, exchange, statistics).changed;
+        self.touched.extend(replicated.cardinalities.in_delta());
+        changed
+    }
+
+    /// Files the candidates that `propose` passes to its second argument.
+    fn file_each(
+        &mut self,
+        worker: &mut Context,
+        propose: impl FnOnce(&[OwnedPartition], &mut dyn FnMut(Entry)),
+    ) -> bool {
+        let mut outbox = CandidateOutbox::new(&worker.store.layout, worker.exchange);
+        propose(&worker.store.partitions, &mut |candidate| outbox.push(worker.exchange, candidate));
+        outbox.flush(worker.exchange);
+        self.file(Candidates::from_inbox(worker.exchange.receive_all(), worker.store), worker)
+    }
+
+    /// Retires all that the layer has.
+    fn forget_all(&mut self, worker: &mut Context) {
+        if self.complete_in.take().is_some() {
+            self.file_each(worker, |partitions, propose| {
+                for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject))
+                {
+                    let retire = |entry: Entry| entry.is_live().then(|| entry.bare().with(Flags::RETIRED));
+                    reader.for_each(Span::UPPER_LAYER, |entry| {
+                        retire(entry).into_iter().for_each(&mut *propose)
+                    });
+                }
+            });
+        }
+    }
+
+    /// Retires the facts that the lower layer has gained too.
+    fn yield_to_lower_layer(&mut self, worker: &mut Context) {
+        let is_in_both =
+            |it: &&Id| it.is_resource() && worker.replicated.cardinalities.get(it.upper()).all() > 0;
+        let predicates = Vec::from_iter(self.touched.iter().filter(is_in_both).copied());
+        let Some(complete_in) = self.complete_in.filter(|_| !predicates.is_empty()) else { return };
+        let since = Triples::since(complete_in + 1, worker.store);
+        self.file_each(worker, |_, propose| {
+            for &predicate in &predicates {
+                since.for_each(Span::predicate(predicate), |entry| {
+                    if changes::is_added(entry) {
+                        propose(entry.bare().under(predicate.upper()).with(Flags::RETIRED));
+                    }
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! Sends candidates one by one to the partitions that decide on them.
+//!
+//! A subject's first flood comes before anyone knows that it is a hub. So a sender gives no partition much more than
+//! the others, and withholds the rest until `insert` has made one pass. By then the subject's owner has seen
+//! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
+
+use std::mem;
+
+use tessera_store::{Entry, Id, Layout};
+
+use crate::dataflow::{Address, Channel, Exchange, Outbox};
+
+/// A sender gives a partition at most this many times the mean, beyond a first allowance.
+const SHARE_MAX: i64 = 2;
+/// The first allowances of this many senders are together enough to get a subject declared a hub.
+const SENDERS_TO_DECLARE: usize = 8;
+
+/// For the deciding partition. Those that a worker withholds it sends to itself, addressed to everyone.
+pub(crate) const CANDIDATES: Channel<Vec<Entry>> = Channel::new("candidates");
+
+/// Candidates on their way out. It must be flushed before the next barrier.
+pub(crate) struct CandidateOutbox<'a> {
+    layout: &'a Layout,
+    /// Whether a partition owns a hub subject.
+    owns_hub: Vec<bool>,
+    /// How many each partition has been sent beyond its first allowance.
+    sent: Vec<i64>,
+    total: i64,
+    outbox: Outbox<Entry>,
+    withheld: Vec<Entry>,
+    withheld_max: usize,
+}
+
+impl<'a> CandidateOutbox<'a> {
+    pub fn new(layout: &'a Layout, exchange: &Exchange) -> Self {
+        let mut owns_hub = vec![false; layout.partitions];
+        layout.hub_subjects.keys().for_each(|subject| owns_hub[subject.partition()] = true);
+        // Most of what a join derives is about its own subjects, and would wait here in any case.
+        let allowance = |&owner: &usize| {
+            if owner == exchange.index() {
+                usize::MAX
+            } else {
+                exchange.execution.tuning.hub_subject_entries_min / SENDERS_TO_DECLARE
+            }
+        };
+        Self {
+            layout,
+            owns_hub,
+            sent: exchange
+                .execution
+                .owners
+                .iter()
+                .map(|owner| -(allowance(owner).min(1 << 48) as i64))
+                .collect(),
+            total: 0,
+            outbox: Outbox::new(CANDIDATES, exchange),
+            withheld: Vec::new(),
+            withheld_max: exchange.budget.wave_bytes / size_of::<Entry>(),
+        }
+    }
+
+    pub(super) fn withhold_nothing(&mut self) {
+        self.sent.fill(-(1 << 48));
+    }
+
+    #[inline]
+    pub fn push(&mut self, exchange: &mut Exchange, candidate: Entry) {
+        let owner = candidate.key().partition();
+        let partition = if self.owns_hub[owner] { self.layout.decider(candidate) } else { owner };
+        self.total += 1;
+        if self.sent[partition] * self.layout.partitions as i64 <= SHARE_MAX * self.total {
+            self.sent[partition] += 1;
+            self.outbox.push(exchange, partition, candidate);
+        } else {
+            self.withheld.push(candidate);
+            if self.withheld.len() >= self.withheld_max {
+                self.put_aside(exchange);
+            }
+        }
+    }
+
+    /// Whether giving `subjects` these `objects` may flood an owner, so that the triples should go one by one.
+    /// It may if a subject is a hub, or if the objects are this partition's part of a hub's and will make it one.
+    pub(super) fn may_flood(&self, subjects: &[Id], objects: &[Id]) -> bool {
+        let is_hub =
+            |&subject: &Id| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject);
+        let lie_together = || objects.iter().all(|object| object.partition() == objects[0].partition());
+        !self.layout.hub_subjects.is_empty() && (subjects.iter().any(is_hub) || lie_together())
+    }
+
+    pub fn flush(&mut self, exchange: &mut Exchange) {
+        self.outbox.flush(exchange);
+        if !self.withheld.is_empty() {
+            self.put_aside(exchange);
+        }
+    }
+
+    #[cold]
+    fn put_aside(&mut self, exchange: &mut Exchange) {
+        exchange.send_to_worker(
+            exchange.index(),
+            CANDIDATES,
+            Address::Everyone,
+            mem::take(&mut self.withheld),
+        );
+    }
+}

@@ -1,0 +1,176 @@
+//! Gets links to the workers that need them: the owners of both ends and, while they seem to be few, everyone.
+//!
+//! Links can travel in an exchange that happens anyway. A worker sends no more at a time than its memory allows, and
+//! only says that it has dropped the others.
+
+use std::hash::Hash;
+
+use tessera_store::Id;
+
+use crate::dataflow::{Address, Channel, Exchange, Inbox, Item, Outbox, Votes};
+
+/// A vertex with more links than this from one worker would flood its owner.
+const DEGREE_MAX: usize = 1024;
+
+/// What links connect.
+pub(crate) trait Vertex: Item + Ord + Hash {
+    /// The term whose partition owns it.
+    fn term(self) -> Id;
+
+    fn partition(self) -> usize {
+        self.term().partition()
+    }
+}
+
+impl Vertex for Id {
+    fn term(self) -> Id {
+        self
+    }
+}
+
+pub(crate) type Link<V> = (V, V);
+
+const fn channel<V>() -> Channel<Vec<Link<V>>> {
+    Channel::new("links")
+}
+
+/// The links that one worker has found for the next exchange.
+pub(crate) struct FoundLinks<V> {
+    links: Vec<Link<V>>,
+    room: usize,
+    dropped: u64,
+}
+
+impl<V> FoundLinks<V> {
+    pub fn push(&mut self, link: Link<V>) {
+        if self.links.len() < self.room {
+            self.links.push(link);
+        } else {
+            self.dropped += 1;
+        }
+    }
+
+    pub fn has_dropped_any(&self) -> bool {
+        self.dropped > 0
+    }
+}
+
+/// What one worker has received, in one exchange or in several.
+#[derive(Debug)]
+pub(crate) struct Links<V> {
+    around: Vec<Link<V>>,
+    sent: usize,
+    /// The same on every worker, as is `total`.
+    shared: Vec<Link<V>>,
+    pub total: u64,
+    /// Whether any worker had more.
+    pub some_were_dropped: bool,
+}
+
+/// The links that a worker has. All workers know them in the same way.
+pub(crate) enum Known<V> {
+    /// All there are, in the same order everywhere.
+    All(Vec<Link<V>>),
+    /// Each of its vertices with each neighbour, sorted within each partition.
+    Around(Vec<Link<V>>),
+}
+
+impl<V> Default for Links<V> {
+    fn default() -> Self {
+        Self { around: Vec::new(), sent: 0, shared: Vec::new(), total: 0, some_were_dropped: false }
+    }
+}
+
+impl<V: Vertex> Links<V> {
+    /// Room for as many more as this worker may send.
+    pub fn find_more(&self, exchange: &Exchange) -> FoundLinks<V> {
+        FoundLinks { links: Vec::new(), room: exchange.budget.links.saturating_sub(self.sent), dropped: 0 }
+    }
+
+    pub fn send(&mut self, found: FoundLinks<V>, exchange: &mut Exchange, votes: &mut Votes) {
+        let links = without_hubs(found.links);
+        votes.links += links.len() as u64;
+        votes.links_left += found.dropped;
+        self.sent += links.len();
+        let seem_few =
+            self.sent <= exchange.execution.tuning.shared_links_max / exchange.execution.owning_workers();
+        let mut outbox = Outbox::new(channel(), exchange);
+        for (a, b) in links {
+            outbox.push(exchange, a.partition(), (a, b));
+            outbox.push(exchange, b.partition(), (b, a));
+            if seem_few {
+                outbox.push_to_everyone(exchange, (a, b));
+            }
+        }
+        outbox.flush(exchange);
+    }
+
+    /// Takes in what the exchange brought.
+    pub fn receive(&mut self, inbox: &mut Inbox, votes: Votes) {
+        self.shared.extend(inbox.take_items(channel(), Address::Everyone));
+        self.around.extend(inbox.take_all(channel()));
+        self.total += votes.links;
+        self.some_were_dropped |= votes.links_left > 0;
+    }
+
+    /// Ends an exchange with the links that this worker `found`. Also returns whatever else it brought.
+    pub fn exchange(found: FoundLinks<V>, exchange: &mut Exchange) -> (Self, Inbox) {
+        let mut links = Self::default();
+        let inbox = links.add(found, exchange);
+        (links, inbox)
+    }
+
+    /// The same for further links.
+    pub fn add(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> Inbox {
+        let mut votes = Votes::default();
+        self.send(found, exchange, &mut votes);
+        let (mut inbox, votes) = exchange.barrier(votes);
+        self.receive(&mut inbox, votes);
+        inbox
+    }
+
+    /// Each of this worker's vertices with each of its neighbours, in the order of the exchanges that brought them.
+    pub fn around(&self) -> &[Link<V>] {
+        &self.around
+    }
+
+    /// Whether no worker found any.
+    pub fn is_empty(&self) -> bool {
+        self.total == 0
+    }
+
+    /// Takes an exchange if the links are few, but one worker found more than its share.
+    pub fn into_known(mut self, exchange: &mut Exchange) -> Known<V> {
+        if self.shared.len() as u64 == self.total {
+            return Known::All(self.shared);
+        }
+        self.around.sort_unstable_by_key(|&link| (link.0.partition(), link));
+        self.around.dedup();
+        if self.total > exchange.execution.tuning.shared_links_max as u64 {
+            return Known::Around(self.around);
+        }
+        Known::All(exchange.all_gather(self.around.into_iter().filter(|(a, b)| a < b)))
+    }
+}
+
+impl<V> From<Vec<Link<V>>> for FoundLinks<V> {
+    fn from(links: Vec<Link<V>>) -> Self {
+        Self { room: links.len(), links, dropped: 0 }
+    }
+}
+
+/// Links with the same components. The neighbours of a vertex that has very many are linked to one another instead.
+fn without_hubs<V: Vertex>(mut links: Vec<Link<V>>) -> Vec<Link<V>> {
+    if links.len() <= DEGREE_MAX {
+        return links;
+    }
+    for _ in 0..2 {
+        links.sort_unstable();
+        links.dedup();
+        for star in links.chunk_by_mut(|a, b| a.0 == b.0).filter(|star| star.len() > DEGREE_MAX) {
+            (1..star.len()).for_each(|leaf| star[leaf].0 = star[(leaf - 1) / (DEGREE_MAX / 2)].1);
+        }
+        links.iter_mut().for_each(|link| *link = (link.1, link.0));
+    }
+    links
+}

@@ -1,0 +1,131 @@
+//! Connected components of links that are spread over all workers, in a logarithmic number of exchanges.
+//!
+//! Each vertex hooks onto its least neighbour, pointer jumping flattens the trees that result, and the links
+//! between different trees are the next, smaller problem. Once that is small, each worker finishes it.
+
+mod links;
+
+use hashbrown::HashMap;
+
+pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
+use crate::dataflow::Exchange;
+
+type Parents<V> = HashMap<V, V>;
+
+/// Pairs each vertex that has links with the one that stands for its component. A worker gets at least its own vertices.
+pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &mut u64) -> Vec<(V, V)> {
+    let (Known::All(links) | Known::Around(links), is_all) = (&links, matches!(links, Known::All(_)));
+    *work += links.len() as u64;
+    if is_all {
+        return union_find(links.iter().copied());
+    }
+    let least =
+        |around: &[Link<V>]| around.iter().flat_map(|&(a, b)| [a, b]).min_by_key(|&end| scrambled(end));
+    let mut parents: Parents<V> =
+        links.chunk_by(|a, b| a.0 == b.0).filter_map(|around| Some((around[0].0, least(around)?))).collect();
+    flatten(&mut parents, exchange, work);
+
+    let halfway = links.iter().filter(|(a, b)| a < b).map(|(a, b)| (b.partition(), (*b, parents[a])));
+    let halfway: Vec<Link<V>> = exchange.shuffle(halfway);
+    *work += halfway.len() as u64;
+    let mut between: Vec<Link<V>> =
+        halfway.into_iter().map(|(b, a)| (a, parents[&b])).filter(|(a, b)| a != b).collect();
+    between.sort_unstable();
+    between.dedup();
+
+    let smaller = Links::exchange(between.into(), exchange).0.into_known(exchange);
+    let is_known_to_all = matches!(smaller, Known::All(_));
+    let mut above: Parents<V> = roots(smaller, exchange, work).into_iter().collect();
+    if !is_known_to_all {
+        above = grandparents(parents.iter().map(|(&own, &parent)| (own, parent)), &above, exchange, work)
+            .unwrap_or_default();
+    }
+    parents
+        .into_iter()
+        .map(|(vertex, parent)| (vertex, above.get(&parent).copied().unwrap_or(parent)))
+        .collect()
+}
+
+/// An order that has nothing to do with how the links were written, so that trees are shallow.
+fn scrambled(vertex: impl Vertex) -> u64 {
+    let mixed = vertex.term().bits().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// Replaces each parent by its own parent until all are roots.
+fn flatten<V: Vertex>(parents: &mut Parents<V>, exchange: &mut Exchange, work: &mut u64) {
+    let mut climbing: Vec<V> =
+        parents.iter().filter(|(own, parent)| own != parent).map(|(own, _)| *own).collect();
+    while let Some(above) =
+        grandparents(climbing.iter().map(|own| (*own, parents[own])), parents, exchange, work)
+    {
+        climbing.retain(|own| {
+            above.get(&parents[own]).map(|&grandparent| parents.insert(*own, grandparent)).is_some()
+        });
+    }
+}
+
+/// Takes some of this worker's vertices, each with its parent. Asks the parents' owners what those have `above` them, unless
+/// they are roots. `None` if no worker had anything to ask.
+fn grandparents<V: Vertex>(
+    children: impl Iterator<Item = (V, V)>,
+    above: &Parents<V>,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Option<Parents<V>> {
+    let one_child_each: HashMap<V, V> = children.map(|(child, parent)| (parent, child)).collect();
+    let asked = exchange.shuffle_if_any(one_child_each.into_iter().map(|it| (it.0.partition(), it)))?;
+    *work += asked.len() as u64;
+    let answers = asked.into_iter().filter_map(|(parent, child)| {
+        Some((child.partition(), (parent, *above.get(&parent).filter(|&&it| it != parent)?)))
+    });
+    Some(exchange.shuffle(answers).into_iter().collect())
+}
+
+/// Each vertex of `links` with its component's root.
+pub(crate) fn union_find<V: Vertex>(links: impl IntoIterator<Item = Link<V>>) -> Vec<(V, V)> {
+    let mut forest = Forest::default();
+    links.into_iter().for_each(|link| forest.join(link));
+    forest.into_roots()
+}
+
+/// The components of some links, in memory that follows the vertices.
+pub(crate) struct Forest<V> {
+    numbers: HashMap<V, usize>,
+    vertices: Vec<V>,
+    parents: Vec<usize>,
+}
+
+impl<V> Default for Forest<V> {
+    fn default() -> Self {
+        Self { numbers: HashMap::new(), vertices: Vec::new(), parents: Vec::new() }
+    }
+}
+
+impl<V: Vertex> Forest<V> {
+    pub fn join(&mut self, (a, b): Link<V>) {
+        let [a, b] = [a, b].map(|vertex| {
+            let number = *self.numbers.entry(vertex).or_insert(self.vertices.len());
+            if number == self.vertices.len() {
+                self.vertices.push(vertex);
+                self.parents.push(number);
+            }
+            self.root(number)
+        });
+        self.parents[a] = b;
+    }
+
+    /// Each vertex with its component's root.
+    pub fn into_roots(mut self) -> Vec<(V, V)> {
+        let roots: Vec<usize> = (0..self.vertices.len()).map(|number| self.root(number)).collect();
+        self.vertices.iter().zip(roots).map(|(&vertex, root)| (vertex, self.vertices[root])).collect()
+    }
+
+    fn root(&mut self, mut number: usize) -> usize {
+        while self.parents[number] != number {
+            self.parents[number] = self.parents[self.parents[number]];
+            number = self.parents[number];
+        }
+        number
+    }
+}

@@ -1,0 +1,302 @@
+//! Drops the candidates that are known, and files the rest in both orders as a new segment.
+//!
+//! One partition alone decides whether a triple is new: its subject's owner or, for a hub subject, its object's (see
+//! [`Layout`](tessera_store::Layout)). It files both entries if one end is a hub, and else sends one to the other end.
+//!
+//! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the
+//! candidates are too many to be sorted at once, were withheld, or must be passed on because a subject has just
+//! become a hub.
+
+use std::mem;
+
+use tessera_store::{Entry, Flags, Id, Reader, Segment, SortedRun, Span};
+
+use super::{
+    candidates::{CANDIDATES, Candidates, Waiting},
+    components::{FoundLinks, Links},
+};
+use crate::{
+    dataflow::{Address, Channel, Exchange, Inbox, Outbox, Votes},
+    execution::Statistics,
+    state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, UPDATES, Update, hubs},
+};
+
+/// New entries for the by-object order.
+const BY_OBJECT: Channel<Vec<Entry>> = Channel::new("entries by object");
+/// Amendments to the by-subject order, from the partitions of a hub subject's objects.
+const BY_SUBJECT: Channel<Vec<Entry>> = Channel::new("entries by subject");
+
+pub(crate) struct Inserted {
+    /// Whether any worker changed anything.
+    pub changed: bool,
+    /// The new triples that make two terms equal.
+    pub links: Links<Id>,
+}
+
+/// Adds to the delta what is new among the `candidates`. The triples of `same_as` come back as links.
+pub(crate) fn insert(
+    mut candidates: Candidates,
+    same_as: Option<Id>,
+    store: &mut Store,
+    replicated: &mut Replicated,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Inserted {
+    // What was withheld is released in the second pass, when the first has declared its hub subjects.
+    let mut released = Waiting::default();
+    let mut inserted = Inserted { changed: false, links: Links::default() };
+    loop {
+        let mut pass = Pass::new(&inserted.links, same_as, store, replicated, exchange, statistics);
+        pass.release(released);
+        released = mem::take(&mut candidates.withheld);
+        let lists = candidates.by_partition.iter_mut().enumerate();
+        let by_subject: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
+        let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
+        pass.votes.pending += u64::from(any_left);
+
+        let (mut inbox, votes) = pass.finish(&mut inserted.links);
+        file(by_subject, &mut inbox, store, statistics);
+        candidates.receive(&mut inbox, store);
+        inserted.changed |= votes.changed > 0;
+        if votes.pending == 0 {
+            return inserted;
+        }
+    }
+}
+
+/// Adds to the delta what `change` makes of stored entries. There is a reader of them for each of the worker's partitions,
+/// which must be the one that decides on them. Returns whether any worker `is_exhausted`, and then stops early.
+pub(crate) fn amend(
+    (readers, mut change): (Vec<Reader>, impl FnMut(Entry) -> Entry),
+    is_exhausted: bool,
+    store: &mut Store,
+    replicated: &mut Replicated,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> bool {
+    let mut unread = Vec::from_iter(readers.into_iter().map(|reader| (reader, Span::ALL)));
+    let (room, mut links) = (exchange.budget.sorted_entries, Links::default());
+    loop {
+        let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
+        pass.votes.exhausted = is_exhausted.into();
+        let (mut by_subject, mut read) = (Vec::new(), Vec::new());
+        for (place, (reader, span)) in unread.iter_mut().enumerate() {
+            let mut entries = Vec::new();
+            while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
+                entries.extend(read.iter().copied().map(&mut change));
+            }
+            pass.votes.pending += u64::from(!span.is_empty());
+            by_subject.push(pass.add(entries, place));
+        }
+        let (mut inbox, votes) = pass.finish(&mut links);
+        file(by_subject, &mut inbox, store, statistics);
+        if votes.pending == 0 || votes.exhausted > 0 {
+            return votes.exhausted > 0;
+        }
+    }
+}
+
+struct Pass<'p, 's, 'e> {
+    by_object: Outbox<Entry>,
+    by_subject: Outbox<Entry>,
+    passed_on: Outbox<Entry>,
+    updates: Outbox<Update>,
+    hubs: Vec<Hub>,
+    links: FoundLinks<Id>,
+    votes: Votes,
+    same_as: Option<Id>,
+    store: &'p mut Store<'s>,
+    replicated: &'p mut Replicated,
+    exchange: &'p mut Exchange<'e>,
+    statistics: &'p mut Statistics,
+}
+
+impl<'p, 's, 'e> Pass<'p, 's, 'e> {
+    fn new(
+        links: &Links<Id>,
+        same_as: Option<Id>,
+        store: &'p mut Store<'s>,
+        replicated: &'p mut Replicated,
+        exchange: &'p mut Exchange<'e>,
+        statistics: &'p mut Statistics,
+    ) -> Self {
+        Self {
+            by_object: Outbox::new(BY_OBJECT, exchange),
+            by_subject: Outbox::new(BY_SUBJECT, exchange),
+            passed_on: Outbox::new(CANDIDATES, exchange),
+            updates: Outbox::new(UPDATES, exchange),
+            hubs: Vec::new(),
+            links: links.find_more(exchange),
+            votes: Votes::default(),
+            same_as,
+            store,
+            replicated,
+            exchange,
+            statistics,
+        }
+    }
+
+    /// Sends the candidates that this worker withheld.
+    fn release(&mut self, mut withheld: Waiting) {
+        while !withheld.is_empty() {
+            let portion = withheld.take_portion(self.exchange);
+            self.statistics.work += portion.entries.len() as u64;
+            self.votes.pending += 1;
+            for candidate in portion.entries {
+                self.passed_on.push(self.exchange, self.store.layout.decider(candidate), candidate);
+            }
+        }
+    }
+
+    /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> SortedRun {
+        if waiting.is_empty() {
+            return SortedRun::default();
+        }
+        let index = self.store.partitions[place].stored.index;
+        let portion = waiting.take_portion(self.exchange);
+        self.statistics.work += portion.work;
+
+        let mut entries = portion.entries;
+        hubs::declare_subjects(&entries, self.store, &mut self.hubs);
+        let layout = &self.store.layout;
+        if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
+            for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
+                self.passed_on.push(self.exchange, layout.decider(entry), entry);
+                self.votes.pending += 1;
+            }
+        }
+        drop_lower_facts(&mut entries, &self.store.partitions[place], &self.replicated.cardinalities);
+        keep_changes(&mut entries, &self.store.partitions[place], self.statistics);
+        hubs::declare_objects(&entries, self.store, &mut self.hubs);
+        self.add(entries, place)
+    }
+
+    /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
+    fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> SortedRun {
+        self.votes.changed += entries.len() as u64;
+        for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
+            self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
+            self.replicated.broadcast.send_changes(entries, &mut self.updates, self.exchange);
+            if Some(entries[0].predicate()) == self.same_as {
+                entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
+            }
+        }
+        self.send_twins(&mut entries, self.store.partitions[place].stored.index);
+        self.statistics.work += entries.len() as u64;
+        self.store.pack(&entries)
+    }
+
+    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`.
+    fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) {
+        entries.retain_mut(|entry| {
+            let (subject, object) = (entry.key(), entry.value());
+            if subject.partition() == here && !self.store.hub_objects.contains(&object) {
+                *entry = entry.without(Flags::KEPT);
+            }
+            let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
+            self.by_object.push(self.exchange, place(object), entry.flipped());
+            if place(subject) != here {
+                self.by_subject.push(self.exchange, place(subject), *entry);
+            }
+            place(subject) == here
+        });
+    }
+
+    /// Ends the exchange, and takes in all that it brought but entries and candidates.
+    fn finish(mut self, links: &mut Links<Id>) -> (Inbox, Votes) {
+        for outbox in [&mut self.by_object, &mut self.by_subject, &mut self.passed_on] {
+            outbox.flush(self.exchange);
+        }
+        self.updates.flush(self.exchange);
+        self.exchange.broadcast(HUBS, self.hubs);
+        self.replicated.cardinalities.send(self.exchange, &mut self.votes);
+        links.send(self.links, self.exchange, &mut self.votes);
+
+        let (mut inbox, votes) = self.exchange.barrier(self.votes);
+        hubs::receive(&mut inbox, self.store);
+        self.replicated.cardinalities.receive(&mut inbox);
+        self.statistics.work += self.replicated.broadcast.receive(&mut inbox) as u64;
+        links.receive(&mut inbox, votes);
+        (inbox, votes)
+    }
+}
+
+/// The two terms that a `sameAs` triple makes equal, if it does.
+pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
+    let (subject, object) = (entry.key(), entry.value());
+    (entry.is_live() && object.is_resource() && subject != object).then_some((subject, object))
+}
+
+/// Makes segments of a pass's entries.
+fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
+    let (generation, retracts) = (store.generation, store.deleting_from.is_some());
+    for (place, by_subject) in by_subject.into_iter().enumerate() {
+        let address = Address::Partition(store.partitions[place].stored.index);
+        let [by_object, amended] = [BY_OBJECT, BY_SUBJECT].map(|channel| {
+            let entries = inbox.take_entries(channel, address);
+            statistics.work += entries.len() as u64;
+            store.pack(&entries)
+        });
+        let (dictionary, quads) =
+            (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));
+        let segments = [
+            Segment { by_subject, by_object, dictionary, quads, generation, retracts },
+            Segment { by_subject: amended, generation, retracts, ..Segment::default() },
+        ];
+        for segment in segments.into_iter().filter(|segment| segment.bytes() > 0) {
+            store.push(place, segment);
+        }
+        store.merge_delta(place);
+    }
+}
+
+/// Drops those of the sorted `candidates` for the upper layer that the lower one has.
+fn drop_lower_facts(candidates: &mut Vec<Entry>, stored: &OwnedPartition, counts: &Cardinalities) {
+    let upper = candidates.split_off(candidates.partition_point(|&it| it < Span::UPPER_FACTS.start));
+    for upper in upper.chunk_by(|a, b| a.predicate() == b.predicate()) {
+        assert!(
+            upper[0].predicate() != Id::BEYOND_UPPER,
+            "a partition has too many terms for a rule to conclude this predicate: rebuild with more partitions"
+        );
+        let predicate = upper[0].predicate().beneath().expect("they are the upper layer's");
+        if counts.get(predicate).all() == 0 {
+            candidates.extend_from_slice(upper);
+        } else {
+            let found = stored.find(&Vec::from_iter(upper.iter().map(|it| it.under(predicate))));
+            let is_needed =
+                |(it, found): &(&Entry, Option<Flags>)| !it.is_live() || !found.is_some_and(Flags::is_live);
+            candidates.extend(upper.iter().zip(found).filter(is_needed).map(|(it, _)| it));
+        }
+    }
+}
+
+/// Turns sorted candidates into the entries that they add to a partition, and counts the facts that come and go. An entry is
+/// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
+///
+/// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
+/// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
+fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition, statistics: &mut Statistics) {
+    let mut found = stored.find(candidates).into_iter();
+    candidates.retain_mut(|candidate| {
+        let flags = candidate.flags().without(Flags::AMENDS);
+        let known = found.next().flatten().map(|flags| candidate.bare().with(flags));
+        let Some(known) = known.filter(|known| known.is_live() || !candidate.is_live()) else {
+            let kept =
+                known.map_or(Flags::KEPT, |known| known.flags().without(Flags::RETIRED | Flags::AMENDS));
+            *candidate = candidate.bare().with(flags | kept);
+            let is_fact = candidate.predicate().is_resource() || *candidate >= Span::UPPER_FACTS.start;
+            statistics.new += u64::from(candidate.is_live() && is_fact);
+            // Only input is worth keeping as retired.
+            return candidate.is_live() || *candidate < Span::UPPER_LAYER.start;
+        };
+        let insists = candidate.flags().without(Flags::DIRECT) != Flags::NONE;
+        if !insists || known.flags().has(flags) {
+            return false;
+        }
+        statistics.retired += u64::from(!candidate.is_live() && *candidate >= Span::UPPER_FACTS.start);
+        let amends = if known.is_live() { Flags::AMENDS } else { Flags::NONE };
+        *candidate = known.bare().with(known.flags().without(Flags::AMENDS) | flags | amends);
+        true
+    });
+}

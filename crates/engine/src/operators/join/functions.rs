@@ -1,0 +1,178 @@
+//! The operators that need only the registers and at most one triple: anti-join, replacement, and evaluation.
+
+use std::{borrow::Cow, ops::Range};
+
+use tessera_expression::Value;
+use tessera_rdf::{Interner, Kind};
+use tessera_store::{Entry, Id, Order, Reader, Span};
+
+use super::lookup::Site;
+use crate::{
+    operators::rows,
+    plan::{Atom, Computation, Evaluation, Predicate, RowLayout},
+};
+
+/// What an operator has found out at this partition.
+pub(super) enum Outcome {
+    Holds,
+    Fails,
+    /// The row has to go to that partition.
+    Elsewhere(usize),
+}
+
+impl From<bool> for Outcome {
+    fn from(holds: bool) -> Self {
+        if holds { Self::Holds } else { Self::Fails }
+    }
+}
+
+/// Looks up single triples for one step.
+#[derive(Default)]
+pub(super) struct Finder<'a> {
+    readers: [Option<Reader<'a>>; 2],
+    latest: Entry,
+    /// This partition has no entry by subject from the one up to the other.
+    gap: Range<Entry>,
+    entries: Vec<Entry>,
+}
+
+impl<'a> Finder<'a> {
+    /// Whether `wanted` can be looked up now. One that is out of order is better shipped even to here, since that sorts it.
+    fn is_due(&mut self, wanted: Entry, partition: usize, site: &Site, has_arrived: bool) -> bool {
+        let is_due = has_arrived || (partition == site.partition.index && wanted >= self.latest);
+        if is_due {
+            self.latest = wanted;
+            site.count(1);
+        }
+        is_due
+    }
+
+    fn reader(&mut self, order: Order, site: &Site<'a>) -> &mut Reader<'a> {
+        self.readers[order as usize].get_or_insert_with(|| site.partition.stored_reader(order))
+    }
+
+    pub fn absent(&mut self, atom: Atom, registers: &[Id], site: &Site<'a>, has_arrived: bool) -> Outcome {
+        let [subject, predicate, object] = atom.registers().map(|register| registers[register]);
+        // The base graph has no other predicates than IRIs.
+        let is_read = atom.kind == Predicate::Helper || predicate.kind() == Kind::Iri;
+        let Some(predicate) = atom.kind.stored(predicate).filter(|_| is_read) else { return Outcome::Holds };
+        let triple = Entry::new(predicate, subject, object);
+        let decider = site.store.layout.decider(triple);
+        let is_by_subject = subject.partition() == decider;
+        if is_by_subject && decider == site.partition.index && self.gap.contains(&triple) {
+            return Outcome::Holds;
+        } else if !self.is_due(triple, decider, site, has_arrived) {
+            return Outcome::Elsewhere(decider);
+        }
+        let found = if is_by_subject {
+            let next = self.reader(Order::BySubject, site).first_from(triple).unwrap_or(Span::ALL.end);
+            self.gap = triple..next;
+            (next == triple).then(|| self.reader(Order::BySubject, site).get(triple)).flatten()
+        } else {
+            self.reader(Order::ByObject, site).get(triple.flipped())
+        };
+        (!found.is_some_and(Entry::is_live)).into()
+    }
+
+    pub fn replace(
+        &mut self,
+        atom: Atom,
+        registers: &mut [Id],
+        site: &Site<'a>,
+        has_arrived: bool,
+    ) -> Outcome {
+        let term = registers[atom.subject];
+        let mut span = Span::key(registers[atom.predicate], term);
+        registers[atom.object] = term;
+        if term.is_resource() {
+            if !self.is_due(span.start, term.partition(), site, has_arrived) {
+                return Outcome::Elsewhere(term.partition());
+            }
+            let mut entries = std::mem::take(&mut self.entries);
+            while self.reader(Order::BySubject, site).read(&mut span, &mut entries) {
+                entries
+                    .iter()
+                    .filter(|entry| entry.is_live())
+                    .for_each(|it| registers[atom.object] = it.value());
+            }
+            self.entries = entries;
+        }
+        Outcome::Holds
+    }
+}
+
+/// Goes on with a row, for which an `evaluation` with an output has been [made](make_terms) if it `has_arrived`.
+pub(super) fn evaluate<'t>(
+    evaluation: &Evaluation,
+    registers: &[Id],
+    (here, has_arrived): (usize, bool),
+    text: impl Fn(Id) -> Option<&'t [u8]>,
+) -> Outcome {
+    match (evaluation.output.map(|output| registers[output]), &evaluation.function) {
+        (Some(_), _) if !has_arrived => Outcome::Elsewhere(here),
+        (Some(Id::MAX), _) => Outcome::Fails,
+        (Some(term), _) if term.partition() != here => Outcome::Elsewhere(term.partition()),
+        (Some(_), _) => Outcome::Holds,
+        (None, Computation::BlankNode(..)) => unreachable!("a new blank node is no test"),
+        (None, Computation::Formula(formula)) => {
+            // Two literals can have one value, but a resource equals only itself.
+            let sides =
+                formula.as_inequality().map(|sides| sides.map(|side| registers[evaluation.inputs[side]]));
+            if let Some([left, right]) = sides.filter(|sides| sides.iter().any(|side| side.is_resource())) {
+                return (left != right).into();
+            }
+            let value = |&input: &usize| match registers[input] {
+                // All that matters of it is which one it is.
+                id if id.is_resource() && !formula.spells_resources() => {
+                    let name = Cow::Owned(id.bits().to_string());
+                    Some(Some(if id.kind() == Kind::Iri { Value::Iri(name) } else { Value::Blank(name) }))
+                }
+                id => Some(Some(Value::parse(text(id)?))),
+            };
+            let values: Option<Vec<_>> = evaluation.inputs.iter().map(value).collect();
+            values.map_or(Outcome::Elsewhere(here), |values| formula.holds(&values).into())
+        }
+    }
+}
+
+/// The output for each [group](rows::groups) of rows that has come to the `site`: [`Id::MAX`] for an error, and any id of the
+/// owner's for a term that another partition has to number.
+pub(super) fn make_terms<'t>(
+    (layout, evaluation): (&RowLayout, &'t Evaluation),
+    mut registers: Vec<Id>,
+    cells: &[u128],
+    site: &Site,
+    text: impl Fn(Id) -> &'t [u8],
+) -> Vec<Id> {
+    let (here, mut own, mut outputs) = (site.partition.index, Interner::default(), Vec::new());
+    let (mut inputs, mut values, mut result) = (Vec::new(), Vec::new(), Vec::new());
+    for group in rows::groups(layout, cells) {
+        rows::unpack(layout, group, &mut registers);
+        let now = evaluation.inputs.iter().map(|&input| registers[input]);
+        if let Some(&latest) = outputs.last().filter(|_| now.clone().eq(inputs.iter().copied())) {
+            outputs.push(latest);
+            continue;
+        }
+        inputs.splice(.., now);
+        result.clear();
+        match &evaluation.function {
+            Computation::BlankNode(rule, node) => {
+                result.extend(rule.blank_node(*node, inputs.iter().map(|&it| text(it))).bytes())
+            }
+            Computation::Formula(formula) => {
+                values.splice(.., inputs.iter().map(|&input| Some(Value::parse(text(input)))));
+                formula.evaluate(&values).iter().for_each(|value| value.write(&mut result));
+            }
+        }
+        let owner = (!result.is_empty()).then(|| site.store.layout.partition_of(&result));
+        let mut place =
+            |owner| Id::new(Kind::Iri, owner, if owner == here { own.intern(&result) } else { 0 });
+        outputs.push(owner.map_or(Id::MAX, &mut place));
+    }
+    let ids = site.store.make_terms(here, own.terms());
+    outputs
+        .iter_mut()
+        .filter(|it| **it != Id::MAX && it.partition() == here)
+        .for_each(|it| *it = ids[it.sequence() as usize]);
+    outputs
+}

@@ -1,0 +1,133 @@
+//! An index that lasts for one join: rows by the terms that must be equal, and then by where their ranges start.
+//!
+//! It is also an interval tree. The middle row of each stretch is a node, which knows whose range in that stretch ends last.
+//! So a search takes logarithmic time for each row that it finds.
+
+use std::ops::Range;
+
+use tessera_rules::{Operand, SortKey};
+use tessera_store::{Id, gallop};
+
+use super::texts::Texts;
+use crate::{
+    dataflow::Address,
+    operators::rows,
+    plan::{Bound, IndexKey, RowLayout},
+};
+
+/// The rows that have come for an index, and the texts of their literals.
+#[derive(Default)]
+pub(super) struct IndexRows {
+    pub cells: Vec<u128>,
+    pub texts: Texts,
+}
+
+impl IndexRows {
+    /// About how many cells would fill as much memory as its index.
+    pub fn size(&self) -> usize {
+        2 * self.cells.len() + 20 * self.texts.len()
+    }
+}
+
+/// Where a row of the index lies, or where a match goes to search it, unless every worker has all rows.
+pub(super) fn owner(key: &IndexKey, registers: &[Id], partitions: usize) -> Address {
+    let mix = |hash: u64, &register: &usize| {
+        (hash.rotate_left(29) ^ registers[register].bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    };
+    Address::Partition((key.equal.iter().fold(0, mix) >> 32) as usize % partitions)
+}
+
+#[derive(Default)]
+pub(super) struct JoinIndex {
+    /// The rows, end to end.
+    ids: Vec<Id>,
+    width: usize,
+    /// For each row, if the key has that bound.
+    starts: Vec<SortKey>,
+    ends: Vec<SortKey>,
+    /// For each node, the row below it that ends last.
+    last_ends: Vec<usize>,
+    pub texts: Texts,
+}
+
+impl JoinIndex {
+    pub fn new(IndexRows { mut cells, texts }: IndexRows, layout: &RowLayout, key: &IndexKey) -> Self {
+        rows::sort(&mut cells, rows::width(layout));
+        let width = layout.registers.len();
+        let mut rows =
+            Vec::from_iter(cells.chunks_exact(rows::width(layout)).map(|row| (SortKey::new(), row)));
+        let limit = |bound: Bound, end: usize, row| {
+            let column =
+                layout.registers.iter().position(|&it| it == bound.indexed).expect("it is compared later");
+            std::mem::take(&mut bound.operator.range(bound.side, &texts[&rows::column(row, column)])[end])
+        };
+        if let Some(bound) = key.bounds[0] {
+            rows.iter_mut().for_each(|(start, row)| *start = limit(bound, 0, row));
+            let agree = |a, b| (0..key.equal.len()).all(|it| rows::column(a, it) == rows::column(b, it));
+            rows.chunk_by_mut(|a, b| agree(a.1, b.1)).for_each(<[_]>::sort_unstable);
+        }
+        let ends = Vec::from_iter(rows.iter().filter_map(|(_, row)| Some(limit(key.bounds[1]?, 1, row))));
+        let ids =
+            rows.iter().flat_map(|(_, row)| (0..width).map(|column| rows::column(row, column))).collect();
+        let starts = rows.into_iter().filter_map(|(start, _)| key.bounds[0].and(Some(start))).collect();
+        let mut index = Self { ids, width, starts, last_ends: vec![0; ends.len()], ends, texts };
+        index.note_last_ends(0..index.ends.len());
+        index
+    }
+
+    fn note_last_ends(&mut self, stretch: Range<usize>) -> Option<usize> {
+        let node = stretch.clone().nth(stretch.len() / 2)?;
+        let below = [stretch.start..node, node + 1..stretch.end].map(|half| self.note_last_ends(half));
+        self.last_ends[node] =
+            below.into_iter().flatten().chain([node]).max_by_key(|&row| &self.ends[row])?;
+        Some(self.last_ends[node])
+    }
+
+    /// Makes `found` the rows that the `key` admits, given the `registers` and the `text` of their literals.
+    pub fn search<'t>(
+        &self,
+        key: &IndexKey,
+        registers: &[Id],
+        text: impl Fn(Id) -> &'t Operand,
+        found: &mut Vec<usize>,
+    ) {
+        let order = |row: usize| {
+            self.ids[row * self.width..][..key.equal.len()]
+                .iter()
+                .cmp(key.equal.iter().map(|&it| &registers[it]))
+        };
+        let given = |bound: Bound| bound.operator.range(1 - bound.side, text(registers[bound.given]));
+        let all = 0..self.ids.len() / self.width;
+        let start = gallop(0, all.end, |row| order(row).is_lt());
+        let latest = key.bounds[0].map(given);
+        let starts_in_time = |row: usize| latest.as_ref().is_none_or(|[_, end]| self.starts[row] <= *end);
+        let end = gallop(start, all.end, |row| order(row).is_eq() && starts_in_time(row));
+        found.clear();
+        match key.bounds[1].map(given) {
+            Some([earliest, _]) => self.find_ending_from(&earliest, all, &(start..end), found),
+            None => found.extend(start..end),
+        }
+    }
+
+    fn find_ending_from(
+        &self,
+        earliest: &SortKey,
+        stretch: Range<usize>,
+        within: &Range<usize>,
+        found: &mut Vec<usize>,
+    ) {
+        let node = stretch.start + stretch.len() / 2;
+        if stretch.start.max(within.start) < stretch.end.min(within.end)
+            && self.ends[self.last_ends[node]] >= *earliest
+        {
+            self.find_ending_from(earliest, stretch.start..node, within, found);
+            found.extend((within.contains(&node) && self.ends[node] >= *earliest).then_some(node));
+            self.find_ending_from(earliest, node + 1..stretch.end, within, found);
+        }
+    }
+
+    /// The last `count` terms of a row.
+    pub fn outputs(&self, row: usize, count: usize) -> &[Id] {
+        &self.ids[(row + 1) * self.width - count..][..count]
+    }
+}

@@ -1,0 +1,339 @@
+//! Finds the entries that match one atom, or says which partitions have them.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::atomic::AtomicBool,
+};
+
+use hashbrown::HashMap;
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
+
+use super::{functions::Finder, values::Bucket};
+use crate::{
+    algorithms::for_each_key,
+    dataflow::{Address, unwind_if},
+    plan::{Group, Probe, Visit},
+    state::{Age, Broadcast, Store},
+};
+
+/// All that can be looked up without a message.
+pub(super) struct Site<'a> {
+    pub partition: &'a Partition,
+    pub given: Option<&'a Partition>,
+    pub store: &'a Store<'a>,
+    pub broadcast: &'a Broadcast,
+    /// Entries read, look-ups made and rows taken up.
+    pub work: &'a Cell<u64>,
+    pub bucket: &'a Cell<Bucket>,
+    /// A join that finds nothing may go on for hours without an exchange, so it looks at this too.
+    pub abandoned: &'a AtomicBool,
+}
+
+impl<'a> Site<'a> {
+    #[inline]
+    pub fn count(&self, work: usize) {
+        self.work.update(|sum| sum + work as u64);
+        unwind_if(self.abandoned);
+    }
+
+    pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {
+        match self.given {
+            Some(given) if age == Age::Given => given.stored_reader(order),
+            _ => self.store.reader(self.partition, order, age),
+        }
+    }
+}
+
+/// Predicate, key and value, with [`ANY`] for those that are not known.
+pub(super) type Pattern = [Id; 3];
+const ANY: Id = Id::MAX;
+
+/// A list with this many entries is read only once to be counted.
+const LONG_LIST: usize = 64;
+
+/// `None` if nothing can match.
+#[inline(always)]
+pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Pattern> {
+    let column = |column: usize| if probe.given[column] { registers[probe.registers[column]] } else { ANY };
+    Some([if probe.given[0] { probe.kind.stored(column(0))? } else { ANY }, column(1), column(2)])
+}
+
+/// Where the entries for a look-up lie.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Route<'a> {
+    #[default]
+    Here,
+    Broadcast(&'a [Entry]),
+    Away(Address),
+    /// With the subject or with the object.
+    Ends([usize; 2]),
+}
+
+/// A step's latest look-up, which the next row is likely to repeat.
+#[derive(Default)]
+pub(super) struct Lookup<'a> {
+    pub wanted: Option<Pattern>,
+    pub route: Route<'a>,
+    /// The latest rows of the rule's table.
+    pub group: Group,
+    pub finder: Option<Box<Finder<'a>>>,
+    matches: Vec<Entry>,
+    /// The matches that there was no room for.
+    rest: Option<Span>,
+    /// The predicate of the last look-up, its reader, and its broadcast tables. Readers are quickest if they only move
+    /// forward, so each predicate has its own.
+    current: Option<(Id, Option<Reader<'a>>, &'a [usize])>,
+    readers: HashMap<Id, Option<Reader<'a>>>,
+    /// Flags that entries need beyond the probe's.
+    flags: Flags,
+    /// If only [older triples](crate::plan::Take::Older) are taken.
+    births: RefCell<Option<Births<'a>>>,
+    /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
+    prefetched: Vec<Entry>,
+    buffer: Vec<Entry>,
+    /// The number of matches of each long list that has been counted.
+    counts: HashMap<Pattern, usize>,
+    /// The version of the set that the matches were made into, if they were.
+    pub set_version: Option<u64>,
+    /// The rows of the join's index that were found last.
+    pub found: Vec<usize>,
+    /// The terms and the rule of the latest comparison, and its outcome.
+    pub compared: Option<([Option<Id>; 3], bool)>,
+    /// For an intersection, the look-up of each atom whose matches are at hand, and that of each visit.
+    parts: Vec<Self>,
+    pub visits: Vec<Self>,
+}
+
+impl<'a> Lookup<'a> {
+    #[inline(always)]
+    pub fn is_for(&self, [predicate, key, value]: Pattern) -> bool {
+        self.wanted.is_some_and(|own| own[1] == key && own[2] == value && own[0] == predicate)
+    }
+
+    /// Whether one of the matches is asserted, or was born before `limit`.
+    pub fn is_older(&self, entry: Entry, limit: Id, site: &Site<'a>, order: Order) -> bool {
+        let is_older = |birth: u32| u64::from(birth) < limit.bits();
+        if let Route::Broadcast(_) = self.route {
+            return site.broadcast.birth(entry, order).is_none_or(is_older);
+        }
+        let new = || Births::new(site.partition, order);
+        entry.flags().has(Flags::ASSERTED)
+            || self.births.borrow_mut().get_or_insert_with(new).get(entry).is_some_and(is_older)
+    }
+
+    /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
+    #[inline(always)]
+    pub fn aim(&mut self, site: &Site<'a>, probe: &Probe, wanted: Pattern, has_arrived: bool) {
+        let [predicate, key, value] = wanted;
+        if self.current.as_ref().is_none_or(|current| current.0 != predicate) {
+            self.switch_to(predicate, site, probe);
+        }
+        let tables = self.current.as_ref().map_or(&[][..], |current| current.2);
+        let (is_spread, owner) = (key == ANY || site.store.is_spread(probe.order, key), key.partition());
+        (self.wanted, self.set_version) = (Some(wanted), None);
+        // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
+        self.route = if !is_spread && owner == site.partition.index && predicate != ANY {
+            Route::Here
+        } else if probe.order == Order::BySubject && key != ANY && !predicate.admits_subject(key) {
+            Route::Broadcast(&[])
+        } else if let Some(entries) = site.broadcast.get(tables, probe.order, key) {
+            let place = (value != ANY).then(|| entries.binary_search_by_key(&value, |entry| entry.value()));
+            site.count(1);
+            Route::Broadcast(
+                place.map_or(entries, |place| place.map_or(&[], |place| &entries[place..=place])),
+            )
+        } else if has_arrived {
+            Route::Here
+        } else if !is_spread || (value != ANY && value.partition() == owner) {
+            Route::Away(Address::Partition(owner))
+        } else if value != ANY {
+            Route::Ends([owner, value.partition()])
+        } else {
+            Route::Away(Address::Everyone)
+        };
+    }
+
+    #[cold]
+    fn switch_to(&mut self, predicate: Id, site: &Site<'a>, probe: &Probe) {
+        // A broadcast table does not say which of its triples are new.
+        let is_broadcast = probe.age != Age::Delta && probe.given[1];
+        let tables = if is_broadcast { site.broadcast.tables_of(predicate) } else { &[] };
+        let reader = self.readers.remove(&predicate).flatten();
+        if let Some((predicate, reader, _)) = self.current.replace((predicate, reader, tables)) {
+            self.readers.insert(predicate, reader);
+        }
+    }
+
+    /// Reads the first matches, if the route is [`Route::Here`].
+    #[inline(always)]
+    pub fn fetch(&mut self, site: &Site<'a>, probe: &Probe) {
+        self.matches.clear();
+        self.rest = None;
+        let (Route::Here, Some([predicate, key, value])) = (self.route, self.wanted) else { return };
+        self.rest = Some(match probe.given {
+            [true, true, true] => {
+                let found = self.reader(site, probe).get(Entry::new(predicate, key, value));
+                site.count(1);
+                return self.matches.extend(found.filter(|entry| entry.is_live()));
+            }
+            [true, true, false] => Span::key(predicate, key),
+            [true, false, _] => Span::predicate(predicate),
+            [false, false, _] => probe.kind.span(),
+            [false, true, _] => {
+                let [start, end] = [(key, if value == ANY { Id::MIN } else { value }), (key, value)];
+                let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
+                return self.matches.extend(from.iter().take_while(|entry| ends(entry) <= end));
+            }
+        });
+        self.read_on(site, probe);
+    }
+
+    /// How many matches [`Lookup::fetch`] would give, roughly if they are many. A look-up is used either for this or for that.
+    #[inline]
+    pub fn count(&mut self, site: &Site<'a>, probe: &Probe, wanted: Pattern, has_arrived: bool) -> usize {
+        if !self.is_for(wanted) {
+            self.aim(site, probe, wanted, has_arrived);
+            self.matches.clear();
+            self.fetch_unless_long(site, probe);
+        }
+        match self.matches().len() {
+            0 => self.counts.get(&wanted).copied().unwrap_or(0),
+            count => count,
+        }
+    }
+
+    /// If all the matches of each of `probes` are at hand, makes the matches those whose value all have, and returns true.
+    #[inline]
+    pub fn intersect(&mut self, site: &Site<'a>, probes: &[Visit], registers: &[Id]) -> bool {
+        self.parts.resize_with(probes.len(), Self::default);
+        self.matches.clear();
+        for (Visit { probe, .. }, part) in probes.iter().zip(&mut self.parts) {
+            let Some(wanted) = wanted(probe, registers) else { return true };
+            if !part.is_for(wanted) {
+                part.aim(site, probe, wanted, false);
+                part.matches.clear();
+            }
+            match part.route {
+                Route::Broadcast([]) => return true,
+                Route::Broadcast(_) | Route::Here => {}
+                Route::Away(_) | Route::Ends(_) => return false,
+            }
+        }
+        let mut shortest = (usize::MAX, 0);
+        for (place, (Visit { probe, .. }, part)) in probes.iter().zip(&mut self.parts).enumerate() {
+            let is_here = matches!(part.route, Route::Here);
+            if is_here && (part.matches.is_empty() && !part.fetch_unless_long(site, probe) || part.has_more())
+            {
+                return false;
+            }
+            shortest = shortest.min((part.matches().len(), place));
+        }
+        site.count(shortest.0);
+        self.matches.extend_from_slice(self.parts[shortest.1].matches());
+        for (_, part) in self.parts.iter().enumerate().filter(|&(place, _)| place != shortest.1) {
+            let has = |value| part.matches().binary_search_by_key(&value, |other| other.value()).is_ok();
+            self.matches.retain(|entry| has(entry.value()));
+        }
+        true
+    }
+
+    /// Returns false if the list is a long one whose length can be told without reading it. That is then among the `counts`.
+    #[inline]
+    fn fetch_unless_long(&mut self, site: &Site<'a>, probe: &Probe) -> bool {
+        let Some(wanted) = self.wanted.filter(|wanted| !self.counts.contains_key(wanted)) else {
+            return false;
+        };
+        // Blocks do not tell how many of their entries have a flag, but a reader passes over those that have none.
+        if let (Route::Here, [predicate, key, _], Flags::NONE) = (self.route, wanted, probe.flags) {
+            let at_least = self.reader(site, probe).entries_in_whole_blocks(Span::key(predicate, key));
+            if at_least > 0 {
+                self.counts.insert(wanted, at_least);
+                return false;
+            }
+        }
+        self.fetch(site, probe);
+        self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
+        true
+    }
+
+    #[inline]
+    pub fn matches(&self) -> &[Entry] {
+        if let Route::Broadcast(entries) = self.route { entries } else { &self.matches }
+    }
+
+    #[inline]
+    pub fn values(&self) -> impl Iterator<Item = Id> {
+        self.matches().iter().map(|entry| entry.value())
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Replaces the matches with the next ones. The first are then gone, so the look-up has to be made anew for the next row.
+    pub fn fetch_more(&mut self, site: &Site<'a>, probe: &Probe) {
+        self.matches.clear();
+        (self.wanted, self.set_version) = (None, None);
+        self.read_on(site, probe);
+    }
+
+    #[inline]
+    fn read_on(&mut self, site: &Site<'a>, probe: &Probe) {
+        let Some(mut span) = self.rest.take() else { return };
+        let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
+        let (reader, matches_max) = (self.reader(site, probe), site.store.execution.tuning.matches_max);
+        if reader.read(&mut span, &mut matches) {
+            matches.retain(|entry| entry.is_live());
+            while matches.len() < matches_max && reader.read(&mut span, &mut buffer) {
+                matches.extend(buffer.iter().filter(|entry| entry.is_live()));
+            }
+        }
+        site.count(1 + matches.len());
+        (self.matches, self.buffer, self.rest) = (matches, buffer, (!span.is_empty()).then_some(span));
+    }
+
+    #[inline]
+    fn reader(&mut self, site: &Site<'a>, probe: &Probe) -> &mut Reader<'a> {
+        let (_, reader, _) = self.current.as_mut().expect("a look-up is aimed first");
+        reader.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags | self.flags))
+    }
+
+    /// From now on, finds only the stored entries that have `flags`.
+    pub fn require(&mut self, flags: Flags) {
+        if !self.requires(flags) {
+            (self.flags, self.current, self.wanted) = (flags, None, None);
+            self.readers.clear();
+        }
+    }
+
+    pub fn requires(&self, flags: Flags) -> bool {
+        self.flags.has(flags)
+    }
+
+    /// Reads what the sorted `keys` have under any predicate.
+    pub fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
+        keys.dedup();
+        self.prefetched.clear();
+        for_each_key(
+            &mut site.reader(probe.order, probe.age),
+            probe.kind.span(),
+            &keys,
+            |reader, _, mut span| {
+                while reader.read(&mut span, &mut self.buffer) {
+                    for &entry in self.buffer.iter().filter(|entry| entry.is_live()) {
+                        self.prefetched.push(entry);
+                        if probe.one_is_enough.is_some_and(|flags| entry.flags().has(flags)) {
+                            return;
+                        }
+                    }
+                }
+            },
+        );
+        site.count(self.prefetched.len());
+        self.prefetched.sort_unstable_by_key(ends);
+    }
+}
+
+fn ends(entry: &Entry) -> (Id, Id) {
+    (entry.key(), entry.value())
+}

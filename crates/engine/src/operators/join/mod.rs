@@ -1,0 +1,358 @@
+//! Carries out a round's plans over each partition, and ships what they derive as candidates.
+//!
+//! A match that needs an atom from elsewhere is shipped there as a row, and carried on after a barrier. The join is over
+//! when a barrier finds that no worker has shipped a row, and none has more to do.
+//!
+//! Memory follows the closure, however many matches there are. A worker that has sent its quota of rows or candidates
+//! *pauses*: it goes to the barrier in the middle of its work. All workers then carry on the rows that have come, which may
+//! pause in turn, and drop the duplicates among their candidates. Only then does the paused work go on. So no more than one
+//! quota waits for each step of a plan.
+//!
+//! Duplicate rows meet only if they come between the same two barriers. So a plan that relies on that, and expects more than
+//! the quota, is run several times: each time for one bucket of the values of its carried set.
+//!
+//! A plan that searches an index runs by itself, after the plan that builds it. An index that outgrows the memory is searched
+//! as far as it has got, and then begun anew.
+
+mod ahead;
+mod arrivals;
+mod costs;
+mod doubling;
+mod functions;
+mod head;
+mod index;
+mod intersect;
+mod lookup;
+mod matcher;
+mod partial;
+mod seek;
+mod sink;
+mod texts;
+mod triggers;
+mod tuples;
+mod values;
+
+use std::{cell::Cell, mem};
+
+use tessera_rules::Operand;
+use tessera_store::{Entry, Id, Partition};
+
+pub(crate) use self::{
+    ahead::{Neighbours, RunAhead},
+    doubling::Doubling,
+    sink::ROWS,
+    texts::fetch_texts,
+};
+use self::{
+    costs::Costs,
+    index::{IndexRows, JoinIndex},
+    lookup::Site,
+    sink::{Sink, StepId},
+    texts::Texts,
+    triggers::{Accounting, Triggers},
+    values::{Bucket, SetValues},
+};
+use super::{
+    candidates::{Candidates, Derivations},
+    members::MemberOutbox,
+    rows::{self, RowOutbox},
+};
+use crate::{
+    dataflow::{Address, Exchange, Inbox, Votes},
+    execution::{BUCKET_CELLS_FACTOR, Statistics},
+    plan::{Merge, Operator, Plan, Reduction},
+    state::{Broadcast, Cardinalities, Store},
+};
+
+/// An index with more cells than this on one worker is full, however much memory there is.
+const INDEX_CELLS_MAX: usize = 1 << 26;
+/// How many times wider than the last one a bucket may be.
+const BUCKET_GROWTH_MAX: f64 = 8.0;
+
+/// What a join reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Input<'a> {
+    pub store: &'a Store<'a>,
+    pub broadcast: &'a Broadcast,
+    pub cardinalities: &'a Cardinalities,
+    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join is about triples that
+    /// are known, so it does not drop those.
+    pub given: Option<&'a [Partition]>,
+    /// The join is given up when some worker's [work in the round](Statistics::work) reaches this.
+    pub work_max: u64,
+}
+
+/// Returns the candidates for this worker's partitions, those already in `derivations` included, unless it was given up.
+pub(crate) fn join(
+    plans: &[&Plan],
+    input: Input,
+    derivations: Derivations,
+    doubling: &mut Doubling,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) -> Option<Candidates> {
+    let Input { store, broadcast, cardinalities, given, .. } = input;
+    let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
+    let (main, builders) = (plans.len(), plans.iter().filter_map(|plan| plan.index_builder.as_deref()));
+    let plans = &Vec::from_iter(plans.iter().copied().chain(builders));
+    let bucket = &Cell::new(Bucket::first_of(plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max)));
+    let sites: Vec<Site> = store
+        .stored()
+        .enumerate()
+        .map(|(place, partition)| Site {
+            partition,
+            given: given.map(|all| &all[place]),
+            store,
+            broadcast,
+            work,
+            bucket,
+            abandoned,
+        })
+        .collect();
+    let (execution, budget) = (exchange.execution, exchange.budget);
+    // A barrier between machines is dear, so there the quota is at least a wave.
+    let floor =
+        execution.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
+    let share = (cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple) as usize
+        / execution.owning_workers();
+    let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
+    let has_sets = plans.iter().any(|plan| plan.buckets * BUCKET_CELLS_FACTOR as f64 > 1.0);
+    let (cells_max, quota) =
+        (quota(if has_sets { BUCKET_CELLS_FACTOR * floor } else { floor }), quota(floor));
+    let mut join = Join {
+        plans,
+        sites: &sites,
+        store,
+        input,
+        rows: RowOutbox::new(store.layout.partitions),
+        members: MemberOutbox::new(exchange),
+        cells_max,
+        quota,
+        peak_cells: 0,
+        derivations,
+        pause_at_size: 2 * quota,
+        candidates: Candidates::from_inbox(Inbox::default(), store),
+        doubling,
+        texts: Default::default(),
+        indexing: None,
+        index_rows: IndexRows::default(),
+        index: JoinIndex::default(),
+        costs: Costs::new(work, plans.len()),
+        is_given_up: false,
+        exchange,
+        statistics,
+    };
+    let has_index = |number: usize| plans[number].index_builder.is_some();
+    for (searcher, builder) in (0..main).filter(|&it| has_index(it)).zip(main..) {
+        join.indexing = Some([builder, searcher]);
+        join.run(|number| number == builder);
+        join.search_index();
+    }
+    join.run(|number| number < main && !has_index(number));
+    loop {
+        let room = execution.cells_per_bucket(cardinalities.total.all());
+        let growth = room / mem::take(&mut join.peak_cells).max(1) as f64;
+        let next = bucket.get().next(growth.clamp(0.5, BUCKET_GROWTH_MAX)).filter(|_| !join.is_given_up);
+        let Some(next) = next else { return join.report() };
+        bucket.set(next);
+        join.run(|number| plans[number].buckets > 1.0);
+    }
+}
+
+struct Join<'a, 'd, 'e> {
+    plans: &'a [&'a Plan],
+    sites: &'a [Site<'a>],
+    store: &'a Store<'a>,
+    input: Input<'a>,
+    rows: RowOutbox<'a, StepId>,
+    members: MemberOutbox,
+    /// How many cells of rows may be sent between two barriers.
+    cells_max: usize,
+    /// The join pauses to drop duplicates when it has sent twice this many candidates, beyond those known to be new.
+    quota: usize,
+    /// The most that all workers together have sent between two barriers, for the present bucket.
+    peak_cells: u64,
+    derivations: Derivations<'d>,
+    /// The [size](Derivations::size) at which the candidates have used up their quota.
+    pause_at_size: usize,
+    candidates: Candidates,
+    doubling: &'a mut Doubling,
+    /// For the rows that are being matched: the texts that other workers sent, and those read here.
+    texts: [Texts; 2],
+    /// The plan that is building an index, and the one that searches it.
+    indexing: Option<[usize; 2]>,
+    index_rows: IndexRows,
+    index: JoinIndex,
+    costs: Costs<'a>,
+    is_given_up: bool,
+    exchange: &'a mut Exchange<'e>,
+    statistics: &'a mut Statistics,
+}
+
+impl Join<'_, '_, '_> {
+    /// Carries out the plans that are `due`, to their end on all workers.
+    fn run(&mut self, due: impl Fn(usize) -> bool) {
+        let triggers = Triggers::new(self.plans, due);
+        self.sites.iter().for_each(|site| triggers.fire(site, self));
+        while self.barrier(false) {}
+    }
+
+    /// Joins with the rows that have come for the index so far, and drops them.
+    fn search_index(&mut self) {
+        let [builder, searcher] = self.indexing.expect("an index is being built");
+        let step = self.plans[builder].steps.last().expect("it adds to the index");
+        let Operator::AddToIndex { key, .. } = &step.operator else { unreachable!("it adds to the index") };
+        self.index = JoinIndex::new(mem::take(&mut self.index_rows), &step.row, key);
+        self.run(|number| number == searcher);
+        self.index = JoinIndex::default();
+    }
+
+    /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
+    fn barrier(&mut self, is_paused: bool) -> bool {
+        let interrupted = self.costs.switch_to(None);
+        self.derivations.flush(self.exchange);
+        self.members.flush(&mut self.candidates.members, self.exchange);
+        let sent = self.rows.size() as u64;
+        let mut texts = 0;
+        self.rows.take(|to, rows| {
+            let (plan, layout) = (self.plans[rows.purpose.plan], rows.purpose.row(self.plans));
+            self.statistics.rows_shipped += (rows.cells.len() / rows::width(layout)) as u64;
+            texts += texts::request(texts::needed(plan, layout, &rows.cells), to, self.exchange);
+            self.exchange.send(ROWS, to, rows);
+        });
+        let full_indexes =
+            (self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)).into();
+        let is_flooding = self.derivations.size() >= self.pause_at_size;
+        let votes = Votes {
+            pending: sent,
+            paused: is_paused.into(),
+            floods: is_flooding.into(),
+            exhausted: self.is_exhausted().into(),
+            texts,
+            full_indexes,
+            ..Votes::default()
+        };
+        let (mut inbox, votes) = self.exchange.barrier(votes);
+
+        self.is_given_up |= votes.exhausted > 0;
+        self.peak_cells = self.peak_cells.max(votes.pending);
+        self.candidates.receive(&mut inbox, self.store);
+        self.candidates.members.receive(&mut inbox, self.store);
+        if votes.floods > 0 {
+            let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
+            let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
+            self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
+        }
+        if votes.pending > 0 {
+            let brought = if votes.texts > 0 {
+                texts::trade(&mut inbox, self.store, self.exchange)
+            } else {
+                Texts::new()
+            };
+            let (sites, paused_texts) = (self.sites, mem::replace(&mut self.texts, [brought, Texts::new()]));
+            for site in sites {
+                self.carry_on(
+                    inbox.take(ROWS, Address::Partition(site.partition.index)),
+                    std::slice::from_ref(site),
+                );
+            }
+            self.carry_on(inbox.take(ROWS, Address::Everyone), sites);
+            self.texts = paused_texts;
+            while self.barrier(false) {}
+        }
+        if votes.full_indexes > 0 {
+            self.search_index();
+        }
+        self.working_on(interrupted);
+        votes.paused > 0
+    }
+
+    #[inline]
+    fn pause_if_flooding(&mut self) {
+        if self.derivations.size() >= self.pause_at_size {
+            self.barrier(true);
+        }
+    }
+
+    #[cold]
+    fn pause_unless_rows_repeat(&mut self) {
+        self.rows.deduplicate();
+        if self.rows.size() > self.cells_max / 2 {
+            self.barrier(true);
+        }
+    }
+
+    fn report(self) -> Option<Candidates> {
+        self.derivations.report(self.statistics);
+        self.costs.report(self.plans, self.statistics);
+        (!self.is_given_up).then_some(self.candidates)
+    }
+}
+
+impl Sink for Join<'_, '_, '_> {
+    #[inline]
+    fn derive(&mut self, rule: usize, triple: Entry) {
+        self.derivations.derive(self.exchange, rule, triple);
+        self.pause_if_flooding();
+    }
+
+    #[inline]
+    fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
+        // In portions, in case the triples have to go one by one.
+        for subjects in subjects.chunks((4 * self.quota / objects.len().max(1)).max(1)) {
+            self.derivations.derive_all(self.exchange, rule, like, subjects, objects);
+            self.pause_if_flooding();
+        }
+    }
+
+    #[inline]
+    fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
+        let layout = step_id.row(self.plans);
+        match layout.registers.last().filter(|_| layout.merge == Merge::Unite) {
+            None => self.rows.push(step_id, layout, to, registers),
+            Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
+                // The steps before the one that collects it still need the value.
+                let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
+                self.rows.push(step_id, layout, to, registers);
+                registers[set] = value;
+            }
+            Some(&set) => {
+                for &value in values.members() {
+                    registers[set] = value;
+                    self.rows.push(step_id, layout, to, registers);
+                }
+            }
+        }
+        if self.rows.size() >= self.cells_max {
+            self.pause_unless_rows_repeat();
+        }
+    }
+
+    fn reduce(&mut self, reduction: &Reduction, registers: &[Id]) {
+        self.members.push(reduction, registers, &mut self.candidates.members, self.exchange);
+    }
+
+    fn text(&self, literal: Id) -> Option<&Operand> {
+        self.texts.iter().chain([&self.index.texts]).find_map(|texts| texts.get(&literal))
+    }
+
+    fn index(&self) -> &JoinIndex {
+        &self.index
+    }
+
+    fn doubling_credit(&mut self) -> &mut i64 {
+        &mut self.doubling.credit
+    }
+}
+
+impl Accounting for Join<'_, '_, '_> {
+    #[inline]
+    fn is_exhausted(&self) -> bool {
+        let work = self.statistics.work + self.costs.work() + self.derivations.total;
+        self.is_given_up || work >= self.input.work_max
+    }
+
+    fn working_on(&mut self, plan: Option<usize>) {
+        self.costs.switch_to(plan);
+    }
+}

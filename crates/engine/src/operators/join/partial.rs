@@ -1,0 +1,334 @@
+//! Extends one partial match through the steps of a plan, depth first.
+
+use tessera_store::{Entry, Flags, Id};
+
+use super::{
+    functions::{self, Outcome},
+    head::Conclusions,
+    index,
+    lookup::{Lookup, Route, Site, wanted},
+    seek,
+    sink::{Sink, StepId},
+    texts, tuples,
+};
+use crate::{
+    dataflow::Address,
+    plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step, Take},
+};
+
+/// Fills in the atom's variables from `entry`, if it agrees with those that are set.
+#[inline(always)]
+pub(super) fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
+    let predicate = entry.predicate().helper_argument().map_or(entry.predicate(), |(_, argument)| argument);
+    for (column, id) in [predicate, entry.key(), entry.value()].into_iter().enumerate() {
+        let register = &mut registers[probe.registers[column]];
+        if probe.checked[column] && *register != id {
+            return false;
+        }
+        *register = id;
+    }
+    true
+}
+
+/// The furthest position that a match has got to, here or by being shipped there.
+pub(super) type Reached = usize;
+/// In place of that: nothing else with the trigger's present key can match. It ends the loops of all steps.
+pub(super) const SKIP_KEY: Reached = usize::MAX;
+
+/// Goes on with one match after the other, until one has got [far enough](Step::enough).
+#[inline(always)]
+pub(super) fn until_enough(
+    step: &Step,
+    mut furthest: Reached,
+    matches: impl Iterator<Item = Reached>,
+) -> Reached {
+    for reached in matches {
+        furthest = furthest.max(reached);
+        if furthest >= step.enough {
+            break;
+        }
+    }
+    furthest
+}
+
+/// How far through its plan a match is.
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    pub step: usize,
+    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    pub visit: usize,
+    /// Whether it was shipped here for this very step and visit.
+    pub has_arrived: bool,
+}
+
+/// The match being built. It is apart from the look-ups, so that each step can borrow its own.
+pub(super) struct PartialMatch<'a> {
+    pub number: usize,
+    pub plan: &'a Plan,
+    pub site: &'a Site<'a>,
+    pub registers: Vec<Id>,
+    pub head: Conclusions<'a>,
+}
+
+impl<'a> PartialMatch<'a> {
+    /// Carries out the steps from `position` on, which are those that `lookups` belong to.
+    #[inline(always)]
+    pub(super) fn extend(
+        &mut self,
+        position: usize,
+        lookups: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        if lookups.is_empty() {
+            self.head.conclude(&self.registers, sink);
+            return position;
+        }
+        self.step(Position { step: position, visit: 0, has_arrived: false }, lookups, sink)
+    }
+
+    pub(super) fn step<S: Sink>(
+        &mut self,
+        at: Position,
+        lookups: &mut [Lookup<'a>],
+        sink: &mut S,
+    ) -> Reached {
+        let (step, nothing) = (&self.plan.steps[at.step], self.nothing_at(at));
+        let (lookup, later) = lookups.split_first_mut().expect("a step is left");
+        let mut go_on = |this: &mut Self, sink: &mut S| this.extend(at.step + 1, later, sink);
+        match &step.operator {
+            Operator::Lookup(probe, take) => self.look_up(at, (probe, take), lookup, sink, go_on),
+            Operator::Intersect(intersection) => self.intersect(at, intersection, lookup, later, sink),
+            Operator::Table(index) => {
+                index.find(&self.registers, &mut lookup.group);
+                let try_row = |row: usize| {
+                    self.set(&index.outputs, index.cells(row..row + 1));
+                    go_on(self, sink)
+                };
+                let rows = lookup.group.rows.clone();
+                if rows.is_empty() { nothing } else { until_enough(step, at.step, rows.map(try_row)) }
+            }
+            Operator::Filter(condition) if condition.holds(&self.registers) => go_on(self, sink),
+            Operator::Filter(_) => nothing,
+            Operator::Compare { comparison, rule } => match self.compare(comparison, *rule, lookup, sink) {
+                Some(true) => go_on(self, sink),
+                Some(false) => nothing,
+                None => self.ship(at, self.destination(step), sink),
+            },
+            Operator::Collect(register, side) => {
+                let is_in_bucket = self.replace_set(*side, [self.registers[*register]].into_iter(), sink);
+                if is_in_bucket { go_on(self, sink) } else { at.step }
+            }
+            Operator::Gather(_) if at.has_arrived => go_on(self, sink),
+            Operator::SearchIndex { key, outputs } if at.has_arrived => {
+                self.search_index(key, lookup, sink);
+                let try_row = |&row: &usize| {
+                    self.set(outputs, sink.index().outputs(row, outputs.len()));
+                    go_on(self, sink)
+                };
+                until_enough(step, at.step, lookup.found.iter().map(try_row))
+            }
+            Operator::Seek(probe, bounds) if at.has_arrived => {
+                let text = |literal| &sink.text(literal).expect("it came with the row")[..];
+                let literals = seek::literals(self.site, (probe, bounds), &self.registers, text);
+                let try_literal = |literal| {
+                    self.registers[probe.registers[1]] = literal;
+                    go_on(self, sink)
+                };
+                until_enough(step, at.step, literals.into_iter().map(try_literal))
+            }
+            Operator::MakeTuple { columns, rule } if at.has_arrived => {
+                if self.plan.head_flags.is_live() {
+                    tuples::assert_columns(columns, *rule, &self.registers, sink);
+                }
+                go_on(self, sink)
+            }
+            Operator::Absent(_) | Operator::Replace(_) | Operator::Evaluate(_) => {
+                match self.apply(at, lookup, sink) {
+                    Outcome::Holds => go_on(self, sink),
+                    Outcome::Fails => nothing,
+                    Outcome::Elsewhere(partition) => self.ship(at, Address::Partition(partition), sink),
+                }
+            }
+            Operator::Reduce(reduction) => {
+                sink.reduce(reduction, &self.registers);
+                at.step
+            }
+            Operator::Gather(_)
+            | Operator::AddToIndex { .. }
+            | Operator::SearchIndex { .. }
+            | Operator::Seek(..)
+            | Operator::MakeTuple { .. } => self.ship(at, self.destination(step), sink),
+        }
+    }
+
+    /// Carries out one of the [`functions`].
+    #[inline(never)]
+    fn apply(&mut self, at: Position, lookup: &mut Lookup<'a>, sink: &impl Sink) -> Outcome {
+        let (finder, registers, site) =
+            (lookup.finder.get_or_insert_default(), &mut self.registers, self.site);
+        match &self.plan.steps[at.step].operator {
+            &Operator::Absent(atom) => finder.absent(atom, registers, site, at.has_arrived),
+            &Operator::Replace(atom) => finder.replace(atom, registers, site, at.has_arrived),
+            Operator::Evaluate(it) => {
+                functions::evaluate(it, registers, (site.partition.index, at.has_arrived), |it| {
+                    Some(sink.text(it)?)
+                })
+            }
+            _ => unreachable!("it is no function"),
+        }
+    }
+
+    /// How far a match has got for which the step finds nothing.
+    #[inline(always)]
+    fn nothing_at(&self, at: Position) -> Reached {
+        if self.plan.steps[at.step].is_per_key && at.visit == 0 { SKIP_KEY } else { at.step }
+    }
+
+    #[inline(always)]
+    fn set(&mut self, registers: &[usize], values: &[Id]) {
+        registers.iter().zip(values).for_each(|(&register, &id)| self.registers[register] = id);
+    }
+
+    /// Where a step that reads no triples is carried out.
+    fn destination(&self, step: &Step) -> Address {
+        let (store, registers) = (self.site.store, &self.registers);
+        match (&step.operator, step.row.texts.first()) {
+            (Operator::Gather(probe), _) => Address::Partition(registers[probe.registers[1]].partition()),
+            (Operator::MakeTuple { columns, .. }, _) => tuples::owner(columns, registers, store),
+            (Operator::AddToIndex { key, .. } | Operator::SearchIndex { key, .. }, _)
+                if !key.is_replicated =>
+            {
+                index::owner(key, registers, store.layout.partitions)
+            }
+            (Operator::AddToIndex { .. } | Operator::Seek(..), _) => Address::Everyone,
+            (_, literal) => {
+                Address::Partition(literal.map_or(self.site.partition.index, |&it| registers[it].partition()))
+            }
+        }
+    }
+
+    /// Whether the comparison holds, unless a text is not at hand.
+    fn compare(
+        &self,
+        comparison: &Comparison,
+        rule: usize,
+        lookup: &mut Lookup,
+        sink: &mut impl Sink,
+    ) -> Option<bool> {
+        let ([left, right], rule) =
+            (comparison.sides.map(|side| side.map(|it| self.registers[it])), self.registers[rule]);
+        let terms = [left, right, Some(rule)];
+        if lookup.compared.is_none_or(|latest| latest.0 != terms) {
+            let holds = texts::compare(comparison, rule.bits() as usize, &self.registers, |it| sink.text(it));
+            lookup.compared = holds.map(|holds| (terms, holds));
+        }
+        Some(lookup.compared?.1)
+    }
+
+    fn search_index(&self, key: &IndexKey, lookup: &mut Lookup<'a>, sink: &impl Sink) {
+        let text = |literal| sink.text(literal).expect("it came with the row");
+        sink.index().search(key, &self.registers, text, &mut lookup.found);
+        self.site.count(lookup.found.len());
+    }
+
+    /// Has `go_on` go on with the matches of `probe`, which come a portion at a time, or else ships the row to where they are.
+    #[inline(always)]
+    pub(super) fn look_up<S: Sink>(
+        &mut self,
+        at: Position,
+        (probe, take): (&Probe, &Take),
+        lookup: &mut Lookup<'a>,
+        sink: &mut S,
+        mut go_on: impl FnMut(&mut Self, &mut S) -> Reached,
+    ) -> Reached {
+        let Some(wanted) = wanted(probe, &self.registers) else { return at.step };
+        if matches!(take, Take::DoubledPaths(_)) && *sink.doubling_credit() <= 0 {
+            lookup.require(Flags::DIRECT);
+        }
+        if !lookup.is_for(wanted) {
+            lookup.aim(self.site, probe, wanted, at.has_arrived);
+            lookup.fetch(self.site, probe);
+        }
+        let mut furthest = at.step;
+        match lookup.route {
+            Route::Away(address) => self.ship(at, address, sink),
+            Route::Ends([subject, object]) => {
+                self.ship(at, Address::Partition(subject), sink);
+                self.ship(at, Address::Partition(object), sink)
+            }
+            Route::Here | Route::Broadcast(_) if lookup.matches().is_empty() => self.nothing_at(at),
+            Route::Here | Route::Broadcast(_) => loop {
+                furthest = furthest.max(self.take(at.step, (probe, take), lookup, sink, &mut go_on));
+                if furthest >= self.plan.steps[at.step].enough || !lookup.has_more() {
+                    return furthest;
+                }
+                lookup.fetch_more(self.site, probe);
+            },
+        }
+    }
+
+    /// Goes on with one portion of a look-up's matches.
+    #[inline(always)]
+    fn take<S: Sink>(
+        &mut self,
+        position: usize,
+        (probe, take): (&Probe, &Take),
+        lookup: &mut Lookup<'a>,
+        sink: &mut S,
+        go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
+    ) -> Reached {
+        let (step, site) = (&self.plan.steps[position], self.site);
+        let birth = if let Take::Older(birth) = take { self.registers[*birth] } else { Id::MAX };
+        let is_older = |entry: &&Entry| lookup.is_older(**entry, birth, site, probe.order);
+        let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
+        let matches = lookup.matches().iter();
+        match take {
+            Take::Each => until_enough(step, position, matches.filter_map(try_match)),
+            Take::Older(_) => until_enough(step, position, matches.filter(is_older).filter_map(try_match)),
+            &Take::AsSet(side) | &Take::DoubledPaths(side) => {
+                if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(Flags::DIRECT) {
+                    let ends = self.head.sets[1 - side as usize].members().len().max(1);
+                    *sink.doubling_credit() -= (matches.len() * ends) as i64;
+                }
+                // Rows come sorted, so the set is often the one that the last row left.
+                if lookup.set_version != Some(self.head.sets[side as usize].version) {
+                    self.replace_set(side, lookup.values(), sink);
+                    lookup.set_version = Some(self.head.sets[side as usize].version);
+                }
+                if self.head.sets[side as usize].is_empty() { position } else { go_on(self, sink) }
+            }
+        }
+    }
+
+    /// Has the match carried on elsewhere.
+    #[inline]
+    pub(super) fn ship(
+        &mut self,
+        Position { step, visit, .. }: Position,
+        to: Address,
+        sink: &mut impl Sink,
+    ) -> Reached {
+        let carried = &mut self.head.sets[self.plan.carried_set.unwrap_or(Side::Subject) as usize];
+        sink.ship(StepId { plan: self.number, step, visit }, to, &mut self.registers, carried);
+        step
+    }
+
+    /// Returns false if that leaves the set empty, because none of the sorted `values` is in the present bucket.
+    #[inline]
+    pub(super) fn replace_set(
+        &mut self,
+        side: Side,
+        values: impl Iterator<Item = Id>,
+        sink: &mut impl Sink,
+    ) -> bool {
+        let (bucket, is_split) =
+            (self.site.bucket.get(), self.plan.buckets > 1.0 && self.plan.carried_set == Some(side));
+        let set = self.head.set_to_change(side, sink);
+        if is_split {
+            set.replace(values.filter(|&value| bucket.has(value)))
+        } else {
+            set.replace(values)
+        }
+        !set.is_empty()
+    }
+}

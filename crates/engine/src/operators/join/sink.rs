@@ -1,0 +1,59 @@
+//! Where a matcher puts what it finds, and what has come for it from elsewhere.
+
+use tessera_rules::Operand;
+use tessera_store::{Entry, Id};
+
+use super::{index::JoinIndex, values::SetValues};
+use crate::{
+    dataflow::{Address, Channel, Payload},
+    operators::rows::Rows,
+    plan::{Plan, Reduction, RowLayout},
+};
+
+pub(crate) const ROWS: Channel<Rows<StepId>> = Channel::new("rows");
+
+/// The step at which a row goes on, and the position of its plan among those of the join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub(crate) struct StepId {
+    pub plan: usize,
+    pub step: usize,
+    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    pub visit: usize,
+}
+
+impl StepId {
+    #[inline]
+    pub fn row<'p>(self, plans: &[&'p Plan]) -> &'p RowLayout {
+        plans[self.plan].steps[self.step].row_for(self.visit)
+    }
+}
+
+impl Payload for Rows<StepId> {
+    fn bytes(&self) -> usize {
+        self.memory_bytes()
+    }
+}
+
+pub(super) trait Sink {
+    fn derive(&mut self, rule: usize, triple: Entry);
+
+    /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
+    fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
+
+    /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
+    fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues);
+
+    /// Takes the match as a member of a group.
+    fn reduce(&mut self, _reduction: &Reduction, _registers: &[Id]) {
+        unreachable!("only a whole join reduces");
+    }
+
+    /// The text of a literal, if it has been fetched for the rows that are being matched.
+    fn text(&self, literal: Id) -> Option<&Operand>;
+
+    /// The index that the running plan searches.
+    fn index(&self) -> &JoinIndex;
+
+    /// How many more triples may be derived by [doubling paths](super::Doubling).
+    fn doubling_credit(&mut self) -> &mut i64;
+}

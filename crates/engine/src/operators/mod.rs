@@ -1,0 +1,21 @@
+//! The operators that a round is made of. Each runs on all workers at once.
+//!
+//! A [`join`] carries out plans, and ships partial matches as [`rows`]. It yields [`candidates`], or the [`members`] of groups if it
+//! aggregates. [`insert`] stores the candidates that are new. [`components`] finds the connected components of a graph.
+
+mod candidates;
+pub(crate) mod components;
+mod insert;
+mod join;
+mod members;
+mod rows;
+
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::{candidates::PRODUCTS, join::ROWS};
+pub(crate) use self::{
+    candidates::{CandidateOutbox, Candidates, Derivations, Portion, SentFilter, Waiting},
+    components::{Forest, Known, Link, Links, Vertex, union_find},
+    insert::{Inserted, amend, insert, link},
+    join::{Doubling, Input, Neighbours, RunAhead, fetch_texts, join},
+    members::{MemberCount, Members},
+};

@@ -1,0 +1,382 @@
+//! Broadcast tables: the few triples that every worker holds, so that the many can be joined where they lie.
+//!
+//! They are the schema, small predicates that many rows look up, and what rules ask about hubs, such as the superclasses
+//! of a giant class. A table is fetched when a plan first wants it. From then on each change to it arrives in the
+//! exchange that ends the pass of `insert`, so it is as fresh as the partitions, and the same on every worker.
+//!
+//! All of it only saves messages. So each worker has an allowance for the triples that it sends. Where that does not
+//! suffice it drops the table, or one hub's part of it, and rows go to the triples instead.
+
+use std::{collections::BTreeSet, mem};
+
+use hashbrown::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use tessera_store::{Births, Entry, Id, Order, Partition, Span};
+
+use super::{cardinalities::Cardinalities, store::Store};
+use crate::{
+    algorithms::{consolidate, for_each_key},
+    dataflow::{Address, Channel, Exchange, Inbox, Item, Outbox},
+    execution::Execution,
+};
+
+pub(crate) const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
+
+/// Which triples a table holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Selection {
+    pub predicate: Id,
+    pub order: Order,
+    pub keys: Keys,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Keys {
+    All,
+    One(Id),
+    /// The hubs of both kinds.
+    Hubs,
+    HubSubjects,
+}
+
+/// What a table is wanted for. Each purpose has its own allowance, so that look-ups cannot crowd out the schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Schema,
+    Lookups,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// Inserts the entry, or removes it if it is retired. It comes with its birth if that is wanted and it has one.
+    Change { table: u32, entry: Entry, birth: Option<u32> },
+    /// The table will no longer have the entries under this key, or any at all.
+    Drop { table: u32, key: Option<Id> },
+}
+
+impl Item for Update {}
+
+#[derive(Debug)]
+struct BroadcastTable {
+    selection: Selection,
+    purpose: Purpose,
+    /// The live entries under each key, sorted and without flags.
+    entries: HashMap<Id, Vec<Entry>>,
+    dropped: HashSet<Option<Id>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Broadcast {
+    tables: Vec<BroadcastTable>,
+    by_predicate: HashMap<Id, Vec<usize>>,
+    /// The keys that have been fetched for [`Keys::Hubs`] and [`Keys::HubSubjects`].
+    hubs: HashSet<Id>,
+    hub_subjects: HashSet<Id>,
+    /// How many hubs the layout had then.
+    hubs_in_layout: usize,
+    /// How many more triples this worker may send, for each [`Purpose`].
+    allowances: [usize; 2],
+    /// If they are wanted: the births of the fetched triples that are not asserted, under their entries by subject.
+    births: Option<HashMap<Entry, u32>>,
+    /// The tables that have changed since this was last taken.
+    pub changed: BTreeSet<Selection>,
+}
+
+impl Broadcast {
+    pub fn new(execution: &Execution) -> Self {
+        let (budget, senders) = (execution.budget(), execution.owning_workers());
+        let allowances = [budget.schema_entries / senders, budget.broadcast_entries / senders];
+        let (tables, by_predicate, hubs, hub_subjects, changed) = Default::default();
+        Self {
+            tables,
+            by_predicate,
+            hubs,
+            hub_subjects,
+            hubs_in_layout: 0,
+            allowances,
+            births: None,
+            changed,
+        }
+    }
+
+    /// Tables that know their triples' births. Until those are [forgotten](Self::forget_births), all changes must be retirements.
+    pub fn with_births(execution: &Execution) -> Self {
+        Self { births: Some(HashMap::new()), ..Self::new(execution) }
+    }
+
+    /// Of an entry in a table of this `order`, unless it is asserted.
+    #[inline]
+    pub fn birth(&self, entry: Entry, order: Order) -> Option<u32> {
+        self.births.as_ref().expect("births were asked for").get(&by_subject(entry, order)).copied()
+    }
+
+    pub fn forget_births(&mut self) {
+        self.births = None;
+    }
+
+    /// The tables that may answer look-ups under `predicate`, for [`Broadcast::get`].
+    pub fn tables_of(&self, predicate: Id) -> &[usize] {
+        self.by_predicate.get(&predicate).map_or(&[], Vec::as_slice)
+    }
+
+    /// All the live entries under `key`, if one of `tables` has them.
+    #[inline]
+    pub fn get(&self, tables: &[usize], order: Order, key: Id) -> Option<&[Entry]> {
+        let mut tables = tables.iter().map(|&table| &self.tables[table]);
+        let table = tables.find(|table| table.selection.order == order && self.holds(table, key))?;
+        Some(table.entries.get(&key).map_or(&[], Vec::as_slice))
+    }
+
+    /// The entries of a table by key, unless it has been dropped.
+    pub fn table(&self, selection: Selection) -> Option<&HashMap<Id, Vec<Entry>>> {
+        let table = &self.tables[self.find(selection)?];
+        table.dropped.is_empty().then_some(&table.entries)
+    }
+
+    fn find(&self, selection: Selection) -> Option<usize> {
+        self.tables_of(selection.predicate)
+            .iter()
+            .copied()
+            .find(|&table| self.tables[table].selection == selection)
+    }
+
+    #[inline]
+    fn holds(&self, table: &BroadcastTable, key: Id) -> bool {
+        match table.selection.keys {
+            Keys::All => table.dropped.is_empty(),
+            Keys::One(only) => key == only && table.dropped.is_empty(),
+            Keys::Hubs => self.hubs.contains(&key) && !table.dropped.contains(&Some(key)),
+            Keys::HubSubjects => self.hub_subjects.contains(&key) && !table.dropped.contains(&Some(key)),
+        }
+    }
+
+    /// Fetches the `wanted` tables that are new, and the entries of new hubs, in one exchange if there are any.
+    /// The `frequent_keys` are treated as hubs. Returns how many entries came.
+    pub fn fetch(
+        &mut self,
+        wanted: BTreeSet<Selection>,
+        purpose: Purpose,
+        frequent_keys: &[Id],
+        (store, cardinalities): (&Store, &Cardinalities),
+        exchange: &mut Exchange,
+    ) -> usize {
+        let old_tables = self.tables.len();
+        for selection in wanted {
+            if self.find(selection).is_none() {
+                self.by_predicate.entry(selection.predicate).or_default().push(self.tables.len());
+                self.tables.push(BroadcastTable {
+                    selection,
+                    purpose,
+                    entries: HashMap::new(),
+                    dropped: HashSet::new(),
+                });
+            }
+        }
+        let [new_hubs, new_subjects] = self.learn_hubs(store, frequent_keys);
+        if old_tables == self.tables.len() && new_hubs.is_empty() && new_subjects.is_empty() {
+            return 0;
+        }
+        let [hubs, subjects] =
+            [&self.hubs, &self.hub_subjects].map(|keys| Vec::from_iter(keys.iter().copied()));
+        let (mut outbox, mut any) = (Outbox::new(UPDATES, exchange), false);
+        for table in 0..self.tables.len() {
+            let (Selection { predicate, keys, .. }, is_new) =
+                (self.tables[table].selection, table >= old_tables);
+            let hubs = match keys {
+                _ if cardinalities.get(predicate).all() == 0 => continue,
+                Keys::All | Keys::One(_) if is_new => None,
+                Keys::All | Keys::One(_) => continue,
+                Keys::Hubs => Some(if is_new { &hubs } else { &new_hubs }),
+                Keys::HubSubjects => Some(if is_new { &subjects } else { &new_subjects }),
+            };
+            any |= hubs.is_none_or(|hubs| !hubs.is_empty());
+            match hubs {
+                None => self.send_table(table, store, &mut outbox, exchange),
+                Some(hubs) => self.send_hubs(table, hubs, store, &mut outbox, exchange),
+            }
+        }
+        outbox.flush(exchange);
+        if any { self.receive(&mut exchange.receive_all()) } else { 0 }
+    }
+
+    /// Returns the new hubs of both kinds, and the new hub subjects.
+    fn learn_hubs(&mut self, store: &Store, frequent_keys: &[Id]) -> [Vec<Id>; 2] {
+        let (objects, subjects) = (&store.layout.hubs, &store.layout.hub_subjects);
+        let mut hubs = Vec::from_iter(frequent_keys.iter().copied().filter(|&key| self.hubs.insert(key)));
+        let in_layout = objects.len() + subjects.len();
+        if mem::replace(&mut self.hubs_in_layout, in_layout) == in_layout {
+            return [hubs, Vec::new()];
+        }
+        hubs.extend(objects.keys().chain(subjects.keys()).filter(|&&hub| self.hubs.insert(hub)));
+        [hubs, subjects.keys().copied().filter(|&hub| self.hub_subjects.insert(hub)).collect()]
+    }
+
+    fn send_table(
+        &mut self,
+        table: usize,
+        store: &Store,
+        outbox: &mut Outbox<Update>,
+        exchange: &mut Exchange,
+    ) {
+        let Selection { predicate, order, keys } = self.tables[table].selection;
+        let span =
+            if let Keys::One(key) = keys { Span::key(predicate, key) } else { Span::predicate(predicate) };
+        let readers = store.stored().map(|stored| stored.stored_reader(order));
+        let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
+        if count > 0 && self.afford(table, None, count as usize, outbox, exchange) {
+            for (stored, mut reader) in store.stored().zip(readers) {
+                let mut births = self.births_in(stored, order);
+                reader.for_each(span, |entry| send_if_live(table, entry, &mut births, outbox, exchange));
+            }
+        }
+    }
+
+    fn send_hubs(
+        &mut self,
+        table: usize,
+        hubs: &[Id],
+        store: &Store,
+        outbox: &mut Outbox<Update>,
+        exchange: &mut Exchange,
+    ) {
+        let Selection { predicate, order, .. } = self.tables[table].selection;
+        let mut hubs = hubs.to_vec();
+        hubs.sort_unstable();
+        for stored in store.stored() {
+            let mut births = self.births_in(stored, order);
+            for_each_key(
+                &mut stored.stored_reader(order),
+                Span::predicate(predicate),
+                &hubs,
+                |reader, position, span| {
+                    if self.afford(table, Some(hubs[position]), reader.count(span) as usize, outbox, exchange)
+                    {
+                        reader.for_each(span, |entry| {
+                            send_if_live(table, entry, &mut births, outbox, exchange)
+                        });
+                    }
+                },
+            );
+        }
+    }
+
+    fn births_in<'p>(&self, stored: &'p Partition, order: Order) -> Option<Births<'p>> {
+        self.births.is_some().then(|| Births::new(stored, order))
+    }
+
+    /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
+    pub fn send_changes(&mut self, changes: &[Entry], outbox: &mut Outbox<Update>, exchange: &mut Exchange) {
+        for number in self.tables_of(changes[0].predicate()).to_vec() {
+            let table = &self.tables[number];
+            let Selection { order, keys, .. } = table.selection;
+            let is_by_key = matches!(keys, Keys::Hubs | Keys::HubSubjects);
+            let hubs = if keys == Keys::Hubs { &self.hubs } else { &self.hub_subjects };
+            if (is_by_key && hubs.is_empty()) || table.dropped.contains(&None) {
+                continue;
+            }
+            let keyed =
+                changes.iter().map(|&entry| if order == Order::BySubject { entry } else { entry.flipped() });
+            let mut held: Vec<Entry> = keyed.filter(|entry| self.holds(table, entry.key())).collect();
+            held.sort_unstable();
+            for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
+                if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), outbox, exchange) {
+                    for &entry in changes {
+                        outbox.push_to_everyone(
+                            exchange,
+                            Update::Change { table: number as u32, entry, birth: None },
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether `count` triples may be sent for a table, or for one `key` of it. If not, that is dropped.
+    fn afford(
+        &mut self,
+        table: usize,
+        key: Option<Id>,
+        count: usize,
+        outbox: &mut Outbox<Update>,
+        exchange: &mut Exchange,
+    ) -> bool {
+        let allowance = &mut self.allowances[self.tables[table].purpose as usize];
+        // The large must leave something for the small, which are the ones worth having.
+        let is_affordable = count <= *allowance / 2;
+        if is_affordable {
+            *allowance -= count;
+        } else {
+            outbox.push_to_everyone(exchange, Update::Drop { table: table as u32, key });
+        }
+        is_affordable
+    }
+
+    /// Takes in the updates that an exchange brought, and returns their number.
+    pub fn receive(&mut self, inbox: &mut Inbox) -> usize {
+        let mut updates = inbox.take_items(UPDATES, Address::Everyone);
+        updates.sort_unstable();
+        let group = |update: &Update| match *update {
+            Update::Change { table, entry, .. } => Some((table, entry.key())),
+            Update::Drop { .. } => None,
+        };
+        for updates in updates.chunk_by(|a, b| group(a).is_some() && group(a) == group(b)) {
+            let (Update::Change { table, .. } | Update::Drop { table, .. }) = updates[0];
+            let table = &mut self.tables[table as usize];
+            self.changed.insert(table.selection);
+            table.apply(updates);
+            for update in updates {
+                if let (&Update::Change { entry, birth: Some(birth), .. }, Some(births)) =
+                    (update, &mut self.births)
+                {
+                    births.insert(by_subject(entry, table.selection.order), birth);
+                }
+            }
+        }
+        updates.len()
+    }
+}
+
+fn by_subject(entry: Entry, order: Order) -> Entry {
+    if order == Order::BySubject { entry.bare() } else { entry.bare().flipped() }
+}
+
+fn send_if_live(
+    table: usize,
+    entry: Entry,
+    births: &mut Option<Births>,
+    outbox: &mut Outbox<Update>,
+    exchange: &mut Exchange,
+) {
+    if entry.is_live() {
+        let birth = births.as_mut().and_then(|births| births.get(entry));
+        outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry, birth });
+    }
+}
+
+impl BroadcastTable {
+    /// Takes one drop, or the changes under one key.
+    fn apply(&mut self, updates: &[Update]) {
+        match updates[0] {
+            Update::Drop { key, .. } => {
+                self.dropped.insert(key);
+                match key {
+                    Some(key) => drop(self.entries.remove(&key)),
+                    None => self.entries = HashMap::new(),
+                }
+            }
+            Update::Change { entry, .. } => {
+                let entries = self.entries.entry(entry.key()).or_default();
+                entries.reserve_exact(updates.len());
+                entries.extend(updates.iter().filter_map(|update| match *update {
+                    Update::Change { entry, .. } if entry.is_live() => Some(entry.bare()),
+                    Update::Change { entry, .. } => Some(entry),
+                    Update::Drop { .. } => None,
+                }));
+                // The stable sort merges the two sorted stretches in one pass.
+                entries.sort();
+                consolidate(entries);
+                entries.retain(|entry| entry.is_live());
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! What a worker keeps from round to round.
+//!
+//! Its own part of the closure is the [`store`]. The rest is *replicated*, which means that every worker has the same: the
+//! [`cardinalities`] and [`degrees`] that plans are chosen by, the [`broadcast`] tables, and the list of [`hubs`].
+
+mod broadcast;
+mod cardinalities;
+mod degrees;
+pub(crate) mod hubs;
+mod store;
+
+pub(crate) use self::{
+    broadcast::{Broadcast, Keys, Purpose, Selection, UPDATES, Update},
+    cardinalities::{Cardinalities, Count},
+    degrees::{Degrees, Question},
+    hubs::{HUBS, Hub},
+    store::{Age, OwnedPartition, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
+};
+
+/// What every worker knows alike. Each pass of `insert` keeps it up to date.
+pub(crate) struct Replicated {
+    pub cardinalities: Cardinalities,
+    pub broadcast: Broadcast,
+}

@@ -1,0 +1,346 @@
+//! One worker's part of the closure: its partitions, and the layout that says where everything else lies.
+//!
+//! It keeps the stacks of segments short, and within the worker's memory. Only segments that this execution made are merged,
+//! and never the delta's with older ones. What does not fit in memory goes to scratch files.
+
+use std::{
+    cell::{Cell, RefCell},
+    ops::RangeBounds,
+    path::Path,
+    sync::Arc,
+};
+
+use hashbrown::HashSet;
+use tessera_rdf::{Interner, Kind, Terms};
+use tessera_store::{
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
+    segments_to_merge,
+};
+
+use crate::{
+    algorithms::BloomFilter,
+    execution::{Error, Execution, Host},
+};
+
+/// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
+pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
+/// A partition gets a Bloom filter when it has this many segments from this execution, and when a filter would have spared
+/// this many searches for each of their entries. That is about what it costs to make.
+const FILTERED_SEGMENTS_MIN: usize = 6;
+const SPARED_SEARCHES_MIN: i64 = 2;
+/// While its filter stops all but one in so many triples, the segments are seldom searched, and so many times more are merged at once.
+const STOPPED_PER_PASSED_MIN: i64 = 4;
+const FILTERED_FAN_IN_FACTOR: usize = 3;
+
+/// Which triples a reader or an atom ranges over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Age {
+    /// Those that the last round added.
+    Delta,
+    /// Those from before.
+    Old,
+    All,
+    /// Some that the join is [given](crate::operators::join::Input::given). Only a trigger can read them.
+    Given,
+}
+
+/// A partition that this worker owns.
+pub(crate) struct OwnedPartition {
+    pub stored: Partition,
+    /// If that is the partition as it once was: the same as it is now, which has all the terms.
+    present: Option<Partition>,
+    /// How many of its segments are never merged: those that the execution started with, and those [kept apart](Store::keep_apart).
+    inherited: usize,
+    /// Terms that were just numbered, and go into the next segment.
+    pub new_terms: Dictionary,
+    /// The same for terms that a join has made.
+    made_terms: RefCell<Interner>,
+    /// Changes to graphs that were just loaded, and go there too.
+    pub new_quads: QuadRun,
+    /// Has every triple that the segments from this position on have by subject.
+    filter: Option<(usize, BloomFilter)>,
+    /// How many searches a filter has spared or would have, since one was last made, less one for each test.
+    spared_searches: Cell<i64>,
+    /// How many triples its filters have tested, less [`STOPPED_PER_PASSED_MIN`] for each that passed.
+    stopped_surplus: Cell<i64>,
+}
+
+impl OwnedPartition {
+    fn new(stored: Partition) -> Self {
+        let (inherited, (new_terms, made_terms, new_quads)) = (stored.segments.len(), Default::default());
+        Self {
+            stored,
+            present: None,
+            inherited,
+            new_terms,
+            made_terms,
+            new_quads,
+            filter: None,
+            spared_searches: Cell::new(0),
+            stopped_surplus: Cell::new(0),
+        }
+    }
+
+    fn terms(&self) -> &Partition {
+        self.present.as_ref().unwrap_or(&self.stored)
+    }
+
+    /// The same as [`Partition::texts`], also for terms that a join has just made.
+    pub fn texts(&self, ids: &[Id], mut take: impl FnMut(Id, &[u8])) {
+        let (made, first) = (self.made_terms.borrow(), self.terms().term_count());
+        let (old, new): (Vec<Id>, Vec<Id>) = ids.iter().partition(|id| id.sequence() < first);
+        self.terms().texts(&old, |place, text| take(old[place], text));
+        new.into_iter().for_each(|id| take(id, made.terms().get((id.sequence() - first) as usize)));
+    }
+
+    /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
+    pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
+        self.spared_searches.update(|spared| spared - entries.len() as i64);
+        let Some((first, filter)) = &self.filter else { return self.stored.find_stored(entries) };
+        let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
+        let mut found = Partition::new(index, segments).find_stored(entries);
+        // The triples of hub subjects are found by object.
+        let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
+        let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
+        self.stopped_surplus
+            .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * positions.len() as i64);
+        let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
+        positions
+            .into_iter()
+            .zip(self.stored.find_stored(&passed))
+            .for_each(|(position, it)| found[position] = it);
+        found
+    }
+}
+
+/// The segments of `partition` that were made in these `generations`.
+pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>) -> Vec<Arc<Segment>> {
+    partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
+}
+
+/// Keeps a `run` that goes into no stored segment. It stays in memory only if it is small.
+pub(crate) fn keep_briefly(mut run: SortedRun, execution: &Execution) -> SortedRun {
+    if run.memory_bytes() > SPILLED_BYTES_MIN.max(execution.budget().portion_bytes as u64 / 64) {
+        run.spill(&execution.tuning.scratch).unwrap_or_else(|error| error.raise());
+    }
+    run
+}
+
+pub(crate) struct Store<'a> {
+    pub execution: &'a Execution,
+    pub layout: Layout,
+    /// The segments of this generation are the delta.
+    pub generation: u64,
+    /// As in the [`Header`](crate::Header).
+    pub deleting_from: Option<u64>,
+    pub work_per_triple: u64,
+    /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
+    pub hub_objects: HashSet<Id>,
+    /// In the order of their indexes.
+    pub partitions: Vec<OwnedPartition>,
+    /// How much more of its segments this worker may hold in memory.
+    room_bytes: u64,
+}
+
+impl<'a> Store<'a> {
+    /// The partitions of `worker`, as the execution starts with them.
+    pub fn open(execution: &'a Execution, worker: usize, host: &dyn Host) -> Result<Self, Error> {
+        let mut partitions = Vec::new();
+        for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
+            let mut segments = host.segments(index).map_err(Error::Host)?;
+            if execution.start.generation == 0 {
+                segments =
+                    segments.iter().filter_map(|segment| segment.terms_and_quads()).map(Arc::new).collect();
+            }
+            partitions.push(OwnedPartition::new(Partition::new(index, segments)));
+        }
+        let layout = execution.start.layout.clone();
+        Ok(Self {
+            execution,
+            generation: execution.start.generation,
+            deleting_from: execution.start.deleting_from,
+            work_per_triple: execution.start.work_per_triple,
+            hub_objects: layout.hubs.keys().copied().collect(),
+            layout,
+            partitions,
+            room_bytes: execution.budget().segment_bytes,
+        })
+    }
+
+    /// For reading the closure as it was after `generation`.
+    pub fn as_of(&self, generation: u64) -> Self {
+        let then = |now: &Partition| OwnedPartition {
+            present: Some(now.clone()),
+            ..OwnedPartition::new(Partition::new(now.index, made_in(now, ..=generation)))
+        };
+        Self {
+            generation,
+            layout: self.layout.clone(),
+            hub_objects: self.hub_objects.clone(),
+            partitions: self.stored().map(then).collect(),
+            ..*self
+        }
+    }
+
+    /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.
+    pub fn keep_apart(&mut self, from: u64) {
+        for owned in &mut self.partitions {
+            owned.inherited = owned.inherited.max(made_in(&owned.stored, ..=from).len());
+        }
+    }
+
+    pub fn stored(&self) -> impl Iterator<Item = &Partition> + Clone {
+        self.partitions.iter().map(|owned| &owned.stored)
+    }
+
+    /// The partition with this `index`, if this worker owns it.
+    pub fn partition(&self, index: usize) -> Option<&Partition> {
+        Some(&self.owned(index)?.stored)
+    }
+
+    pub fn owned(&self, index: usize) -> Option<&OwnedPartition> {
+        Some(
+            &self.partitions
+                [self.partitions.binary_search_by_key(&index, |owned| owned.stored.index).ok()?],
+        )
+    }
+
+    /// The ids of `terms` that rules have made, which the partition with this `index` owns. Those that it lacks are numbered.
+    pub fn make_terms(&self, index: usize, terms: &Terms) -> Vec<Id> {
+        let owned = self.owned(index).expect("it is this worker's");
+        let (mut made, first) = (owned.made_terms.borrow_mut(), owned.terms().term_count());
+        let mut new = |term| Id::new(Kind::of(term), index, first + made.intern(term));
+        terms.iter().zip(owned.terms().ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
+    }
+
+    /// The terms for the next segment of the partition at `place`. A round either loads terms or makes them.
+    pub fn take_new_terms(&mut self, place: usize) -> Dictionary {
+        let owned = &mut self.partitions[place];
+        if owned.made_terms.get_mut().terms().is_empty() {
+            return std::mem::take(&mut owned.new_terms);
+        }
+        let (made, compress) = (owned.made_terms.take().into_terms(), self.execution.tuning.compress_terms);
+        let mut dictionary =
+            Dictionary::new(owned.stored.term_count(), &Vec::from_iter(made.iter()), compress);
+        self.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
+        dictionary
+    }
+
+    /// Whether the entries under `key` in `order` may lie in any partition.
+    #[inline]
+    pub fn is_spread(&self, order: Order, key: Id) -> bool {
+        match order {
+            Order::BySubject => self.layout.is_hub_subject(key),
+            Order::ByObject => self.hub_objects.contains(&key),
+        }
+    }
+
+    /// The segments of `partition` before the delta, and those of it.
+    pub fn split<'p>(&self, partition: &'p Partition) -> (&'p [Arc<Segment>], &'p [Arc<Segment>]) {
+        let in_delta = partition.segments.iter().rev().take_while(|new| new.generation >= self.generation);
+        partition.segments.split_at(partition.segments.len() - in_delta.count())
+    }
+
+    pub fn reader<'p>(&'p self, partition: &'p Partition, order: Order, age: Age) -> Reader<'p> {
+        let (old, delta) = self.split(partition);
+        let [old, delta] =
+            [old, delta].map(|segments| segments.iter().map(move |segment| segment.run(order)));
+        match age {
+            Age::Delta => Reader::new(delta),
+            Age::Old => Reader::new(old).amended_by(delta),
+            Age::All => Reader::new(old.chain(delta)),
+            Age::Given => unreachable!("they are not read from the store"),
+        }
+    }
+
+    /// Makes a run of sorted `entries`, in memory if there is room.
+    pub fn pack(&mut self, entries: &[Entry]) -> SortedRun {
+        if entries.is_empty() {
+            return SortedRun::default();
+        }
+        let mut run = SortedRun::of_sorted(entries);
+        self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
+        run
+    }
+
+    /// Finds room in memory for a part of a segment, or has it spill.
+    pub fn fit(&mut self, bytes: u64, spill: impl FnOnce(&Path) -> Result<(), tessera_store::Error>) {
+        if bytes <= self.room_bytes.max(SPILLED_BYTES_MIN) {
+            self.room_bytes = self.room_bytes.saturating_sub(bytes);
+        } else {
+            spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
+        }
+    }
+
+    /// Puts a segment of the delta on the partition at `place`.
+    pub fn push(&mut self, place: usize, segment: Segment) {
+        let owned = &mut self.partitions[place];
+        let height = owned.stored.segments.len() - owned.inherited;
+        *owned.spared_searches.get_mut() += (segment.by_subject.len() * height as u64) as i64;
+        if let Some((_, full)) = owned.filter.take_if(|(_, filter)| !filter.add(&segment.by_subject)) {
+            self.room_bytes += full.bytes();
+        }
+        owned.stored.segments.push(Arc::new(segment));
+        if owned.filter.is_none() && height >= FILTERED_SEGMENTS_MIN {
+            self.make_filter_if_due(place);
+        }
+    }
+
+    fn make_filter_if_due(&mut self, place: usize) {
+        let owned = &mut self.partitions[place];
+        let runs = || owned.stored.segments[owned.inherited..].iter().map(|segment| &segment.by_subject);
+        let entries: u64 = runs().map(SortedRun::len).sum();
+        let pays = owned.spared_searches.get() > SPARED_SEARCHES_MIN * entries as i64;
+        if pays && BloomFilter::bytes_for(2 * entries) <= self.room_bytes {
+            let mut filter = BloomFilter::new(2 * entries);
+            assert!(runs().all(|run| filter.add(run)), "it has room for twice as many");
+            self.room_bytes -= filter.bytes();
+            (owned.filter, owned.spared_searches) = (Some((owned.inherited, filter)), Cell::new(0));
+        }
+    }
+
+    /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
+    pub fn merge_delta(&mut self, place: usize) {
+        let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
+        let (older, delta) = self.split(&owned.stored);
+        if delta.len() > 4 * fan_in {
+            let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
+            if let Some(range) = segments_to_merge(&bytes, fan_in) {
+                self.merge(place, older.len() + range.start..older.len() + range.end);
+            }
+        }
+    }
+
+    /// Each segment costs every look-up a step, so merging pays only for those that are small beside the
+    /// delta. The rest is left for after the execution, unless the stack grows tall.
+    pub fn merge_segments(&mut self) {
+        for place in 0..self.partitions.len() {
+            let owned = &self.partitions[place];
+            let (older, delta) = self.split(&owned.stored);
+            if delta.is_empty() || older.len() < owned.inherited {
+                continue;
+            }
+            let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
+            let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
+            let fan_in = factor * self.execution.tuning.merge_fan_in;
+            let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
+            let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
+            let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
+            if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
+                self.merge(place, owned.inherited + spared + range.start..older.len());
+            }
+        }
+    }
+
+    fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
+        let parts = &self.partitions[place].stored.segments[range.clone()];
+        self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();
+        let memory_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64);
+        let mut merged = Segment::merge(parts, memory_bytes, &self.execution.tuning.scratch);
+        self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
+        self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
+        self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
+        self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
+        self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
+    }
+}
