@@ -124,7 +124,7 @@ impl<'a> Reapplication<'a> {
     }
 
     fn may_match(&mut self, values: &Values, atoms: &[Atom]) -> Result<bool, Error> {
-        Ok(atoms.is_empty()
+        Ok(!atoms.iter().any(|&atom| values.can_look_up(atom))
             || !self.matches.narrowest(&[(values, atoms)], FIRST_LIMIT)?[0].1.triples.is_empty())
     }
 

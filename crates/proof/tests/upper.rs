@@ -138,9 +138,9 @@ fn an_audit_proves_facts_that_a_search_within_a_search_has_settled() {
 
 #[test]
 fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
-    let notes = |rule: &str, data: &str| {
+    let notes_under = |set: &str, rule: &str, data: &str| {
         let text = format!("PREFIX : <x:> {rule}");
-        let mut files = RuleFile::resolve("owl-horst").unwrap();
+        let mut files = RuleFile::resolve(set).unwrap();
         files.push(RuleFile { name: "upper.srl".into(), text });
         let rules = RuleSet::parse(&files).unwrap();
         let input = vec![turtle(&format!("@prefix : <x:> . :a :p :b . {data}"))];
@@ -149,8 +149,11 @@ fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
         let unconcluded = notes.unconcluded.iter().map(|it| format!("{} {}", it.rule, it.example[2]));
         Vec::from_iter(unconcluded.chain(notes.equated_constants.iter().map(|pair| pair.join(" "))))
     };
+    let notes = |rule, data| notes_under("owl-horst", rule, data);
     let (typing, nothing) = ("RULE { ?x a :A } WHERE { ?x :p ?y NOT { ?x a :C } }", [""; 0]);
-    assert_eq!(notes(typing, ""), nothing);
+    for set in RuleFile::BUILT_IN_SETS {
+        assert_eq!(notes_under(set, typing, ""), nothing, "{set}");
+    }
     assert_eq!(notes(typing, ":A rdfs:subClassOf :B ."), ["rdfs9 <x:B>"]);
     assert_eq!(notes(typing, ":A rdfs:subClassOf :B . :a a :B ."), nothing);
     assert_eq!(notes(typing, ":A owl:sameAs :C ."), ["<x:C> <x:A>"]);
