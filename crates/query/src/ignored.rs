@@ -12,6 +12,9 @@ use tessera_store::Id;
 
 use crate::{Closure, Reply, Request, View, error::Result, search::route, shards::expect_reply};
 
+/// No more imports are examined.
+const IMPORTS_MAX: usize = 10_000;
+
 pub(crate) static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]> =
     LazyLock::new(|| {
         let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
@@ -50,6 +53,7 @@ impl Closure {
             ignored.push(IgnoredConstruct { construct: construct.name, triples, used_by });
         }
         ignored.extend(self.omitted(rules)?);
+        ignored.extend(self.missing_imports()?);
         if !rules.checks_datatypes() {
             ignored.extend(self.unchecked_values()?);
         }
@@ -74,6 +78,26 @@ impl Closure {
             }));
         }
         Ok(omitted)
+    }
+
+    /// The imports of ontologies that the closure says nothing about, and that are not the version of one either.
+    fn missing_imports(&self) -> Result<Option<IgnoredConstruct>> {
+        let [imports, version] =
+            ["imports", "versionIRI"].map(|name| format!("<http://www.w3.org/2002/07/owl#{name}>"));
+        let keys = self.keys(View::Stored, &[imports.as_bytes(), version.as_bytes()])?;
+        let objects_of = |predicate: Option<Id>| -> Result<Vec<Id>> {
+            let patterns = Vec::from_iter(predicate.map(|predicate| [None, Some(predicate), None]));
+            let triples = self.triples(View::Stored, &patterns, Some(IMPORTS_MAX))?.concat();
+            Ok(triples.into_iter().map(|[.., object]| object).collect())
+        };
+        let (mut imported, versions) = (objects_of(keys[0])?, BTreeSet::from_iter(objects_of(keys[1])?));
+        imported.retain(|ontology| !versions.contains(ontology));
+        let about = Vec::from_iter(imported.into_iter().map(|ontology| [Some(ontology), None, None]));
+        let triples =
+            self.triples(View::Stored, &about, Some(1))?.iter().filter(|found| found.is_empty()).count()
+                as u64;
+        let construct = "owl:imports of an ontology that is not loaded".to_owned();
+        Ok((triples > 0).then_some(IgnoredConstruct { construct, triples, used_by: Vec::new() }))
     }
 
     /// How many stored triples have `predicate`, and `object` if that is given.

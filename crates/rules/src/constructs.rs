@@ -21,7 +21,7 @@ const VOCABULARIES: [(&str, &str, &str); 3] = [
          equivalentProperty inverseOf propertyChainAxiom propertyDisjointWith AllDisjointProperties \
          FunctionalProperty InverseFunctionalProperty TransitiveProperty SymmetricProperty AsymmetricProperty \
          ReflexiveProperty IrreflexiveProperty sameAs differentFrom AllDifferent sourceIndividual \
-         withRestrictions datatypeComplementOf imports",
+         withRestrictions datatypeComplementOf",
     ),
     ("swrl", "http://www.w3.org/2003/11/swrl#", "Imp"),
 ];

@@ -74,3 +74,13 @@ fn values_that_nothing_checks_are_listed() {
     assert!(listed(&["owl-rl", "datatypes"]).is_empty());
     assert_eq!(listed(&["owl-horst", "datatypes"]), ["1 owl:maxCardinality: owl-rl"]);
 }
+
+#[test]
+fn only_an_import_that_is_not_loaded_is_listed() {
+    let loaded = ":a owl:imports :b, :c-2026 . :b a owl:Ontology . :c owl:versionIRI :c-2026 .";
+    for (more, expected) in [("", &[][..]), (":b owl:imports :lost, 'text' .", &[2])] {
+        let closure = Metered::build(&[chunk(&format!("{loaded} {more}"))], 3, usize::MAX).reader();
+        let ignored = closure.ignored_constructs(&RuleSet::default()).unwrap();
+        assert_eq!(Vec::from_iter(ignored.iter().map(|it| it.triples)), expected);
+    }
+}
