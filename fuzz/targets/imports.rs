@@ -14,7 +14,7 @@ static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     std::fs::write(FOLDER.path().join("catalog-v001.xml"), bytes).unwrap();
-    match Imports::of(&[FOLDER.path().join("a.ofn")]) {
+    match Imports::of(&[FOLDER.path().join("a.ofn")], &[]) {
         Ok(Imports { found, missing }) => assert!(found.len() + missing.len() <= 1),
         Err(error) => assert!(error.is_bad_input(), "{error}"),
     }

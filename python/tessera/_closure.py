@@ -46,10 +46,11 @@ class Closure(ABC):
         """
         return Proof.from_json(self._explain([to_text(term) for term in (subject, predicate, object)]))
 
-    def extend(self, data: Data, *, graph: str | None = None, imports: bool = True) -> None:
+    def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True) -> None:
         """Adds `data`, and derives only what is new.
 
         Triples that name no graph go in `graph`. With `imports`, `owl:imports` is followed through local catalogs.
+        If it is a folder, imports may lie there too, and not only in or below that of their input.
         """
         with as_files(data) as files:
             self._extend(files, None if graph is None else str(graph), imports)
@@ -88,7 +89,7 @@ class Closure(ABC):
         """The proof as JSON."""
 
     @abstractmethod
-    def _extend(self, files: list[str], graph: str | None, imports: bool) -> None: ...
+    def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None: ...
 
     @abstractmethod
     def _export(self, path: str, canonical: bool) -> None: ...

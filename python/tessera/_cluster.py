@@ -69,10 +69,10 @@ class Cluster(Closure):
         options += _options(if_version=if_version, id=batch, timeout=self._timeout)
         return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
 
-    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool = True) -> None:
+    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True) -> None:
         """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI."""
         with as_files(data) as files:
-            self._ingest(files, _options(graph=str(graph), replace=True, no_imports=not imports))
+            self._ingest(files, imports, _options(graph=str(graph), replace=True))
 
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""
@@ -84,7 +84,10 @@ class Cluster(Closure):
         return dict(json.loads(self._change(["run", "--json", *_options(rebuild=rebuild)]).stdout))
 
     def erase(self, *terms: str) -> None:
-        """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone."""
+        """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone.
+
+        It warns if nothing is asserted about them, since they may be misspelt.
+        """
         self._change(["erase", "--yes", "--", *map(to_text, terms)])
 
     def batches(self) -> pandas.DataFrame:
@@ -120,13 +123,13 @@ class Cluster(Closure):
     def _explain(self, terms: list[str]) -> str:
         return self.command("explain", "--json", *self._version, "--", *terms)
 
-    def _extend(self, files: list[str], graph: str | None, imports: bool) -> None:
-        self._ingest(files, _options(graph=graph, no_imports=not imports))
+    def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
+        self._ingest(files, imports, _options(graph=graph))
 
-    def _ingest(self, files: list[str], options: list[str]) -> None:
-        for line in self._change(["ingest", *options, *files]).stderr.decode().splitlines() if files else []:
-            if line.startswith("not found"):
-                warnings.warn(line, stacklevel=4)
+    def _ingest(self, files: list[str], imports: bool | Path, options: list[str]) -> None:
+        trusted = None if isinstance(imports, bool) else os.fspath(imports)
+        if files:
+            self._change(["ingest", *options, *_options(no_imports=not imports, imports_from=trusted), *files])
         self.run()
 
     def _export(self, path: str, canonical: bool) -> None:
@@ -135,7 +138,11 @@ class Cluster(Closure):
     def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         if self._version:
             raise InputError("a published version never changes: connect without `version`")
-        return self._run(arguments, stdin)
+        done = self._run(arguments, stdin)
+        for line in done.stderr.decode().splitlines():
+            if line.startswith("not found"):
+                warnings.warn(line, stacklevel=3)
+        return done
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         environment = os.environ | self._environment

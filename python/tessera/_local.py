@@ -14,14 +14,13 @@ def reason(
     data: Data = (),
     rules: Path | Iterable[Path] = "owl-horst",
     *,
-    imports: bool = True,
+    imports: bool | Path = True,
     workers: int | None = None,
 ) -> Closure:
     """The closure of `data`, computed in this process. Ctrl-C stops it.
 
-    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or an .n3 or .srl file. With `imports`,
-    `owl:imports` is followed through local catalogs. By default there are 4 `workers`, and more for large files, up
-    to one for each core.
+    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or an .n3 or .srl file. `imports` is as
+    for `extend`. By default there are 4 `workers`, and more for large files, up to one for each core.
     """
     if os.path.isfile(_executable()) and os.path.isabs(_executable()):
         _native.use_executable(_executable())
@@ -45,8 +44,9 @@ class _Local(Closure):
     def _explain(self, terms: list[str]) -> str:
         return self._native.explain(terms)
 
-    def _extend(self, files: list[str], graph: str | None, imports: bool) -> None:
-        imported, complaints = _native.imports(files) if imports else ([], [])
+    def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
+        trusted = [] if isinstance(imports, bool) else [os.fspath(imports)]
+        imported, complaints = _native.imports(files, trusted) if imports else ([], [])
         for complaint in complaints:
             warnings.warn(complaint, stacklevel=3)
         with self._extending:

@@ -113,6 +113,22 @@ def test_imports_are_followed_or_warned_of(closure: tessera.Closure, tmp_path: P
     assert closure.ask("ASK { <e:x> a <e:B> }")
 
 
+def test_an_import_from_another_folder_needs_that_to_be_named(closure: tessera.Closure, tmp_path: Path) -> None:
+    (tmp_path / "edit").mkdir()
+    (tmp_path / "edit/a.owl").write_text("Ontology(<e:a> Import(<e:b>))")
+    (tmp_path / "edit/catalog-v001.xml").write_text('<catalog><uri name="e:b" uri="../b.owl"/></catalog>')
+    (tmp_path / "b.owl").write_text("Ontology(<e:b> SubClassOf(<e:A> <e:B>))")
+    with pytest.raises(tessera.InputError, match="outside"):
+        closure.extend(tmp_path / "edit/a.owl")
+    closure.extend(tmp_path / "edit/a.owl", imports=tmp_path)
+    assert closure.ask("ASK { <e:A> rdfs:subClassOf <e:B> }")
+
+
+def test_erasing_what_is_not_there_warns(url: str) -> None:
+    with pytest.warns(UserWarning, match="nothing about <e:misspelt>"):
+        tessera.connect(url).erase("<e:misspelt>")
+
+
 def test_mistakes_are_named_and_change_nothing(closure: tessera.Closure, tmp_path: Path) -> None:
     (tmp_path / "bad.nt").write_text("<e:s> <e:p> <e:o> .\noops\n")
     mistakes: dict[str, Callable[[], object]] = {

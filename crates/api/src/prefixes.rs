@@ -45,6 +45,20 @@ impl Prefixes {
         declared.or_else(|| is_obo_id.then(|| format!("{OBO}{prefix}_{local}")))
     }
 
+    /// SPARQL `text`, after declarations of these prefixes if it uses them and does not declare them. Its lines keep their numbers.
+    pub fn declare_in(&self, text: &str) -> String {
+        let words = text.split(|it: char| it.is_whitespace() || "{([,;/|^!=".contains(it));
+        let mut missing = BTreeMap::new();
+        missing.extend(words.filter_map(|word| self.0.get_key_value(word.split_once(':')?.0)));
+        declared_in(text).for_each(|(prefix, _)| _ = missing.remove(&prefix));
+        String::from_iter(missing.iter().map(|(prefix, it)| format!("PREFIX {prefix}: <{it}> "))) + text
+    }
+
+    /// Takes on the prefixes that SPARQL `text` declares.
+    pub fn learn_from(&mut self, text: &str) {
+        self.0.extend(declared_in(text));
+    }
+
     /// A term as N-Triples writes it, with the prefix that makes it shortest if it is an IRI.
     pub fn shorten(&self, term: &str) -> String {
         let iri = term.strip_prefix('<').and_then(|rest| rest.strip_suffix('>'));
@@ -52,6 +66,27 @@ impl Prefixes {
             self.0.iter().filter_map(|(prefix, it)| Some(format!("{prefix}:{}", iri?.strip_prefix(it)?)));
         names.min_by_key(String::len).unwrap_or_else(|| term.to_owned())
     }
+}
+
+/// The prefixes that `query` starts with, and their namespaces.
+fn declared_in(query: &str) -> impl Iterator<Item = (String, String)> {
+    query.split('>').filter_map(|declaration| {
+        let (head, namespace) = declaration.rsplit_once('<')?;
+        let mut words = head.split_whitespace().rev();
+        let (prefix, keyword) = (words.next()?.strip_suffix(':')?, words.next()?);
+        keyword.eq_ignore_ascii_case("prefix").then(|| (prefix.to_owned(), namespace.to_owned()))
+    })
+}
+
+#[test]
+fn a_query_gets_the_prefixes_that_it_lacks_and_keeps_its_own() {
+    let mut prefixes = Prefixes::well_known();
+    let own = "PREFIX : <http://e/>\nprefix owl:<http://e/a/> ASK { ?s <urn:tessera:search> owl:a }";
+    assert_eq!(prefixes.declare_in(own), own);
+    let path = "ASK {?s obo:p/obo:q 1}";
+    assert_eq!(prefixes.declare_in(path), format!("PREFIX obo: <{OBO}> {path}"));
+    prefixes.learn_from(own);
+    assert_eq!(prefixes.expand(":a/b"), prefixes.expand("owl:b"));
 }
 
 #[test]

@@ -23,7 +23,7 @@ impl Options {
     /// The IRI and the file of each import that was found.
     pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Imports { found, missing } =
-            if self.no_imports { Imports::default() } else { Imports::trusting(inputs, &self.imports_from)? };
+            if self.no_imports { Imports::default() } else { Imports::of(inputs, &self.imports_from)? };
         for (iri, file) in &found {
             eprintln!("importing <{iri}> from {}", file.display());
         }

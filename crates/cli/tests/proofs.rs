@@ -78,7 +78,9 @@ fn explain_understands_a_name_or_says_that_it_does_not() {
         ("mine:Material", 0, "in batch obi"),
         ("e:Material", 2, "--prefix e=IRI"),
         ("Material", 2, "is not a term"),
-        ("<e:Material>", 2, "does not hold"),
+        ("mine:Other", 2, "<http://e/Other> does not hold"),
+        ("urn:x:Other", 2, "<urn:x:Other> does not hold"),
+        ("-7", 2, r#""-7"^^<http://www.w3.org/2001/XMLSchema#integer> does not hold"#),
     ];
     for (object, status, said) in cases {
         let arguments = format!("explain OBI:0000655 rdfs:subClassOf {object}");

@@ -51,8 +51,8 @@ fn use_executable(path: PathBuf) {
 
 /// The files that `files` import, and a message for each import that was not found.
 #[pyfunction]
-fn imports(py: Python, files: Vec<PathBuf>) -> PyResult<(Vec<PathBuf>, Vec<String>)> {
-    let Imports { found, missing } = interruptible(py, move |_| Ok(Imports::of(&files)?))?;
+fn imports(py: Python, files: Vec<PathBuf>, trusted: Vec<PathBuf>) -> PyResult<(Vec<PathBuf>, Vec<String>)> {
+    let Imports { found, missing } = interruptible(py, move |_| Ok(Imports::of(&files, &trusted)?))?;
     let message = |(iri, importer): (_, PathBuf)| {
         format!("not found, and left out: <{iri}>, which {} imports", importer.display())
     };
@@ -112,7 +112,8 @@ impl PyClosure {
                     return Err(bad_input("infer=False sees no cliques, so it excludes canonical=True"));
                 }
             };
-            let query = Query { text: &text, base_iri: None, view, dataset: &Dataset::default() };
+            let text = &Prefixes::well_known().declare_in(&text);
+            let query = Query { text, base_iri: None, view, dataset: &Dataset::default() };
             let memory_bytes = host::memory_budget_bytes() as usize;
             let choose = |shape: Shape| {
                 let is_wanted = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
@@ -134,7 +135,7 @@ impl PyClosure {
             let proof = match tessera_proof::explain(&closure, &this.rules, &fact)? {
                 Verdict::Proved(proof) => proof,
                 Verdict::Unfounded => bail!("the closure has the fact, but it has no proof"),
-                Verdict::Absent => return Err(bad_input("the fact does not hold")),
+                Verdict::Absent => return Err(bad_input(format!("{} does not hold", fact.join(" ")))),
             };
             let leaves = Vec::from_iter(proof.leaves().map(|fact| fact.each_ref().map(String::as_bytes)));
             let origins =

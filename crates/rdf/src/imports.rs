@@ -29,14 +29,9 @@ pub struct Imports {
 }
 
 impl Imports {
-    /// Fails on a malformed catalog, and on an import from outside its input's folder that is not itself among `paths`.
-    /// What is wrong with a file shows when that is read.
-    pub fn of(paths: &[PathBuf]) -> Result<Self, Error> {
-        Self::trusting(paths, &[])
-    }
-
-    /// The same, but that imports may also lie in the `trusted` folders.
-    pub fn trusting(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<Self, Error> {
+    /// Fails on a malformed catalog, and on an import that is not among `paths` and lies neither in its input's folder nor in
+    /// a `trusted` one. What is wrong with a file shows when that is read.
+    pub fn of(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<Self, Error> {
         let trusted = Vec::from_iter(trusted.iter().filter_map(|folder| folder.canonicalize().ok()));
         let (mut imports, mut supplied, mut wanted) = (Self::default(), HashSet::new(), VecDeque::new());
         let mut files: HashSet<_> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();

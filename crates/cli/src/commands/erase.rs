@@ -39,7 +39,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
     let found = mentions(&client, &terms)?;
     let patch = String::from_iter(found.quads.iter().map(|quad| format!("D {} .\n", quad.join(" "))));
-    show(&found, &patch)?;
+    if patch.is_empty() {
+        eprintln!(
+            "not found: version {} asserts nothing about {}. Check the spelling.",
+            found.version,
+            terms.join(", ")
+        );
+        eprintln!("A purge would still erase whatever has been withdrawn, deleted or replaced.");
+    } else {
+        show(&found, &patch)?;
+    }
     if !args.yes {
         confirm()?;
     }
@@ -77,13 +86,6 @@ fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {
 
 /// Only the patch goes to stdout.
 fn show(Mentions { version, terms, quads, batches }: &Mentions, patch: &str) -> anyhow::Result<()> {
-    if quads.is_empty() {
-        eprintln!(
-            "Version {version} asserts nothing about these terms. Check their spelling. A purge would still erase"
-        );
-        eprintln!("whatever has been withdrawn, deleted or replaced.");
-        return Ok(());
-    }
     print(patch.trim_end())?;
     eprintln!(
         "\nVersion {version} has these {} triples about {}.",

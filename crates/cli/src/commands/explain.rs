@@ -12,11 +12,12 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct Args {
     /// A term as in N-Triples, such as '<http://example.org/a>', or a prefixed name, such as rdf:type or GO:0005634.
-    /// An IRI with :// may go without its brackets
+    /// A URN, or an IRI with ://, may go without its brackets
     subject: String,
     /// Likewise, or `a` for rdf:type
     predicate: String,
-    /// Likewise, or a literal such as '"text"@en'
+    /// Likewise, or a literal such as '"text"@en', 42 or true
+    #[arg(allow_negative_numbers = true)]
     object: String,
     /// A prefix beside the well-known ones and those of the ingested files; may be repeated
     #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
@@ -71,7 +72,8 @@ pub fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
     }
     match term.split_once(':') {
         None if term == "a" => Ok(oxrdf::vocab::rdf::TYPE.to_string()),
-        Some((_, rest)) if rest.starts_with("//") => Ok(format!("<{term}>")),
+        None if let Ok(literal) = term.parse::<oxrdf::Literal>() => Ok(literal.to_string()),
+        Some((scheme, rest)) if scheme == "urn" || rest.starts_with("//") => Ok(format!("<{term}>")),
         _ if let Some(iri) = prefixes.expand(term) => Ok(format!("<{iri}>")),
         Some((prefix, _)) => Err(bad_input(format!(
             "the prefix of {term} is not known: add --prefix {prefix}=IRI, or write '<{term}>' if that is the whole IRI"

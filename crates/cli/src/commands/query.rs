@@ -4,6 +4,7 @@ use std::io::{self, BufRead, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use tessera_api::Prefixes;
 use tessera_client::{Client, Form, PlanDetail, Query, Stream};
 
 use crate::connection::Connection;
@@ -78,14 +79,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// The text of a query or an update, which is in a file, in an argument, or on stdin.
+/// The text of a query or an update, which is in a file, in an argument, or on stdin. It need not declare the well-known prefixes.
 pub fn read_text(file: Option<&Path>, argument: Option<String>) -> anyhow::Result<String> {
     let text = match (file, argument) {
         (Some(file), _) => std::fs::read_to_string(file),
         (None, Some(text)) if text != "-" => Ok(text),
         _ => io::read_to_string(io::stdin()),
     };
-    text.map_err(|error| bad_input(format!("cannot read the SPARQL: {error}")))
+    let text = text.map_err(|error| bad_input(format!("cannot read the SPARQL: {error}")))?;
+    Ok(Prefixes::well_known().declare_in(&text))
 }
 
 /// Prints the answer to `query` for a person.
@@ -106,7 +108,7 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
         return print(headings);
     }
     let (headings, mut prefixes) = (Vec::from_iter(headings.split('\t')), client.prefixes()?);
-    prefixes.0.extend(declared_in(&query.query));
+    prefixes.learn_from(&query.query);
     let cells = |line: &String| line.split('\t').map(|term| prefixes.shorten(term)).collect();
     let (mut output, mut rows) = (Output::stdout(), 0);
     loop {
@@ -142,20 +144,4 @@ fn accept(format: Option<Format>) -> &'static str {
         Some(Format::Turtle) => "text/turtle",
         Some(Format::Ntriples) => "application/n-triples",
     }
-}
-
-/// The prefixes that `query` starts with, and their namespaces.
-fn declared_in(query: &str) -> impl Iterator<Item = (String, String)> {
-    query.split('>').filter_map(|declaration| {
-        let (head, namespace) = declaration.rsplit_once('<')?;
-        let mut words = head.split_whitespace().rev();
-        let (prefix, keyword) = (words.next()?.strip_suffix(':')?, words.next()?);
-        keyword.eq_ignore_ascii_case("prefix").then(|| (prefix.to_owned(), namespace.to_owned()))
-    })
-}
-
-#[test]
-fn a_table_uses_the_prefixes_of_its_query() {
-    let found = declared_in("PREFIX : <http://e/>\nprefix deep:<http://e/a/> ASK { <http://f/a> ?p ?o }");
-    assert!(found.map(|(prefix, it)| format!("{prefix}={it}")).eq(["=http://e/", "deep=http://e/a/"]));
 }

@@ -13,7 +13,7 @@ use crate::table::table;
 use crate::units::count;
 
 /// For the run to end, and for its changes to be worked out.
-const WAIT: Duration = Duration::from_secs(20);
+pub const WAIT: Duration = Duration::from_secs(20);
 
 /// The JSON has more.
 const ROWS_MAX: usize = 10;
@@ -64,7 +64,7 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     }
     match &report.changes {
         Some(changes) => show_changes(changes),
-        None => print(format!("\nWhat it changed has not been worked out; try `tessera report {run}`.")),
+        None => print(format!("\nWhat it changed has not been worked out yet; try `tessera report {run}`.")),
     }
 }
 

@@ -1,5 +1,6 @@
 //! `tessera run`
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -10,7 +11,7 @@ use crate::connection::Connection;
 use crate::progress::Progress;
 use crate::units::count;
 
-/// Short, because scripts wait for this command to learn that the version is there.
+/// Short, because a script only wants to learn that the version is there. A person wants to see new contradictions too.
 const CHANGES_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -45,7 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress
             .line(format!("round {number:>3}: {derived:>14} derived, {change:>14} {kind}, {seconds:.2} s"));
     })?;
-    super::report::show(&client, &client.await_changes(report.run, CHANGES_WAIT)?, args.json)
+    let wait = if io::stdout().is_terminal() { super::report::WAIT } else { CHANGES_WAIT };
+    super::report::show(&client, &client.await_changes(report.run, wait)?, args.json)
 }
 
 /// Starts a run and waits until it has published. `on_round` sees each round once.

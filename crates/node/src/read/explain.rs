@@ -33,6 +33,7 @@ pub(super) async fn endpoint(
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let fact: Fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
+    let line = fact.join(" ");
     let reading = open(&node, question.version).await?;
     let (version, catalog) = (reading.version, node.consensus.local());
     let _until_answered = reading.closure.clone();
@@ -48,7 +49,7 @@ pub(super) async fn endpoint(
     let proof = match verdict {
         Verdict::Proved(proof) => proof,
         Verdict::Absent => {
-            let absent = Problem::not_found(format!("the fact does not hold in version {version}"));
+            let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
             return Ok((version_headers(version), absent).into_response());
         }
         Verdict::Unfounded => {

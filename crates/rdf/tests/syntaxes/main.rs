@@ -219,7 +219,7 @@ fn imports_are_followed_through_the_catalog() {
         list.iter().map(|&(iri, path)| (iri.into(), path.into())).collect()
     };
     let files = [main.clone(), given];
-    assert_eq!(Imports::of(&files).unwrap().missing, listed(&[("e:a", &main), ("e:absent", &main)]));
+    assert_eq!(Imports::of(&files, &[]).unwrap().missing, listed(&[("e:a", &main), ("e:absent", &main)]));
     write(
         "catalog-v001.xml",
         r#"<catalog><group xml:base="imports/"><uri name="e:a" uri="a%20b.obo"/></group>
@@ -227,7 +227,10 @@ fn imports_are_followed_through_the_catalog() {
            <rewriteURI uriStartString="e:more/" rewritePrefix="more/"/></catalog>"#,
     );
     let (found, missing) = ([("e:a", &*a), ("e:more/c.ttl", &c)], [("e:absent", &*main), ("e:web", &a)]);
-    assert_eq!(Imports::of(&files).unwrap(), Imports { found: listed(&found), missing: listed(&missing) });
+    assert_eq!(
+        Imports::of(&files, &[]).unwrap(),
+        Imports { found: listed(&found), missing: listed(&missing) }
+    );
 }
 
 #[test]
@@ -253,12 +256,9 @@ fn an_import_cannot_leave_the_folder_of_the_input() {
     ];
     for entry in entries {
         std::fs::write(folder.join("catalog-v001.xml"), format!("<catalog>{entry}</catalog>")).unwrap();
-        let error = Imports::of(std::slice::from_ref(&main)).unwrap_err();
+        let error = Imports::of(std::slice::from_ref(&main), &[]).unwrap_err();
         assert!(error.is_bad_input() && error.to_string().contains("outside"), "{entry}: {error}");
-        assert_eq!(
-            Imports::trusting(std::slice::from_ref(&main), &[folder.join("..")]).unwrap().found.len(),
-            1
-        );
-        assert_eq!(Imports::of(&[main.clone(), secret.clone()]).unwrap(), Imports::default(), "{entry}");
+        assert_eq!(Imports::of(std::slice::from_ref(&main), &[folder.join("..")]).unwrap().found.len(), 1);
+        assert_eq!(Imports::of(&[main.clone(), secret.clone()], &[]).unwrap(), Imports::default(), "{entry}");
     }
 }
