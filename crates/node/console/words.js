@@ -48,7 +48,6 @@ export const CONTRADICTIONS = byRule({
   "cls-nothing2": "A member of owl:Nothing",
   "el-unsatisfiable": "A class that can have no member",
   "el-inconsistent": "A thing that cannot exist",
-  "el-equal-restriction": "A restriction that is the same as something else",
   "cls-maxc1 cls-maxqc1 cls-maxqc2": "A value where there may be none",
   "eq-diff1 eq-diff2": "The same as something that it is different from",
   "prp-irp": "Related to itself by an irreflexive property",

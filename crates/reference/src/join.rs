@@ -82,7 +82,7 @@ impl NumberedRule {
             for (relation, places) in &self.head {
                 match places[..] {
                     [s, p, o] => known.add(*relation, [s, p, o].map(value)),
-                    _ => known.add_row(*relation, &Vec::from_iter(places.iter().copied().map(value))),
+                    _ => known.add_row(*relation, &Vec::from_iter(places.iter().map(|&place| values[place]))),
                 }
             }
         }

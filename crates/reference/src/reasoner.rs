@@ -205,13 +205,14 @@ impl Known {
         number
     }
 
-    /// A fact of more than three `terms` gets a name, and a triple for each of them.
-    pub fn add_row(&mut self, relation: Relation, terms: &[Term]) {
-        if self.is_resource(terms[0]) && self.is_resource(terms[1]) {
-            let row = self.number(format!("_:row {terms:?}").as_bytes());
-            for (column, &term) in terms.iter().enumerate() {
+    /// A fact of more than three `terms` gets a name, and a triple for each of them. That name also serves as a Skolem term,
+    /// which is given as `None`.
+    pub fn add_row(&mut self, relation: Relation, terms: &[Option<Term>]) {
+        if terms[..2].iter().flatten().all(|&term| self.is_resource(term)) {
+            let row = self.number(format!("_:row {relation} {terms:?}").as_bytes());
+            for (column, term) in terms.iter().enumerate() {
                 let column = self.number(column_name(column).as_bytes());
-                self.add(relation, [row, column, term]);
+                self.add(relation, [row, column, term.unwrap_or(row)]);
             }
         }
     }

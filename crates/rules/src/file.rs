@@ -96,7 +96,7 @@ impl RuleFile {
     /// The same, numbering its helper relations after those of earlier files.
     pub(crate) fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
         helpers.begin_file();
-        n3::rules(&self.name, &self.text, helpers).map_err(|(line, refusal)| RuleError::Refused {
+        n3::rules(self, helpers).map_err(|(line, refusal)| RuleError::Refused {
             file: self.name.clone(),
             line,
             refusal,

@@ -9,6 +9,7 @@
 //!
 //! The first three are the tuple's *columns*. They hold by definition, so whoever makes a tuple asserts them. A rule that
 //! concludes such a fact has them in its body, and that is all that equality, deletion and proofs need to know.
+//! A [Skolem term](Rule::skolem_variable) is the tuple itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,17 +81,22 @@ impl Lowering {
     fn add(&mut self, position: usize, written: &Rule) {
         let mut rule = Rule { body: Vec::new(), head: Vec::new(), ..written.clone() };
         for atom in &written.body {
-            let triple = self.as_triple(atom).unwrap_or_else(|| self.as_tuple(atom, &mut rule).1);
+            let triple = self.as_triple(atom).unwrap_or_else(|| {
+                let tuple = new_variable(&mut rule);
+                self.as_tuple(atom, tuple, &mut rule)
+            });
             rule.body.push(triple);
         }
         for atom in Vec::from_iter(written.head.iter().filter(|atom| self.as_triple(atom).is_none())) {
-            self.add_for_tuple(position, rule.clone(), atom.clone());
+            let mut rule = rule.clone();
+            let tuple = written.skolem_variable().unwrap_or_else(|| new_variable(&mut rule));
+            self.add_for_tuple(position, rule, atom.clone(), tuple);
         }
         rule.head = written.head.iter().filter_map(|atom| self.as_triple(atom)).collect();
         self.lowered.extend((!rule.head.is_empty()).then_some(LoweredRule { position, rule, tuple: None }));
     }
 
-    fn add_for_tuple(&mut self, position: usize, mut rule: Rule, mut head: Atom) {
+    fn add_for_tuple(&mut self, position: usize, mut rule: Rule, mut head: Atom, tuple: usize) {
         // A clique that splits takes its columns with it. The tuple is made again only if a premise about the clique comes
         // back, so a constant gets a premise of its own.
         if let Slot::Constant(_) = &head[0] {
@@ -104,8 +110,7 @@ impl Lowering {
         }
         let resources = [head[0].variables()[0], head[1].arguments()[0]];
         rule.tests.extend(resources.map(Test::Resource));
-        let (tuple, conclusion) = self.as_tuple(&head, &mut rule);
-        rule.head = vec![conclusion];
+        rule.head = vec![self.as_tuple(&head, tuple, &mut rule)];
         self.lowered.push(LoweredRule { position, rule, tuple: Some(tuple) });
     }
 
@@ -121,9 +126,9 @@ impl Lowering {
         Some(atom)
     }
 
-    /// Adds a tuple's columns to the body of `rule`. Returns its variable, and the atom that gives it its object.
-    fn as_tuple(&mut self, atom: &Atom, rule: &mut Rule) -> (usize, Atom) {
-        let ((relation, arguments), tuple) = (helper(atom).expect("it has arguments"), new_variable(rule));
+    /// Adds the columns of the variable `tuple` to the body of `rule`. Returns the atom that gives the tuple its object.
+    fn as_tuple(&mut self, atom: &Atom, tuple: usize, rule: &mut Rule) -> Atom {
+        let (relation, arguments) = helper(atom).expect("it has arguments");
         let terms = [atom[0].clone()].into_iter().chain(arguments.iter().copied().map(Slot::Variable));
         for (column, term) in terms.enumerate() {
             let number =
@@ -131,7 +136,7 @@ impl Lowering {
             self.columns.insert((relation, column), number);
             rule.body.push([Slot::Variable(tuple), binary(number), term]);
         }
-        (tuple, [Slot::Variable(tuple), binary(relation), atom[2].clone()])
+        [Slot::Variable(tuple), binary(relation), atom[2].clone()]
     }
 
     fn new_relation(&mut self) -> u32 {

@@ -68,7 +68,7 @@ pub enum Test {
 pub struct Rule {
     /// What reports and explanations call the rule.
     pub name: String,
-    /// The variables' names. Each occurs in an atom of the body.
+    /// The variables' names. Each occurs in an atom of the body, except for a [`Rule::skolem_variable`].
     pub variables: Vec<String>,
     /// The premises. With none, the head simply holds.
     pub body: Vec<Atom>,
@@ -79,6 +79,14 @@ pub struct Rule {
 }
 
 impl Rule {
+    /// The `?e` of a head `?s (helper:name ?a ?b) ?e`, if the body does not bind it. It stands for a new blank node, one for
+    /// each `?s`, `?a` and `?b`. Only `owl-el` has such rules.
+    pub fn skolem_variable(&self) -> Option<usize> {
+        let [[_, _, Slot::Variable(object)]] = self.head[..] else { return None };
+        let mut bound = self.body.iter().flatten().flat_map(Slot::variables);
+        bound.all(|&variable| variable != object).then_some(object)
+    }
+
     /// Whether all that it concludes is `owl:sameAs` between these two variables.
     pub(crate) fn equates(&self, a: usize, b: usize) -> bool {
         let same = |a, b| [[Slot::Variable(a), Slot::Constant(SAME_AS.to_owned()), Slot::Variable(b)]];

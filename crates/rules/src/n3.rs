@@ -11,7 +11,7 @@ use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
 use crate::helpers::{self, Helpers};
-use crate::{Atom, Operator, Refusal, Rule, Slot, Test, ValueTest};
+use crate::{Atom, Operator, Refusal, Rule, RuleFile, Slot, Test, ValueTest};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
 const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
@@ -51,11 +51,13 @@ struct Document {
     formulas: HashMap<N3Term, Vec<Statement>>,
     /// The members of each predicate `(helper:name ?a ?b)`, by the list's first cell.
     helper_lists: HashMap<N3Term, Vec<N3Term>>,
+    /// Whether a head may have a [Skolem term](Rule::skolem_variable). Nothing checks that such rules come to an end.
+    allows_skolem_terms: bool,
 }
 
 /// The rules of a file. A plain fact is a rule with an empty body.
-pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Vec<Rule>> {
-    let document = Document::read(text)?;
+pub(crate) fn rules(file: &RuleFile, helpers: &mut Helpers) -> Located<Vec<Rule>> {
+    let document = Document { allows_skolem_terms: file.is_el(), ..Document::read(&file.text)? };
     let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
     let bodies: HashSet<&N3Term> = implications().map(|statement| &statement.terms[0]).collect();
     let is_label = |statement: &&Statement| {
@@ -73,7 +75,7 @@ pub(crate) fn rules(file: &str, text: &str, helpers: &mut Helpers) -> Located<Ve
         let (body, head) = document.sides(statement)?;
         let line = body.first().unwrap_or(statement).line;
         let label = labels.get(&statement.terms[0]);
-        let name = label.map_or_else(|| format!("{file}:{line}"), |&label| label.to_owned());
+        let name = label.map_or_else(|| format!("{}:{line}", file.name), |&label| label.to_owned());
         rules.push(document.rule(name, body, head, helpers)?);
     }
 
@@ -169,6 +171,13 @@ impl Document {
             if is_variable && !variables.contains(&term) {
                 variables.push(term);
             }
+        }
+        if let [Statement { terms: [_, predicate, object @ N3Term::Variable(_)], .. }] = head
+            && self.allows_skolem_terms
+            && self.members(predicate).len() > 2
+            && !variables.contains(&object)
+        {
+            variables.push(object);
         }
         for statement in patterns {
             let atom = self.pattern(&variables, &statement.terms, helpers);

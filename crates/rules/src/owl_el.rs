@@ -5,15 +5,14 @@
 
 use crate::{Rule, SAME_AS, Slot, Test};
 
-/// The labels of the rules that apply only when it is alone, and only when it is not.
-const ONLY_ALONE: &str = "el-edge";
-const ONLY_BESIDE_OTHERS: &str = "el-equal-restriction";
+/// The label of the rules that show edges.
+const EDGE: &str = "el-edge";
 
 /// The file's `rules` that apply.
 pub(crate) fn select(mut rules: Vec<Rule>, is_alone: bool) -> Vec<Rule> {
-    rules.retain(|rule| rule.name != if is_alone { ONLY_BESIDE_OTHERS } else { ONLY_ALONE });
-    for rule in rules.iter_mut().filter(|_| !is_alone) {
-        rule.body.retain(|atom| !atom[1].is_asserted());
+    if !is_alone {
+        rules.retain(|rule| rule.name != EDGE);
+        rules.iter_mut().for_each(|rule| rule.body.retain(|atom| !atom[1].is_asserted()));
     }
     rules
 }

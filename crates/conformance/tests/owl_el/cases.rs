@@ -94,7 +94,6 @@ pub const IGNORED: &[(&str, &str)] = &[
     (":A rdfs:subClassOf [ owl:onProperty owl:topObjectProperty ; owl:someValuesFrom :B ] . :p owl:propertyChainAxiom (:q owl:topObjectProperty) . \
         owl:topObjectProperty a owl:ObjectProperty ; rdfs:domain :C ; rdfs:range :D ; rdfs:subPropertyOf :r . \
         :p rdfs:subPropertyOf owl:topObjectProperty", "5 owl:topObjectProperty"),
-    (":A owl:onProperty :p ; owl:someValuesFrom :B . :p rdfs:range :C", "1 the filler or range of a restriction with an IRI"),
     (":p a owl:ObjectProperty . :x a owl:NamedIndividual ; :p :y ; :note :z . :u :p :x", "2 an undeclared individual"),
     (":A owl:equivalentClass :B . :C owl:equivalentClass :D . :D a owl:Class . :Age a rdfs:Datatype ; owl:equivalentClass xsd:int",
         "1 an undeclared class"),

@@ -32,13 +32,55 @@ fn merged_individuals_are_in_the_classes_that_only_owl_el_finds() {
 }
 
 #[test]
-fn a_restriction_with_an_equal_is_reported() {
-    for text in [
-        ":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :p rdfs:range :C",
-        ":x a [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :R owl:onProperty :p ; owl:someValuesFrom :C",
-    ] {
+fn a_restriction_with_an_equal_is_not_taken_for_its_successor() {
+    // (ontology, what follows, what does not)
+    let cases = [
+        (
+            ":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :p rdfs:range :C . \
+             :D owl:equivalentClass [ owl:onProperty :p ; owl:someValuesFrom :C ]",
+            "A subClassOf D",
+            "A subClassOf B",
+        ),
+        (
+            ":x a [ owl:onProperty :p ; owl:someValuesFrom :B ; = :R ] . :R owl:onProperty :p ; owl:someValuesFrom :C . \
+             :A rdfs:subClassOf [ owl:onProperty :q ; owl:hasValue :x ] . \
+             [ owl:onProperty :q ; owl:someValuesFrom [ owl:onProperty :p ; owl:someValuesFrom :C ] ] rdfs:subClassOf :D . \
+             [ owl:onProperty :q ; owl:someValuesFrom [ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (:B :C) ] ] ] \
+             rdfs:subClassOf :E",
+            "A subClassOf D",
+            "A subClassOf E",
+        ),
+    ];
+    for (text, entailed, other) in cases {
         let found = pairs_and_edges(&agreed_closure(&rules(&["owl-el", "equality"]), &turtle(text)));
-        assert!(found.contains("R violates el-equal-restriction"), "{text}");
+        assert!(found.contains(entailed) && !found.contains(other), "{text}\n{found:?}");
+    }
+}
+
+/// The subclass pairs between two different classes of the random ontologies.
+fn pairs_of_classes(facts: &BTreeSet<String>) -> BTreeSet<&String> {
+    let is_class = |name: &str| ontology::CLASSES.contains(&name);
+    let is_pair = |fact: &&String| {
+        let terms = Vec::from_iter(fact.split(' '));
+        terms[1] == "subClassOf" && terms[0] != terms[2] && is_class(terms[0]) && is_class(terms[2])
+    };
+    facts.iter().filter(is_pair).collect()
+}
+
+#[test]
+fn giving_each_restriction_an_alias_changes_no_pair() {
+    let rules = rules(&["owl-el", "equality"]);
+    for seed in 0..200 {
+        let (axioms, text) = ontology::with_text(seed);
+        if model::entailments(&axioms).is_none_or(|(unsatisfiable, _)| !unsatisfiable.is_empty()) {
+            continue;
+        }
+        let pieces = text.split("[ owl:onProperty").map(str::to_owned).enumerate();
+        let (_, aliased) = pieces
+            .reduce(|(_, before), (n, after)| (n, format!("{before}[ = :R{n} ; owl:onProperty{after}")))
+            .unwrap();
+        let [with, without] = [&aliased, &text].map(|it| pairs_and_edges(&by_reference(&rules, &turtle(it))));
+        assert_eq!(pairs_of_classes(&with), pairs_of_classes(&without), "seed {seed}:\n{aliased}");
     }
 }
 
@@ -53,14 +95,7 @@ fn random_ontologies_have_the_pairs_of_owl_el_and_no_edges() {
         }
         let [together, alone] =
             [&both, &el].map(|rules| pairs_and_edges(&by_reference(rules, &turtle(&text))));
-        let is_class = |name: &str| ontology::CLASSES.contains(&name);
-        let between_classes = |fact: &&String| {
-            let terms = Vec::from_iter(fact.split(' '));
-            terms[1] == "subClassOf" && terms[0] != terms[2] && is_class(terms[0]) && is_class(terms[2])
-        };
-        let [pairs, expected] =
-            [&together, &alone].map(|it| BTreeSet::from_iter(it.iter().filter(between_classes)));
-        assert_eq!(pairs, expected, "seed {seed}:\n{text}");
+        assert_eq!(pairs_of_classes(&together), pairs_of_classes(&alone), "seed {seed}:\n{text}");
         let is_individual = |name: &str| ontology::INDIVIDUALS.contains(&name);
         let is_edge = |fact: &&String| match fact.split(' ').collect::<Vec<_>>()[..] {
             [s, p, o] => ontology::PROPERTIES.contains(&p) && !(is_individual(s) && is_individual(o)),
