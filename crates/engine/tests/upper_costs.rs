@@ -6,6 +6,7 @@ use tessera_conformance::turtle;
 use tessera_engine::{Statistics, StoredClosure, Tuning};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_store::{Dictionary, Segment};
 
 const SAMPLES: usize = 20_000;
 
@@ -105,4 +106,20 @@ fn what_is_still_reached_by_an_older_way_is_not_retired() {
     let (_, found, night) = extend(&rules, closure, closing.clone());
     assert_eq!(found, extend(&rules, StoredClosure::empty(4), [data, closing].concat()).1);
     assert!(50 * night < build, "{night} of {build}");
+}
+
+#[test]
+fn a_predicate_may_have_any_place_in_its_partition() {
+    let data = statements(":a :p :b .");
+    let asserted = "@prefix : <x:> . { ?s (<urn:tessera:asserted> ?p) ?o } => { ?o :was ?p } .";
+    let rules = [("upper.srl", "RULE { ?o <x:q> ?s } WHERE { ?s <x:p> ?o }"), ("lower.n3", asserted)];
+    let rules =
+        RuleSet::parse(&rules.map(|(name, text)| RuleFile { name: name.into(), text: text.into() })).unwrap();
+    let mut full = StoredClosure::empty(2);
+    for partition in &mut full.partitions {
+        let dictionary = Dictionary::new(130_000_000, &[b"<x:the-latest-term>"], false);
+        partition.segments.push(Segment { dictionary, ..Segment::default() }.into());
+    }
+    let reference = tessera_reference::ReferenceClosure::of(&rules, [&data]);
+    assert_eq!(extend(&rules, full, vec![data]).1, reference.fingerprint().to_string());
 }

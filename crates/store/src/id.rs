@@ -12,6 +12,10 @@ const RELATION_SHIFT: u32 = KIND_SHIFT - 1;
 const ARGUMENT_PARTITION_BITS: u32 = PARTITION_BITS - 2;
 /// The relation that stands for all the binary helper relations and for [`Id::ALIAS_OF`].
 const BINARY: u32 = 3;
+/// The upper layer and `tessera:asserted` each need a predicate for every IRI, and have fewer bits for it than an id. So an IRI
+/// from this sequence number on gives up some bits of its partition, which only the very largest closures use.
+const LATE_SEQUENCE: u64 = 1 << 24;
+const LATE_PARTITION_BITS: u32 = 9;
 
 /// The most partitions that a closure can have.
 pub const PARTITIONS_MAX: usize = 1 << PARTITION_BITS;
@@ -47,7 +51,8 @@ impl Id {
     /// The number of the ternary relation that has the facts which only the upper layer concludes.
     pub const UPPER_RELATION: u32 = Self::ASSERTED_RELATION + 1;
     pub(crate) const FIRST_UPPER: Self = Self(Self::ALIAS_OF.0 + (1 << 24));
-    /// What [`Id::upper`] makes of a term that is no IRI, or has too late a place. Nothing is stored under it.
+    /// What [`Id::upper`] makes of a term that is no IRI, or is beyond the first 2²⁴ terms of a partition beyond the first 512.
+    /// Nothing is stored under it.
     pub const BEYOND_UPPER: Self = Self(Self::MAX.0 - 1);
 
     /// The predicate of a relation that the upper layer keeps for itself. Its subjects may be literals.
@@ -59,13 +64,37 @@ impl Id {
     /// The predicate under which the upper layer's facts with this one are stored, out of the sight of all other rules.
     #[inline]
     pub fn upper(self) -> Self {
-        Self((Self::FIRST_UPPER.0 + self.0).min(Self::BEYOND_UPPER.0))
+        self.narrowed().map_or(Self::BEYOND_UPPER, |number| Self(Self::FIRST_UPPER.0 + number))
+    }
+
+    /// The least [`Id::upper`] of this id and all later ones.
+    #[inline]
+    pub(crate) fn upper_onwards(self) -> Self {
+        let next_sequence = Self((self.0 | (PARTITIONS_MAX as u64 - 1)) + 1);
+        self.upper().min(next_sequence.upper())
+    }
+
+    /// A number below 2³⁷ − 2³³ for this IRI, if there is one. They keep their order.
+    #[inline]
+    fn narrowed(self) -> Option<u64> {
+        let Some(late) = (self.0 >> PARTITION_BITS).checked_sub(LATE_SEQUENCE) else { return Some(self.0) };
+        let partition = self.partition() as u64;
+        (self.kind() == Kind::Iri && partition < 1 << LATE_PARTITION_BITS)
+            .then_some((LATE_SEQUENCE << PARTITION_BITS) + (late << LATE_PARTITION_BITS | partition))
+    }
+
+    /// The inverse of [`Id::narrowed`].
+    #[inline]
+    fn widened(number: u64) -> Self {
+        let Some(late) = number.checked_sub(LATE_SEQUENCE << PARTITION_BITS) else { return Self(number) };
+        let sequence = LATE_SEQUENCE + (late >> LATE_PARTITION_BITS);
+        Self(sequence << PARTITION_BITS | (late % (1 << LATE_PARTITION_BITS)))
     }
 
     /// The predicate that [`Id::upper`] made this one of, if it did.
     #[inline]
     pub fn beneath(self) -> Option<Self> {
-        self.0.checked_sub(Self::FIRST_UPPER.0).map(Self)
+        self.0.checked_sub(Self::FIRST_UPPER.0).map(Self::widened)
     }
 
     /// Whether the triples of this predicate are decided on by their subject's owner, even if the subject is a hub.
@@ -95,8 +124,8 @@ impl Id {
     #[inline]
     pub fn helper_of(relation: u32, term: Self) -> Self {
         if relation == Self::ASSERTED_RELATION {
-            // A term beyond the range is no IRI, or has a place that `Id::asserted` refuses. So it matches nothing.
-            return Self((Self::FIRST_ASSERTED.0 + term.0).min(Self::ALIAS_OF.0 - 1));
+            // A term without a number is no IRI, or is one that `Id::asserted` refuses. So it matches nothing.
+            return Self(term.narrowed().map_or(Self::ALIAS_OF.0 - 1, |it| Self::FIRST_ASSERTED.0 + it));
         }
         if relation == Self::UPPER_RELATION {
             return term.upper();
@@ -122,7 +151,7 @@ impl Id {
     #[inline]
     pub fn helper_argument(self) -> Option<(u32, Self)> {
         if (Self::FIRST_ASSERTED..Self::ALIAS_OF).contains(&self) {
-            return Some((Self::ASSERTED_RELATION, Self(self.0 - Self::FIRST_ASSERTED.0)));
+            return Some((Self::ASSERTED_RELATION, Self::widened(self.0 - Self::FIRST_ASSERTED.0)));
         }
         if let Some(predicate) = self.beneath() {
             return Some((Self::UPPER_RELATION, predicate));
@@ -211,9 +240,18 @@ fn helper_predicates_keep_their_argument_and_stay_out_of_the_facts() {
             assert!((0..BINARY).all(|other| holds(Span::helper(other), predicate) == (other == relation)));
         }
     }
-    let (relation, term) = (Id::ASSERTED_RELATION, Id::new(Kind::Iri, PARTITIONS_MAX - 1, 30_000_000));
-    assert_eq!(term.asserted().helper_argument(), Some((relation, term)));
-    assert!(term.asserted().is_helper() && holds(Span::helper(relation), term.asserted()));
+    for term in [
+        Id::new(Kind::Iri, PARTITIONS_MAX - 1, (1 << 24) - 1),
+        Id::new(Kind::Iri, 511, (1 << SEQUENCE_BITS) - 1),
+    ] {
+        for (relation, predicate) in
+            [(Id::ASSERTED_RELATION, term.asserted()), (Id::UPPER_RELATION, term.upper())]
+        {
+            assert_eq!(predicate.helper_argument(), Some((relation, term)));
+            assert!(holds(Span::helper(relation), predicate));
+        }
+        assert!(term.asserted().is_helper());
+    }
     for predicate in [Id::helper(0), Id::helper(u32::MAX), Id::ALIAS_OF] {
         assert!(predicate.helper_argument().is_none() && !holds(Span::FACTS, predicate));
         assert_eq!(holds(Span::FACTS_AND_HELPERS, predicate), predicate.is_helper());

@@ -5,8 +5,13 @@ use std::{collections::BTreeSet, sync::Arc};
 use proptest::{collection::vec, prelude::*};
 use tessera_store::{Entry, Flags, Id, Order, Partition, Segment, Span};
 
+/// They lie all over the largest dictionary.
+fn predicate(number: u64) -> Id {
+    Id::new(tessera_rdf::Kind::Iri, 3, number as u32 * 13_000_000)
+}
+
 fn triple(number: u64) -> Entry {
-    Entry::new(Id::from_bits(number / 10_000), Id::from_bits(number / 10), Id::from_bits(number % 10))
+    Entry::new(predicate(number / 10_000), Id::from_bits(number / 10), Id::from_bits(number % 10))
 }
 
 proptest! {
@@ -29,7 +34,10 @@ proptest! {
         let partition = Partition::new(0, vec![Arc::new(segment)]);
         let mut reader = partition.reader(Order::BySubject);
 
-        for span in [Span::ALL, Span::predicate(Id::from_bits(1)), Span { start: triple(next / 2), end: triple(next) }] {
+        // The upper layer has no predicate for this one.
+        let beyond = Id::from_bits(predicate(2).bits() + 1000);
+        let onwards = Span { start: triple(5).under(beyond), ..Span::ALL };
+        for span in [Span::ALL, Span::predicate(predicate(1)), Span::predicate(beyond), onwards, Span { start: triple(next / 2), end: triple(next) }] {
             let (wanted, mut found) = (Vec::from_iter(live.range(span.start..span.end).copied()), Vec::new());
             reader.for_each(span, |entry| found.extend(entry.is_live().then_some(entry)));
             prop_assert_eq!(reader.count(span), wanted.len() as u64);
@@ -38,6 +46,6 @@ proptest! {
         for probe in (0..next).step_by(7).map(triple) {
             prop_assert_eq!(reader.get(probe).is_some_and(Entry::is_live), live.contains(&probe));
         }
-        prop_assert_eq!(reader.predicates(Span::ALL), Vec::from_iter((0..=(next - 1) / 10_000).map(Id::from_bits)));
+        prop_assert_eq!(reader.predicates(Span::ALL), Vec::from_iter((0..=(next - 1) / 10_000).map(predicate)));
     }
 }

@@ -8,7 +8,10 @@ use crate::{Entry, Id, Span};
 
 /// Where the upper layer has the triples from `bound` on.
 fn raised(bound: Entry) -> Entry {
-    bound.under(bound.predicate().upper()).min(Span::UPPER_FACTS.end)
+    match bound.predicate().upper() {
+        Id::BEYOND_UPPER => Entry::new(bound.predicate().upper_onwards(), Id::MIN, Id::MIN),
+        upper => bound.under(upper),
+    }
 }
 
 fn lowered(entry: Entry) -> Entry {
@@ -59,7 +62,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn get_upper(&mut self, entry: Entry) -> Option<Entry> {
-        self.upper().get(raised(entry)).filter(|upper| upper.is_live()).map(lowered)
+        self.upper().get(entry.under(entry.predicate().upper())).filter(|upper| upper.is_live()).map(lowered)
     }
 
     /// Given the first that is `stored`.
