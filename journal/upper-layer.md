@@ -80,9 +80,16 @@ Four bugs, all in the first 831 histories:
 
 They could not find a fifth, which sixteen machines did (a62cc96): the layer's last round may have no exchange, so one worker got a whole round ahead of another.
 
+## Two limits, mended later
+**A predicate's place.** The upper layer and `tessera:asserted` each have 2³⁷ predicates for the 2³⁹ ids of IRIs, and a run panicked at a predicate beyond the first 2²⁵ terms of its partition.
+Now an IRI beyond the first 2²⁴ gives up three bits of its partition instead, which keeps the order that the reader relies on. So with up to 512 partitions every IRI fits. With more, the limit is 2²⁴ terms in
+each of the later partitions, which takes over 8 billion terms, and more partitions lift it. The 41 bits of an id leave no room for all cases: that would take a wider entry, or the three packed relations.
+
+**Computed terms** were in one hash table until the round ended. Now the table becomes a dictionary in a scratch file whenever it outgrows its share of `--memory` (`made_terms`).
+
 ## Not done
 - All rows that compute one value go to its owner to be numbered, so a `SET` with two outcomes works on two workers. Its nights are small, but its build is slow.
-- A round's new terms and one aggregate's results are held in memory, whatever `--memory` says.
+- One aggregate's results are held in memory, whatever `--memory` says.
 - Chains, equivalences and running ahead are not used in this layer. A transitive rule that joins its own output twice is cubic here.
 - Retiring never gives way to a rebuild of the layer.
 - Each aggregate of a `GROUP` joins its body again.

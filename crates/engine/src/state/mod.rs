@@ -7,6 +7,7 @@ mod broadcast;
 mod cardinalities;
 mod degrees;
 pub(crate) mod hubs;
+mod made_terms;
 mod store;
 
 pub(crate) use self::{
@@ -14,7 +15,8 @@ pub(crate) use self::{
     cardinalities::{Cardinalities, Count},
     degrees::{Degrees, Question},
     hubs::{HUBS, Hub},
-    store::{Age, OwnedPartition, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
+    made_terms::SPILLED_BYTES_MIN,
+    store::{Age, OwnedPartition, Store, keep_briefly, made_in},
 };
 
 /// What every worker knows alike. Each pass of `insert` keeps it up to date.

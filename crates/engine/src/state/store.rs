@@ -11,19 +11,18 @@ use std::{
 };
 
 use hashbrown::HashSet;
-use tessera_rdf::{Interner, Kind, Terms};
+use tessera_rdf::Terms;
 use tessera_store::{
     Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
     segments_to_merge,
 };
 
+use super::made_terms::{MadeTerms, SPILLED_BYTES_MIN};
 use crate::{
     algorithms::BloomFilter,
     execution::{Error, Execution, Host},
 };
 
-/// Smaller parts of segments stay in memory whatever the budget, since each file costs a descriptor.
-pub(crate) const SPILLED_BYTES_MIN: u64 = 64 << 10;
 /// A partition gets a Bloom filter when it has this many segments from this execution, and when a filter would have spared
 /// this many searches for each of their entries. That is about what it costs to make.
 const FILTERED_SEGMENTS_MIN: usize = 6;
@@ -54,7 +53,7 @@ pub(crate) struct OwnedPartition {
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
     /// The same for terms that a join has made.
-    made_terms: RefCell<Interner>,
+    made_terms: RefCell<MadeTerms>,
     /// Changes to graphs that were just loaded, and go there too.
     pub new_quads: QuadRun,
     /// Has every triple that the segments from this position on have by subject.
@@ -86,11 +85,8 @@ impl OwnedPartition {
     }
 
     /// The same as [`Partition::texts`], also for terms that a join has just made.
-    pub fn texts(&self, ids: &[Id], mut take: impl FnMut(Id, &[u8])) {
-        let (made, first) = (self.made_terms.borrow(), self.terms().term_count());
-        let (old, new): (Vec<Id>, Vec<Id>) = ids.iter().partition(|id| id.sequence() < first);
-        self.terms().texts(&old, |place, text| take(old[place], text));
-        new.into_iter().for_each(|id| take(id, made.terms().get((id.sequence() - first) as usize)));
+    pub fn texts(&self, ids: &[Id], take: impl FnMut(Id, &[u8])) {
+        self.made_terms.borrow().texts(ids, self.terms(), take);
     }
 
     /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
@@ -208,20 +204,20 @@ impl<'a> Store<'a> {
     /// The ids of `terms` that rules have made, which the partition with this `index` owns. Those that it lacks are numbered.
     pub fn make_terms(&self, index: usize, terms: &Terms) -> Vec<Id> {
         let owned = self.owned(index).expect("it is this worker's");
-        let (mut made, first) = (owned.made_terms.borrow_mut(), owned.terms().term_count());
-        let mut new = |term| Id::new(Kind::of(term), index, first + made.intern(term));
-        terms.iter().zip(owned.terms().ids(terms)).map(|(term, id)| id.unwrap_or_else(|| new(term))).collect()
+        let (mut made, share) =
+            (owned.made_terms.borrow_mut(), self.execution.budget().portion_bytes / self.partitions.len());
+        let ids = made.number(terms, owned.terms());
+        made.keep_within(share, owned.terms(), self.execution);
+        ids
     }
 
     /// The terms for the next segment of the partition at `place`. A round either loads terms or makes them.
     pub fn take_new_terms(&mut self, place: usize) -> Dictionary {
         let owned = &mut self.partitions[place];
-        if owned.made_terms.get_mut().terms().is_empty() {
+        let Some(mut dictionary) = owned.made_terms.take().into_dictionary(&owned.stored, self.execution)
+        else {
             return std::mem::take(&mut owned.new_terms);
-        }
-        let (made, compress) = (owned.made_terms.take().into_terms(), self.execution.tuning.compress_terms);
-        let mut dictionary =
-            Dictionary::new(owned.stored.term_count(), &Vec::from_iter(made.iter()), compress);
+        };
         self.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
         dictionary
     }
