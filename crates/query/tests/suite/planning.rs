@@ -102,9 +102,18 @@ fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
 #[test]
 fn a_volatile_function_is_called_once_for_each_solution_of_its_own_group() {
     let shards = Metered::build(&[chunk(":a :p 1 ; :q 1, 2, 3 . :b :p 2 ; :q 4 .")], 2, 256);
-    for (body, expected) in
-        [("BIND(UUID() AS ?u) ?s :q 1, ?o", "1"), ("?s :p ?n BIND(BNODE() AS ?u) ?s :q ?o", "2")]
-    {
+    let cases = [
+        ("BIND(UUID() AS ?u) ?s :q 1, ?o", "1"),
+        ("?s :p ?n BIND(BNODE() AS ?u) ?s :q ?o", "2"),
+        ("?s :q ?o OPTIONAL { BIND(RAND() AS ?u) }", "1"),
+        ("?s :q ?o OPTIONAL { ?s :p ?n BIND(BNODE('x') AS ?u) FILTER(?o > 1) }", "2"),
+        ("?s :q ?o OPTIONAL { ?s :p ?n OPTIONAL { BIND(STRUUID() AS ?u) } }", "1"),
+        ("?s :q ?o OPTIONAL { { BIND(UUID() AS ?u) } UNION { ?s :p ?n BIND(UUID() AS ?u) } }", "3"),
+        ("?s :q ?o { { BIND(UUID() AS ?u) } UNION { SELECT (UUID() AS ?u) {} } }", "2"),
+        // These are called for each row.
+        ("?s :q ?o OPTIONAL { ?s :p ?n } BIND(UUID() AS ?u)", "4"),
+    ];
+    for (body, expected) in cases {
         for seed in 0..20 {
             let query = format!("SELECT (COUNT(DISTINCT ?u) AS ?k) {{ {body} }}");
             assert_eq!(
@@ -114,6 +123,15 @@ fn a_volatile_function_is_called_once_for_each_solution_of_its_own_group() {
             );
         }
     }
+}
+
+#[test]
+fn rows_that_agree_share_one_draw_of_a_minus() {
+    let text = String::from_iter((0..64).map(|n| format!(":a :q {n} . ")));
+    let reader = Metered::build(&[chunk(&(text + ":a :p 1 ."))], 2, 256).reader();
+    let query = "SELECT ?o { ?s :q ?o MINUS { ?s :p ?n FILTER(RAND() < 0.5) } }";
+    let kept = ask(&reader, View::Expanded, LIMITS, query).unwrap().len();
+    assert!(kept == 0 || kept == 64, "{kept}");
 }
 
 #[test]

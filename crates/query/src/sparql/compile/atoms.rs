@@ -122,9 +122,7 @@ impl Compiler<'_> {
             GraphPattern::Join { left, right } => {
                 for (one, other) in [(left, right), (right, left)] {
                     let outside = outside | &self.variables(in_scope(other));
-                    // `UUID()` must be called once for each solution of its own group, and not of the join.
-                    let (part, is_join) = (Part::Pattern(one), matches!(**one, GraphPattern::Join { .. }));
-                    if !is_join && line.substituted.is_empty() && part.is_volatile() && !part.has_service() {
+                    if !matches!(**one, GraphPattern::Join { .. }) && line.must_evaluate_once(one) {
                         atoms.push(self.nested(one, None));
                     } else {
                         self.flatten(line, one, &outside, atoms);

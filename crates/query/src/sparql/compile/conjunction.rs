@@ -42,15 +42,20 @@ impl Compiler<'_> {
         {
             let (whole, always_bound) = (self.relation(pattern, &[])?, self.variables(certain(pattern)));
             if self.cost_alone(line, &whole, &always_bound).is_some_and(|cost| cost < order.cost) {
-                let other = self.alone(pattern, true, Line::default(), &[])?;
-                self.join(line, other, None);
-                tests.iter().try_for_each(|test| self.filter(line, test))?;
+                self.join_alone(line, pattern, tests)?;
                 line.size = order.size().expect("some atoms").clone();
                 self.measure(line);
                 return Ok(());
             }
         }
         self.apply(line, atoms, order)
+    }
+
+    /// The same as [`Self::append`], but `pattern` is evaluated once, without seeing the rows.
+    fn join_alone(&mut self, line: &mut Line, pattern: &GraphPattern, tests: &[&Expression]) -> Result<()> {
+        let other = self.alone(pattern, true, Line::default(), &[])?;
+        self.join(line, other, None);
+        tests.iter().try_for_each(|test| self.filter(line, test))
     }
 
     pub(super) fn apply(&mut self, line: &mut Line, atoms: Vec<Atom>, order: Order) -> Result<()> {
@@ -162,7 +167,10 @@ impl Compiler<'_> {
     fn optional(&mut self, line: &mut Line, right: &GraphPattern, tests: &[&Expression]) -> Result<()> {
         let mut optional = Line { needed: line.needed.clone(), ..line.clause() };
         optional.needed.iter_mut().for_each(|needed| needed.variables.extend(&line.maybe));
-        self.append(&mut optional, right, tests)?;
+        match line.must_evaluate_once(right) {
+            true => self.join_alone(&mut optional, right, tests)?,
+            false => self.append(&mut optional, right, tests)?,
+        }
         line.decode(optional.told_apart.clone());
         line.steps.push(Step::Optional(optional.steps));
         line.may_bind(&optional.maybe);
@@ -173,7 +181,7 @@ impl Compiler<'_> {
     fn minus(&mut self, line: &mut Line, left: &GraphPattern, right: &GraphPattern) -> Result<()> {
         let shared = self.variables(&in_scope(left) & &in_scope(right));
         let mut removed = line.clause();
-        if !certain(left).is_disjoint(&certain(right)) {
+        if !certain(left).is_disjoint(&certain(right)) && !line.must_evaluate_once(right) {
             self.append(&mut removed, right, &[])?;
         } else if shared.is_empty() {
             return Ok(());

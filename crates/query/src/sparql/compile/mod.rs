@@ -195,6 +195,12 @@ impl Line {
         Line { has_leading_join: self.can_shuffle(false), ..self.branch() }
     }
 
+    /// Whether `pattern` must not start from these rows, because it would then call `RAND()` or the like once for each of them.
+    /// Inside an EXISTS it has to, since it must see the row that is tested.
+    fn must_evaluate_once(&self, pattern: &GraphPattern) -> bool {
+        self.substituted.is_empty() && Part::Pattern(pattern).is_volatile()
+    }
+
     fn is_at_start(&self) -> bool {
         !self.driven && self.steps.is_empty()
     }
