@@ -34,6 +34,10 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
         ("", Some('[')) if ["[Term]", "[Typedef]", "[Instance]"].iter().any(|it| first.starts_with(it)) => {
             Format::Obo
         }
+        // `[]` is valid JSON-LD, but under another name it is more likely what a failed download left.
+        ("", Some('{' | '[')) if !text.contains('"') => {
+            return Err(Error::unusable("it is no ontology, but at most an empty JSON value"));
+        }
         ("", Some('{' | '[')) => Format::JsonLd,
         (_, Some(':')) if !word.is_empty() => Format::Obo,
         _ => named,

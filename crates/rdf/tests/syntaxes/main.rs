@@ -111,6 +111,12 @@ fn what_a_failed_download_leaves_is_refused_in_every_format() {
         for text in junk {
             assert!(read(text, format).is_err_and(|it| it.is_bad_input()), "{format:?}: {text}");
         }
+        assert_eq!(read("[]", format).is_ok(), format == Format::JsonLd, "{format:?}");
+        assert_eq!(
+            read("{ }\n", format).is_ok(),
+            matches!(format, Format::JsonLd | Format::TriG),
+            "{format:?}"
+        );
         let may_be_empty = format.is_line_based() || matches!(format, Format::Turtle | Format::TriG);
         assert_eq!(read("", format).is_ok(), may_be_empty, "{format:?}");
     }
