@@ -119,6 +119,20 @@ fn a_node_with_a_full_disk_spills_to_the_others() {
 }
 
 #[test]
+fn a_query_is_not_blamed_for_filling_the_disks_while_a_node_is_down() {
+    let failpoints = format!("{SPREAD},query-over-its-share-of-the-disk=sleep:0");
+    let mut cluster = with_groups([&failpoints; 3]);
+    assert_eq!(retried(|| ask(&cluster, 0, "", "*/*", GROUPS)).status, 422);
+    cluster.kill(2);
+    wait_until("it is known to be down", || metric(&cluster, 0, "nodes_up") == 2);
+    wait_until("it is refused for want of that node", || {
+        let answer = ask(&cluster, 0, "", "*/*", GROUPS);
+        assert!(matches!(answer.status, 0 | 503), "{answer:?}");
+        answer.text.contains("it does not answer")
+    });
+}
+
+#[test]
 fn a_query_does_not_spill_into_the_reserve() {
     let mut cluster = with_groups([SPREAD; 3]);
     (0..3).for_each(|node| fill_disk(&mut cluster, node));

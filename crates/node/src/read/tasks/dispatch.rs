@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_bytes::ByteBuf;
-use tessera_catalog::NodeId;
+use tessera_catalog::{Health, NodeId};
 use tessera_query::{
     Error,
     sparql::{Cluster, Extent, Stage},
@@ -28,7 +28,7 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Failure, Renew, Run, Terms, run, spill};
+use super::{Failure, Renew, Run, Terms, run, spill, spill::Refusal};
 use crate::{
     Node,
     read::{admission::task_turns, shards::Replicas},
@@ -190,17 +190,21 @@ impl Cluster for Dispatch<'_> {
         let others = BTreeSet::from_iter(servers.filter(|&server| server != me));
         let mut others = Vec::from_iter(others.into_iter().filter_map(with_address));
         fastrand::shuffle(&mut others);
+        let down = routes.catalog.nodes.iter().filter(|(_, other)| other.health == Health::Down);
+        let mut absent = Vec::from_iter(down.map(|(&other, _)| other));
         // The query of a task has engaged them already.
         if self.workers.is_some() {
-            others.retain(|(other, address)| !self.engage(*other, address).is_cancelled());
+            let lost = others.extract_if(.., |(other, address)| self.engage(*other, address).is_cancelled());
+            absent.extend(lost.map(|(other, _)| other));
         }
-        self.wait_for(spill::write_elsewhere(
-            node,
-            (me, refusal),
-            others,
-            self.clock.0,
-            bytes.into_vec().into(),
-        ))
+        // A node that cannot be asked may have room when it is back, so the query is not to blame.
+        let refused = match absent.first() {
+            Some(&other) if refusal == Refusal::OverShare => {
+                (other, Refusal::Unable("it does not answer".into()))
+            }
+            _ => (me, refusal),
+        };
+        self.wait_for(spill::write_elsewhere(node, refused, others, self.clock.0, bytes.into_vec().into()))
     }
 
     fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_catalog::{Catalog, NodeId};
-use tessera_failpoints::failpoint;
+use tessera_failpoints::{failpoint, is_armed};
 use tessera_query::{Error, sparql::Extent};
 
 use super::Terms;
@@ -95,6 +95,9 @@ pub(super) fn write(node: &Node, query: u64, bytes: &[u8]) -> Result<Extent, Ref
             "version {} was dropped while it was being read",
             spill.version
         )));
+    }
+    if is_armed("query-over-its-share-of-the-disk") {
+        return Err(Refusal::OverShare);
     }
     let (length, own) = (bytes.len() as u64, spill.bytes.load(Relaxed));
     let others = node.spilled_bytes().saturating_sub(own);
