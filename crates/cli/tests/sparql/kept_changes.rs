@@ -1,8 +1,8 @@
 //! The changes between versions outlast the versions.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::{BINARY, publish, updates::update};
 
@@ -69,4 +69,40 @@ fn edits_do_not_erase_the_changes_of_a_night_or_of_each_other() {
         update(&cluster, "", &[], "INSERT DATA { [] <e:q> 1 }");
     }
     assert_eq!([status(24), status(25)], [410, 200]);
+}
+
+#[test]
+fn changes_are_not_gone_if_their_versions_go_while_they_are_asked_for() {
+    // With a fourth node, batches get their copies while one is stopped.
+    let mut cluster = Cluster::stopped(BINARY, 4);
+    cluster.start_node(2, &[("TESSERA_FAILPOINTS", "changes-before-hold=stop")]);
+    cluster.start_all();
+    cluster.init();
+    let latest = Cell::new(0);
+    let publish_more = |versions| {
+        for _ in 0..versions {
+            latest.set(latest.get() + 1);
+            let edit = format!("INSERT DATA {{ <e:s> <e:p> <e:{}> }}", latest.get());
+            assert_eq!(update(&cluster, "", &[], &edit).status, 200);
+        }
+    };
+    let stops = || cluster.log(2).matches("failpoint changes-before-hold").count();
+    // A version stays until its changes have been recorded, which no client can see. So it may take several tries.
+    wait_until("a version has gone in between", || {
+        publish_more(2);
+        let (version, stops_before) = (latest.get(), stops());
+        let path = format!("/versions/{version}/changes?since={}", version - 1);
+        let answer = std::thread::scope(|scope| {
+            let ask = || std::iter::repeat_with(|| cluster.get(2, &path)).find(|_| stops() > stops_before);
+            let answer = scope.spawn(ask);
+            wait_until("it has chosen the versions", || stops() > stops_before);
+            publish_more(6);
+            cluster.signal(2, Signal::CONT);
+            answer.join().unwrap().unwrap()
+        });
+        let expected = format!("A <e:s> <e:p> <e:{version}> .");
+        assert!(answer.status == 503 || answer.text.trim_end() == expected, "{answer:?}");
+        assert_eq!(lines(&cluster, &path), [expected]);
+        answer.text.contains("is not kept")
+    });
 }

@@ -13,6 +13,7 @@ use axum::{
 };
 use serde::Deserialize;
 use tessera_catalog::ChangeRoute;
+use tessera_failpoints::failpoint;
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Comparison, Error, Form};
 
@@ -64,6 +65,7 @@ pub(super) async fn changes(
         || Problem::gone(format!("the changes between versions {since} and {version} are no longer kept"));
     let ChangeRoute { steps, compared } =
         catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
+    failpoint("changes-before-hold");
     let is_reversed = since > version;
     let ends = compared.map(|(earlier, later)| if is_reversed { [later, earlier] } else { [earlier, later] });
     let readings = ends.into_iter().flatten().map(|end| Reading::new(&node, &catalog, Some(end)));
