@@ -82,7 +82,9 @@ fn apply<'a>(
             Test::Iri(x) => values[x].is_some_and(|term| term.starts_with('<')),
             Test::Blank(x) => values[x].is_some_and(|term| term.starts_with('_')),
             Test::Different(x, y) => values[x] != values[y],
-            Test::Values(ref test) => test.holds_for(|x| values[x].expect("a safe rule").as_bytes()),
+            Test::Values(ref test) => test
+                .holds_for(|x| values[x].expect("a safe rule").as_bytes())
+                .expect("data within the limits"),
         };
         let value = |place: Result<&'a str, usize>| place.unwrap_or_else(|x| values[x].expect("a safe rule"));
         let heads = rule.head.iter().map(|atom| (helper(atom), Vec::from_iter(places(atom).map(value))));

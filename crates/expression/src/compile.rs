@@ -20,8 +20,8 @@ pub struct Context {
     pub base_iri: Option<String>,
     /// The value of `NOW`, which is refused without one.
     pub now: Option<DateTime>,
-    /// Whether a large regular expression, or a value too long for a term of the input, is an error. That is for work outside a
-    /// sandbox.
+    /// Whether a large regular expression, or a value too long for a term of the input, is [over a limit](crate::OverLimit). That is for
+    /// work outside a sandbox.
     pub is_limited: bool,
 }
 
@@ -151,7 +151,7 @@ impl<'a> Compiler<'a> {
         Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
     }
 
-    /// A constant that is over the limits would silently match nothing, so it is refused.
+    /// A constant that is over the limits would fail every run, so it is refused.
     fn patterns(&self, pattern: &Node, flags: Option<&Node>) -> Result<Patterns, Refusal> {
         let patterns = Patterns::new(self.context.is_limited);
         match pattern.as_constant() {
@@ -207,6 +207,6 @@ fn call(function: &'static Function, operands: Vec<Node>) -> Node {
     let is_constant =
         operands.iter().all(|it| it.as_constant().is_some()) && !VOLATILE.contains(&function.name);
     let node = Node::Call(function, operands);
-    let constant = is_constant.then(|| node.term(&[]).map(Value::into_owned)).flatten();
+    let constant = is_constant.then(|| node.term(&[]).ok().map(Value::into_owned)).flatten();
     constant.map_or(node, Node::Constant)
 }

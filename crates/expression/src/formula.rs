@@ -18,6 +18,34 @@ use crate::{
 /// The longest text that a [limited](crate::Context::is_limited) formula gives. The input has no longer terms either.
 pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
 
+/// A [limited](crate::Context::is_limited) formula has met a row that is too costly. Its value for that row is unknown, so the work
+/// that wanted it must fail.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverLimit {
+    /// With the start of the pattern.
+    #[error("a regular expression in the data is too large to compile: \"{0}...\"")]
+    Pattern(String),
+    /// Or a `REPLACE` could make one.
+    #[error("an expression gives a text of over {} MiB", VALUE_BYTES_MAX >> 20)]
+    Text,
+}
+
+impl OverLimit {
+    /// For a regular expression.
+    pub fn pattern(text: &str) -> Self {
+        Self::Pattern(text.chars().take(100).collect())
+    }
+}
+
+/// Why a part of a formula has no value.
+pub(crate) enum Failure {
+    /// What SPARQL calls an error. `COALESCE` and a `FILTER` go on from it.
+    Error,
+    OverLimit(Box<OverLimit>),
+}
+
+pub(crate) type Outcome<T> = Result<T, Failure>;
+
 /// An expression, ready to be applied to rows. It is cheap to clone, and can be sent to another process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Formula(pub(crate) Arc<Compiled>);
@@ -100,33 +128,43 @@ impl Formula {
 
     /// Its value, as for `BIND`.
     #[inline]
-    pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Option<Value<'a>> {
-        self.0.root.term(row).filter(|value| !self.0.is_limited || value.text_bytes() <= VALUE_BYTES_MAX)
+    pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Result<Option<Value<'a>>, OverLimit> {
+        match self.0.root.term(row) {
+            Ok(value) if self.0.is_limited && value.text_bytes() > VALUE_BYTES_MAX => Err(OverLimit::Text),
+            Ok(value) => Ok(Some(value)),
+            Err(Failure::Error) => Ok(None),
+            Err(Failure::OverLimit(limit)) => Err(*limit),
+        }
     }
 
     /// Whether a `FILTER` keeps the row.
     #[inline]
-    pub fn holds(&self, row: &[Option<Value>]) -> bool {
-        self.0.root.truth(row) == Some(true)
+    pub fn holds(&self, row: &[Option<Value>]) -> Result<bool, OverLimit> {
+        match self.0.root.truth(row) {
+            Err(Failure::OverLimit(limit)) => Err(*limit),
+            truth => Ok(matches!(truth, Ok(true))),
+        }
     }
 }
 
 impl Node {
     /// The leaves are inlined into their callers, which saves half the calls.
     #[inline(always)]
-    pub fn term<'a>(&'a self, row: Row<'a>) -> Option<Value<'a>> {
+    pub fn term<'a>(&'a self, row: Row<'a>) -> Outcome<Value<'a>> {
         match self {
-            Self::Constant(value) => Some(value.borrowed()),
-            Self::Argument(position) => row[*position].as_ref().map(Value::borrowed),
+            Self::Constant(value) => Ok(value.borrowed()),
+            Self::Argument(position) => row[*position].as_ref().map(Value::borrowed).ok_or(Failure::Error),
             _ => self.compute(row),
         }
     }
 
-    fn compute<'a>(&'a self, row: Row<'a>) -> Option<Value<'a>> {
+    fn compute<'a>(&'a self, row: Row<'a>) -> Outcome<Value<'a>> {
         match self {
             Self::Constant(_) | Self::Argument(_) => self.term(row),
-            Self::Bound(position) => Some(Value::Boolean(row[*position].is_some())),
-            Self::Call(function, operands) => Self::call(operands, function.reads, row, function.apply),
+            Self::Bound(position) => Ok(Value::Boolean(row[*position].is_some())),
+            Self::Call(function, operands) => {
+                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or(Failure::Error))
+            }
             Self::Regex(patterns, operands) => {
                 Self::call(operands, Reads::Terms, row, |it| patterns.test(it))
             }
@@ -136,14 +174,19 @@ impl Node {
             Self::Logical { decisive, operands } => {
                 decide(*decisive, operands.iter().map(|it| it.truth(row)))
             }
+            Self::In(_, list) if list.is_empty() => Ok(Value::Boolean(false)),
             Self::In(tested, list) => {
-                let tested = tested.term(row).map(Value::interpreted);
-                let is_equal =
-                    |member: &Self| order::equals(tested.as_ref()?, &member.term(row)?.interpreted());
+                let tested = tested.term(row)?.interpreted();
+                let is_equal = |member: &Self| {
+                    order::equals(&tested, &member.term(row)?.interpreted()).ok_or(Failure::Error)
+                };
                 decide(true, list.iter().map(is_equal))
             }
             Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
-            Self::Coalesce(choices) => choices.iter().find_map(|choice| choice.term(row)),
+            Self::Coalesce(choices) => {
+                let mut outcomes = choices.iter().map(|choice| choice.term(row));
+                outcomes.find(|it| !matches!(it, Err(Failure::Error))).unwrap_or(Err(Failure::Error))
+            }
         }
     }
 
@@ -175,8 +218,8 @@ impl Node {
         }
     }
 
-    fn truth(&self, row: Row) -> Option<bool> {
-        self.term(row)?.interpreted().truth()
+    fn truth(&self, row: Row) -> Outcome<bool> {
+        self.term(row)?.interpreted().truth().ok_or(Failure::Error)
     }
 
     #[inline(always)]
@@ -184,30 +227,32 @@ impl Node {
         operands: &'a [Self],
         reads: Reads,
         row: Row<'a>,
-        apply: impl FnOnce(&[Value<'a>]) -> Option<Value<'a>>,
-    ) -> Option<Value<'a>> {
+        apply: impl FnOnce(&[Value<'a>]) -> Outcome<Value<'a>>,
+    ) -> Outcome<Value<'a>> {
         let argument = |operand: &'a Self| match operand.term(row) {
-            Some(term @ Value::Typed { .. }) if reads == Reads::Values => Some(term.interpreted()),
+            Ok(term @ Value::Typed { .. }) if reads == Reads::Values => Ok(term.interpreted()),
             other => other,
         };
         match operands {
             [only] => apply(&[argument(only)?]),
             [first, second] => apply(&[argument(first)?, argument(second)?]),
             [first, second, third] => apply(&[argument(first)?, argument(second)?, argument(third)?]),
-            _ => apply(&operands.iter().map(argument).collect::<Option<Vec<_>>>()?),
+            _ => apply(&operands.iter().map(argument).collect::<Outcome<Vec<_>>>()?),
         }
     }
 }
 
-fn decide(decisive: bool, truths: impl Iterator<Item = Option<bool>>) -> Option<Value<'static>> {
-    let mut has_error = false;
+fn decide(decisive: bool, truths: impl Iterator<Item = Outcome<bool>>) -> Outcome<Value<'static>> {
+    let mut outcome = Ok(Value::Boolean(!decisive));
     for truth in truths {
-        if truth == Some(decisive) {
-            return Some(Value::Boolean(decisive));
+        match truth {
+            Ok(truth) if truth == decisive => return Ok(Value::Boolean(decisive)),
+            // An operand that is over a limit might have been decisive, so that outweighs an error.
+            Err(failure) if !matches!(outcome, Err(Failure::OverLimit(_))) => outcome = Err(failure),
+            _ => {}
         }
-        has_error |= truth.is_none();
     }
-    (!has_error).then_some(Value::Boolean(!decisive))
+    outcome
 }
 
 /// Much as in SPARQL, with every parenthesis. Two formulas are equal if they are written alike.

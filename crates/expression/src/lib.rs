@@ -22,7 +22,7 @@ mod value;
 pub use aggregate::{Accumulator, Aggregate};
 pub use cast::INTEGERS;
 pub use compile::{Context, Refusal};
-pub use formula::Formula;
+pub use formula::{Formula, OverLimit};
 pub use functions::Reads;
 pub use order::Rank;
 pub use range::{ValueKey, ValueRange};

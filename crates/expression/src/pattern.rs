@@ -1,6 +1,6 @@
 //! `REGEX` and `REPLACE`.
 //!
-//! A pattern may compile to any size, since a limit would make valid ones match nothing: `\w{30}` takes over 1 MB. So whoever
+//! A pattern may compile to any size, since a limit would refuse ordinary ones: `\w{30}` takes over 1 MB. So whoever
 //! evaluates a client's expression must do that in a process whose memory is bounded, or else ask for a limit.
 
 use std::{
@@ -12,7 +12,10 @@ use std::{
 use regex::{NoExpand, Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
-use crate::{Value, formula::VALUE_BYTES_MAX};
+use crate::{
+    OverLimit, Value,
+    formula::{Failure, Outcome, VALUE_BYTES_MAX},
+};
 
 /// How many patterns that differ from row to row a thread keeps compiled.
 const RECENT_MAX: usize = 16;
@@ -57,24 +60,25 @@ impl Patterns {
     }
 
     /// `REGEX(text, pattern, flags)`
-    pub fn test(&self, arguments: &[Value]) -> Option<Value<'static>> {
-        let text = arguments[0].as_text()?;
+    pub fn test(&self, arguments: &[Value]) -> Outcome<Value<'static>> {
+        let text = arguments[0].as_text().ok_or(Failure::Error)?;
         self.with(&arguments[1], arguments.get(2), |regex, _| Value::Boolean(regex.is_match(text)))
     }
 
     /// `REPLACE(text, pattern, replacement, flags)`
-    pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Option<Value<'a>> {
-        let (text, replacement) = (arguments[0].as_text()?, arguments[2].as_simple()?);
+    pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Outcome<Value<'a>> {
+        let (text, replacement) =
+            arguments[0].as_text().zip(arguments[2].as_simple()).ok_or(Failure::Error)?;
         self.with(&arguments[1], arguments.get(3), |regex, flags| {
             if self.is_limited && may_insert_too_much(regex, text, replacement) {
-                return None;
+                return Err(Failure::OverLimit(OverLimit::Text.into()));
             }
             let replaced = if flags.contains('q') || !replacement.contains(['$', '\\']) {
                 regex.replace_all(text, NoExpand(replacement))
             } else {
                 regex.replace_all(text, translate(replacement, regex.captures_len()))
             };
-            Some(match replaced {
+            Ok(match replaced {
                 Cow::Owned(replaced) => arguments[0].with_text(replaced),
                 Cow::Borrowed(_) => arguments[0].clone(),
             })
@@ -86,14 +90,15 @@ impl Patterns {
         text: &Value,
         flags: Option<&Value>,
         apply: impl FnOnce(&Regex, &str) -> T,
-    ) -> Option<T> {
+    ) -> Outcome<T> {
         thread_local!(static RECENT: RefCell<Vec<Arc<Pattern>>> = RefCell::default());
-        let (text, flags) = (text.as_simple()?, flags.map_or(Some(""), Value::as_simple)?);
+        let (text, flags) =
+            text.as_simple().zip(flags.map_or(Some(""), Value::as_simple)).ok_or(Failure::Error)?;
         let is_wanted =
             |it: &Pattern| it.text == text && it.flags == flags && it.is_limited == self.is_limited;
         let first = self.first.get_or_init(|| Pattern::compile(text, flags, self.is_limited));
         if is_wanted(first) {
-            return Some(apply(first.regex.as_ref().ok()?, flags));
+            return Ok(apply(first.regex()?, flags));
         }
         let pattern = RECENT.with_borrow_mut(|recent| {
             recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
@@ -102,11 +107,18 @@ impl Patterns {
                 recent[0].clone()
             })
         });
-        Some(apply(pattern.regex.as_ref().ok()?, flags))
+        Ok(apply(pattern.regex()?, flags))
     }
 }
 
 impl Pattern {
+    fn regex(&self) -> Outcome<&Regex> {
+        self.regex.as_ref().map_err(|flaw| match flaw {
+            Flaw::Invalid => Failure::Error,
+            Flaw::TooLarge => Failure::OverLimit(OverLimit::pattern(&self.text).into()),
+        })
+    }
+
     fn compile(text: &str, flags: &str, is_limited: bool) -> Self {
         let mut builder =
             RegexBuilder::new(&if flags.contains('q') { regex::escape(text) } else { text.into() });

@@ -148,8 +148,9 @@ impl Values {
             Test::Blank(x) => self.get(x).kind() == Kind::Blank,
             Test::Different(x, y) => self.get(x) != self.get(y),
             Test::Values(ref test) => {
+                // Values that are over a limit are part of no match, or the run would have failed.
                 test.variables().all(|x| !self.get(x).is_resource())
-                    && test.holds_for(|x| literals.one(self.get(x)))
+                    && test.holds_for(|x| literals.one(self.get(x))) == Ok(true)
             }
         }
     }

@@ -283,7 +283,7 @@ fn concludes(rule: &Rule, premises: &[&Fact], conclusion: &Fact) -> bool {
         Test::Iri(x) => values[x].starts_with('<'),
         Test::Blank(x) => values[x].starts_with('_'),
         Test::Different(x, y) => values[x] != values[y],
-        Test::Values(ref test) => test.holds_for(|x| values[x].as_bytes()),
+        Test::Values(ref test) => test.holds_for(|x| values[x].as_bytes()).unwrap(),
     };
     rule.body.iter().map(fact).eq(premises.iter().copied().cloned())
         && rule.tests.iter().all(holds)

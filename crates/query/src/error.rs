@@ -35,6 +35,12 @@ pub enum Error {
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
+impl From<tessera_expression::OverLimit> for Error {
+    fn from(limit: tessera_expression::OverLimit) -> Self {
+        Self::OverLimit(limit.to_string())
+    }
+}
+
 impl From<tessera_expression::Refusal> for Error {
     fn from(refusal: tessera_expression::Refusal) -> Self {
         Self::BadQuery(refusal.to_string())

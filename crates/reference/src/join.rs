@@ -76,7 +76,9 @@ impl NumberedRule {
             // Two members of a clique count as one term here. That loses nothing: all that such a rule
             // may conclude is that they are equal.
             Test::Different(a, b) => value(a) != value(b),
-            Test::Values(ref test) => test.holds_for(|variable| known.text(value(variable))),
+            Test::Values(ref test) => {
+                test.holds_for(|variable| known.text(value(variable))).expect("data within the limits")
+            }
         };
         if self.tests.iter().all(holds) {
             for (relation, places) in &self.head {

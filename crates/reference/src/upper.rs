@@ -147,12 +147,13 @@ impl Evaluation<'_> {
                     }
                     Element::Filter(condition) => {
                         let holds = condition.formula.holds(&self.arguments(condition, &solution));
-                        solutions.extend(holds.then_some(solution));
+                        solutions.extend(holds.expect("data within the limits").then_some(solution));
                     }
                     Element::Set(variable, value) => {
                         let value = value
                             .formula
                             .evaluate(&self.arguments(value, &solution))
+                            .expect("data within the limits")
                             .map(|value| value.to_text());
                         solution[*variable] = value.map(|text| self.term(&text));
                         solutions.extend(solution[*variable].is_some().then_some(solution));

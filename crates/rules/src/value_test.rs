@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
 use regex::{Regex, RegexBuilder};
-use tessera_expression::Value;
+use tessera_expression::{OverLimit, Value};
 
 use crate::datatypes;
 use crate::{Refusal, Slot};
@@ -140,25 +140,28 @@ impl ValueTest {
             (Operator::Matches, Slot::Constant(text)) => literal(text.as_bytes()).and_then(|it| it.lexical()),
             _ => None,
         };
-        let pattern = pattern.map(|pattern| compile(&pattern)).transpose()?;
+        let pattern = pattern.map(|pattern| compile(&pattern)).transpose().map_err(refusal)?;
         Ok(Self { left, operator, right, pattern })
     }
 
     /// Whether the test holds when its two sides are these terms, in canonical N-Triples text. For a side that is a
     /// constant, pass that constant.
-    pub fn holds(&self, left: &[u8], right: &[u8]) -> bool {
-        let (Some(left), Some(right)) = (literal(left), literal(right)) else { return false };
+    pub fn holds(&self, left: &[u8], right: &[u8]) -> Result<bool, OverLimit> {
+        let (Some(left), Some(right)) = (literal(left), literal(right)) else { return Ok(false) };
         let by_texts = |test: &dyn Fn(&str, &str) -> bool| {
             left.lexical().zip(right.lexical()).is_some_and(|(text, part)| test(&text, &part))
         };
         let is_in_datatype = || Some(datatypes::Value::of(&left)?.is_in(&right.lexical()?));
-        match self.operator {
+        Ok(match self.operator {
             Operator::Contains => by_texts(&|text, part| text.contains(part)),
             Operator::StartsWith => by_texts(&|text, part| text.starts_with(part)),
             Operator::EndsWith => by_texts(&|text, part| text.ends_with(part)),
             Operator::Matches => match &self.pattern {
                 Some(pattern) => by_texts(&|text, _| pattern.is_match(text)),
-                None => by_texts(&matches_pattern_from_data),
+                None => match left.lexical().zip(right.lexical()) {
+                    Some((text, pattern)) => matches_pattern_from_data(&text, &pattern)?,
+                    None => false,
+                },
             },
             Operator::DifferentValue => datatypes::Value::of(&left)
                 .zip(datatypes::Value::of(&right))
@@ -166,20 +169,20 @@ impl ValueTest {
             Operator::InDatatype => is_in_datatype() == Some(true),
             Operator::NotInDatatype => is_in_datatype() == Some(false),
             order => order.by_values(&left, &right) == Some(true),
-        }
+        })
     }
 
     /// The same for terms that are tested again and again.
-    pub fn holds_between(&self, left: &Operand, right: &Operand) -> bool {
+    pub fn holds_between(&self, left: &Operand, right: &Operand) -> Result<bool, OverLimit> {
         match self.operator {
             Operator::Contains | Operator::StartsWith | Operator::EndsWith | Operator::Matches => None,
             other => left.value().zip(right.value()).and_then(|(left, right)| other.by_values(left, right)),
         }
-        .unwrap_or_else(|| self.holds(left, right))
+        .map_or_else(|| self.holds(left, right), Ok)
     }
 
     /// [`ValueTest::holds`], given the text of each variable's term.
-    pub fn holds_for<'a>(&'a self, text_of: impl Fn(usize) -> &'a [u8]) -> bool {
+    pub fn holds_for<'a>(&'a self, text_of: impl Fn(usize) -> &'a [u8]) -> Result<bool, OverLimit> {
         let [left, right] = [&self.left, &self.right].map(|side| match side {
             Slot::Variable(variable) => text_of(*variable),
             Slot::Constant(text) => text.as_bytes(),
@@ -220,28 +223,33 @@ pub(crate) fn literal(term: &[u8]) -> Option<Value<'_>> {
     term.starts_with(b"\"").then(|| Value::parse(term))
 }
 
-fn compile(pattern: &str) -> Result<Regex, Refusal> {
-    RegexBuilder::new(pattern).size_limit(COMPILED_BYTES_MAX).build().map_err(|error| {
-        // The lines before the last only point into the pattern.
-        let message = error.to_string();
-        let reason = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
-        Refusal::BadPattern(reason.trim_end_matches('.').to_owned())
-    })
+fn compile(pattern: &str) -> Result<Regex, regex::Error> {
+    RegexBuilder::new(pattern).size_limit(COMPILED_BYTES_MAX).build()
 }
 
-/// A pattern that is invalid or too large matches nothing, as in a SPARQL filter.
-fn matches_pattern_from_data(text: &str, pattern: &str) -> bool {
-    thread_local!(static COMPILED: RefCell<HashMap<String, Option<Regex>>> = RefCell::default());
+fn refusal(error: regex::Error) -> Refusal {
+    // The lines before the last only point into the pattern.
+    let message = error.to_string();
+    let reason = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
+    Refusal::BadPattern(reason.trim_end_matches('.').to_owned())
+}
+
+/// An invalid pattern matches nothing, as in a SPARQL filter.
+fn matches_pattern_from_data(text: &str, pattern: &str) -> Result<bool, OverLimit> {
+    thread_local!(static COMPILED: RefCell<HashMap<String, Result<Regex, regex::Error>>> = RefCell::default());
     if pattern.len() > PATTERN_FROM_DATA_BYTES_MAX {
-        return false;
+        return Err(OverLimit::pattern(pattern));
     }
     COMPILED.with_borrow_mut(|compiled| {
         if !compiled.contains_key(pattern) {
             if compiled.len() == CACHED_PATTERNS_MAX {
                 compiled.clear();
             }
-            compiled.insert(pattern.to_owned(), compile(pattern).ok());
+            compiled.insert(pattern.to_owned(), compile(pattern));
         }
-        compiled[pattern].as_ref().is_some_and(|pattern| pattern.is_match(text))
+        match &compiled[pattern] {
+            Err(regex::Error::CompiledTooBig(_)) => Err(OverLimit::pattern(pattern)),
+            other => Ok(other.as_ref().is_ok_and(|pattern| pattern.is_match(text))),
+        }
     })
 }

@@ -59,6 +59,8 @@ pub enum Fault {
     NeedsRebuild,
     /// Nobody is known to be at fault. Mostly this is how a member learns that another has failed.
     Stopped(String),
+    /// A rule has met a literal that is too costly to compute with, as it would on any node.
+    OverLimit(String),
 }
 
 impl Fault {
@@ -71,7 +73,7 @@ impl Fault {
             Self::Lacks(why) => format!("lacks a file: {why}"),
             Self::Crashed(why) => format!("lost its reasoning process: {why}"),
             Self::NeedsRebuild => "found that a rebuild is cheaper than the deletion".to_owned(),
-            Self::Stopped(why) => format!("stopped: {why}"),
+            Self::Stopped(why) | Self::OverLimit(why) => format!("stopped: {why}"),
         };
         format!("{} {what}", catalog.name(member))
     }

@@ -144,6 +144,13 @@ impl AttemptTracker {
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(Command::TurnToRebuild { attempt }));
         }
+        if let Some((_, Fault::OverLimit(why))) =
+            self.faults.iter().find(|it| matches!(it.1, Fault::OverLimit(_)))
+        {
+            let run = catalog.run.as_ref().expect("an attempt has a run").id;
+            let reason = format!("{why}. Delete the triple that is the cause, or change the rules");
+            return Ok(Step::Propose(Command::FailRun { run, reason, at_ms: observed.at_ms }));
+        }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
             return Ok(Step::Propose(Command::Checkpoint { attempt, checkpoint }));
         }

@@ -169,20 +169,34 @@ fn long_labels_are_searched_and_audited_a_few_at_a_time() {
 }
 
 #[test]
-fn a_pattern_from_the_data_is_not_compiled_at_any_size() {
+fn a_pattern_from_the_data_that_is_too_large_fails_the_run() {
     let rule = "{ ?a <x:p> ?b . ?b <http://www.w3.org/2000/10/swap/string#matches> ?b } => { ?a <x:q> ?b } .";
-    let upper = "RULE { ?a <x:r> ?b } WHERE { ?a <x:p> ?b FILTER(REGEX(?b, ?b)) }";
+    let upper = "RULE { ?a <x:r> ?b } WHERE { ?a <x:s> ?b FILTER(?b > 1 || REGEX(?b, ?b)) }";
     let rules = json!([{"name": "a", "text": rule}, {"name": "b.srl", "text": upper}]).to_string();
-    let patterns = ["b", &r"\\w".repeat(200_000), "((a{1000}){1000}){1000}"];
-    let triples = numbered(3, |n| format!("<x:a> <x:p> \"{}\" .\n", patterns[n]));
+    let large = [&r"\\w".repeat(200_000), "((a{1000}){1000}){1000}"];
     withstands(|cluster| {
         assert_eq!(
             retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", &rules)).status,
             200
         );
-        assert_eq!(retried(|| cluster.put_batch(0, "a", &triples)).status, 201);
+        let save = |id: &str, predicate: &str, pattern: &str| {
+            let triple = format!("<x:a> <x:{predicate}> \"{pattern}\" .\n");
+            assert_eq!(retried(|| cluster.put_batch(0, id, &triple)).status, 201);
+        };
+        for predicate in ["p", "s"] {
+            save(&format!("{predicate}-valid"), predicate, "b");
+            save(&format!("{predicate}-invalid"), predicate, "(");
+            for (number, pattern) in large.into_iter().enumerate() {
+                let id = format!("{predicate}-{number}");
+                save(&id, predicate, pattern);
+                let run = cluster.command(&["run"]).output().unwrap();
+                let said = String::from_utf8_lossy(&run.stderr);
+                assert!(!run.status.success() && said.contains("too large to compile"), "{id}: {said}");
+                cluster.tessera(&["withdraw", &id]);
+            }
+        }
         cluster.tessera(&["run"]);
-        assert_eq!(cluster.tessera(&["export"]).lines().count(), 5);
+        assert_eq!(cluster.tessera(&["export"]).lines().count(), 6);
         cluster.tessera(&["verify"]);
     });
 }

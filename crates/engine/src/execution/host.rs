@@ -71,6 +71,9 @@ pub enum Error {
     /// Taking back what followed from the triples that left the input would cost more than a rebuild.
     #[error("so much depends on the deleted triples that it is cheaper to build the closure anew")]
     NeedsRebuild,
+    /// A rule has met a literal that is too costly to compute with. Trying again will not help.
+    #[error(transparent)]
+    OverLimit(tessera_expression::OverLimit),
     /// A link to another process broke, or a check inside the engine failed.
     #[error("a worker stopped: {0}")]
     Stopped(String),

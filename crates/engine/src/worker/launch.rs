@@ -148,6 +148,8 @@ fn spawn<'scope>(
 fn cause(payload: Box<dyn Any + Send>) -> Option<Error> {
     if payload.is::<Abandoned>() {
         return None;
+    } else if let Some(limit) = payload.downcast_ref::<tessera_expression::OverLimit>() {
+        return Some(Error::OverLimit(limit.clone()));
     }
     Some(match payload.downcast::<tessera_store::Error>() {
         Ok(error) => Error::Store(*error),

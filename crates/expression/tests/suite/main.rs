@@ -26,5 +26,5 @@ fn formula(text: &str) -> Formula {
 
 /// The value of an expression without variables.
 fn constant(text: &str) -> Option<Value<'static>> {
-    formula(text).evaluate(&[]).map(Value::into_owned)
+    formula(text).evaluate(&[]).unwrap().map(Value::into_owned)
 }

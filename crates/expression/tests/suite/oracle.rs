@@ -74,7 +74,7 @@ fn nothing_panics_or_hangs_at_the_ends_of_a_datatype() {
     let written = |value: Option<Value>| (Rank::of(value.as_ref()), value.map(|it| it.to_text()));
     for formula in expressions().map(|text| formula(&text)) {
         for (a, b) in values.iter().flat_map(|a| values.iter().map(move |b| (a, b))) {
-            written(formula.evaluate(&[a.clone(), b.clone()]));
+            written(formula.evaluate(&[a.clone(), b.clone()]).unwrap());
         }
     }
     for value in values.iter().flatten() {
@@ -102,7 +102,7 @@ fn every_function_agrees_with_oxigraph() {
             let text_of = |name: &String| if name == "a" { &a } else { &b };
             let row: Vec<_> =
                 formula.variables().iter().map(|name| Some(Value::parse(text_of(name).as_bytes()))).collect();
-            let (ours, theirs) = (formula.evaluate(&row), solution.get("result").cloned());
+            let (ours, theirs) = (formula.evaluate(&row).unwrap(), solution.get("result").cloned());
             let text = theirs.as_ref().map(Term::to_string);
             let expected = text.as_ref().map(|text| Value::parse(text.as_bytes()).interpreted());
             if ours.clone().map(Value::interpreted) == expected {

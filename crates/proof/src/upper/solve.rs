@@ -87,14 +87,16 @@ impl Join<'_, '_> {
         match element {
             Element::Atom(atom) => return self.look_up(atom, &rows, next),
             Element::Filter(condition) => {
-                let holds =
-                    self.evaluate(condition, &rows, |arguments| condition.formula.holds(arguments))?;
+                // A row that is over a limit is part of no solution, or the run would have failed.
+                let holds = self
+                    .evaluate(condition, &rows, |arguments| condition.formula.holds(arguments) == Ok(true))?;
                 let mut holds = holds.into_iter();
                 rows.retain(|_| holds.next() == Some(true));
             }
             Element::Set(variable, value) => {
-                let texts = self
-                    .evaluate(value, &rows, |arguments| Some(value.formula.evaluate(arguments)?.to_text()))?;
+                let texts = self.evaluate(value, &rows, |arguments| {
+                    Some(value.formula.evaluate(arguments).ok()??.to_text())
+                })?;
                 let mut results =
                     terms(self.upper.closure, &Vec::from_iter(texts.iter().flatten()))?.into_iter();
                 let mut results = texts.iter().map(|text| text.as_ref().and_then(|_| results.next()));

@@ -61,8 +61,8 @@ fn each_operator_agrees_with_its_filter() {
                 let test = ValueTest::new(Slot::Variable(0), operator, slot);
                 let holds = |test: ValueTest| {
                     [
-                        test.holds(left.as_bytes(), right.as_bytes()),
-                        test.holds_between(&operands[0], &operands[1]),
+                        test.holds(left.as_bytes(), right.as_bytes()).unwrap(),
+                        test.holds_between(&operands[0], &operands[1]).unwrap(),
                     ]
                 };
                 assert_eq!(test.map_or([false; 2], holds), [expected; 2], "{left} {operator:?} {right}");
@@ -77,7 +77,7 @@ fn booleans_are_ordered_and_nan_is_not() {
         let [left, right] =
             [left, right].map(|text| format!("\"{text}\"^^<http://www.w3.org/2001/XMLSchema#{datatype}>"));
         let test = ValueTest::new(Slot::Variable(0), operator, Slot::Variable(1)).unwrap();
-        test.holds(left.as_bytes(), right.as_bytes())
+        test.holds(left.as_bytes(), right.as_bytes()).unwrap()
     };
     assert!(holds("false", Operator::LessThan, "1", "boolean"));
     assert!(!holds("false", Operator::NotLessThan, "true", "boolean"));

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, ops::Range};
 
-use tessera_expression::Value;
+use tessera_expression::{OverLimit, Value};
 use tessera_rdf::{Interner, Kind};
 use tessera_store::{Entry, Id, Order, Reader, Span};
 
@@ -24,6 +24,11 @@ impl From<bool> for Outcome {
     fn from(holds: bool) -> Self {
         if holds { Self::Holds } else { Self::Fails }
     }
+}
+
+/// Stops the execution at a limit, by unwinding as the store does at a damaged block.
+pub(super) fn within_limits<T>(outcome: Result<T, OverLimit>) -> T {
+    outcome.unwrap_or_else(|limit| std::panic::resume_unwind(Box::new(limit)))
 }
 
 /// Looks up single triples for one step.
@@ -130,7 +135,7 @@ pub(super) fn evaluate<'t>(
                 id => Some(Some(Value::parse(text(id)?))),
             };
             let values: Option<Vec<_>> = evaluation.inputs.iter().map(value).collect();
-            values.map_or(Outcome::Elsewhere(here), |values| formula.holds(&values).into())
+            values.map_or(Outcome::Elsewhere(here), |values| within_limits(formula.holds(&values)).into())
         }
     }
 }
@@ -161,7 +166,7 @@ pub(super) fn make_terms<'t>(
             }
             Computation::Formula(formula) => {
                 values.splice(.., inputs.iter().map(|&input| Some(Value::parse(text(input)))));
-                formula.evaluate(&values).iter().for_each(|value| value.write(&mut result));
+                within_limits(formula.evaluate(&values)).iter().for_each(|value| value.write(&mut result));
             }
         }
         let owner = (!result.is_empty()).then(|| site.store.layout.partition_of(&result));

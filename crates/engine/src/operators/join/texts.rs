@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_rules::{Operand, Slot};
 use tessera_store::Id;
 
+use super::functions::within_limits;
 use crate::{
     dataflow::{Address, Channel, Exchange, Inbox, Item, Payload},
     operators::rows,
@@ -112,11 +113,13 @@ pub(super) fn compare<'t>(
 ) -> Option<bool> {
     let test = &comparison.tests[&rule];
     if let [Some(left), Some(right)] = comparison.sides {
-        return Some(test.holds_between(text(registers[left])?, text(registers[right])?));
+        return Some(within_limits(test.holds_between(text(registers[left])?, text(registers[right])?)));
     }
     let side = |slot: &'t Slot, register: Option<usize>| match slot {
         Slot::Constant(constant) => Some(constant.as_bytes()),
         _ => Some(&text(registers[register?])?[..]),
     };
-    Some(test.holds(side(&test.left, comparison.sides[0])?, side(&test.right, comparison.sides[1])?))
+    Some(within_limits(
+        test.holds(side(&test.left, comparison.sides[0])?, side(&test.right, comparison.sides[1])?),
+    ))
 }

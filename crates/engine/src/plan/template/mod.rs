@@ -169,7 +169,7 @@ impl Template {
                     conditions.push(Condition::Different(variable(left), variable(right)))
                 }
                 Test::Values(test) if test.variables().next().is_none() => {
-                    test.holds_for(|_| &[]).then_some(())?
+                    (test.holds_for(|_| &[]) == Ok(true)).then_some(())?
                 }
                 Test::Values(test) => {
                     let side =

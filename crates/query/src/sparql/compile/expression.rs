@@ -193,7 +193,7 @@ fn compared(expression: &Expression) -> Option<[&Variable; 2]> {
 
 /// Spares the match among `steps` that binds `variable` the keys whose kinds `test` will refuse. Ids sort by kind.
 fn skip_other_kinds(steps: &mut [Step], variable: Var, test: &Formula) {
-    let passes = |kind: &Kind| test.holds(&[Some(some_term_of(*kind))]);
+    let passes = |kind: &Kind| test.holds(&[Some(some_term_of(*kind))]) != Ok(false);
     let passing = Vec::from_iter([Kind::Iri, Kind::Blank, Kind::Literal].into_iter().filter(passes));
     let Some((&first, &last)) = passing.first().zip(passing.last()) else { return };
     // Before it is forgotten, it is another variable of the same name.

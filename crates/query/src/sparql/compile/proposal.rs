@@ -10,7 +10,7 @@ use spargebra::{
     algebra::{Expression, GraphPattern},
     term::GroundTerm,
 };
-use tessera_expression::{Context, Formula, Value, ValueRange};
+use tessera_expression::{Context, Formula, ValueRange};
 
 use super::{Compiler, Line, Vars};
 use crate::{
@@ -110,7 +110,7 @@ impl Compiler<'_> {
     fn range_of(&self, expression: &Expression) -> Option<ValueRange> {
         let context = Context { now: Some(self.now), ..Context::default() };
         let formula = Formula::compile(expression, &context).ok().filter(|it| it.variables().is_empty())?;
-        formula.evaluate(&[]).as_ref().and_then(Value::range)
+        formula.evaluate(&[]).ok()??.range()
     }
 
     /// Appends the steps that bind `target` as `proposal` allows, and then those of its `tests` that this may not satisfy.

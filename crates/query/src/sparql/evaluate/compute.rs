@@ -14,7 +14,7 @@ use crate::{
 impl Evaluator<'_> {
     pub(super) fn filter(&self, test: &Computation, mut rows: Vec<Row>) -> Result<Vec<Row>> {
         let mut verdicts =
-            self.compute(test, &rows, |arguments| Ok(test.formula.holds(arguments)))?.into_iter();
+            self.compute(test, &rows, |arguments| Ok(test.formula.holds(arguments)?))?.into_iter();
         rows.retain(|_| verdicts.next() == Some(true));
         Ok(rows)
     }
@@ -22,7 +22,7 @@ impl Evaluator<'_> {
     pub(super) fn bind(&self, variable: Var, value: &Computation, mut rows: Vec<Row>) -> Result<Vec<Row>> {
         let (mut text, mut held) = (Vec::new(), self.budget.hold(0)?);
         let results = self.compute(value, &rows, |arguments| {
-            let Some(result) = value.formula.evaluate(arguments) else { return Ok(Value::Unbound) };
+            let Some(result) = value.formula.evaluate(arguments)? else { return Ok(Value::Unbound) };
             text.clear();
             result.write(&mut text);
             held.grow(text.len())?;
