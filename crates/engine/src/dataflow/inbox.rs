@@ -6,6 +6,7 @@ use std::{
     marker::PhantomData,
     path::Path,
     rc::{Rc, Weak},
+    vec,
 };
 
 use tessera_store::{Blocks, Entry};
@@ -83,42 +84,89 @@ impl<T: Payload> Delivery<T> {
     }
 }
 
-/// What one worker was sent.
+/// All that one worker was sent in one exchange. Only [ports](super::Port) read it.
 #[derive(Default)]
-pub(crate) struct Inbox(BTreeMap<(u32, Address), Vec<Delivery<()>>>);
+pub(crate) struct Inbox {
+    by_channel: BTreeMap<u32, BTreeMap<Address, Vec<Delivery<()>>>>,
+    pub(super) sums: vec::IntoIter<u64>,
+    /// The worker's own.
+    pub(super) partitions: Rc<[usize]>,
+}
 
 impl Inbox {
     pub(super) fn insert(&mut self, from: usize, message: Message, buffer: &mut SpillBuffer) {
-        self.0.entry((message.channel, message.address)).or_default().push(buffer.keep(
-            from,
-            message.items,
-            message.body,
-        ));
+        let delivery = buffer.keep(from, message.items, message.body);
+        self.by_channel
+            .entry(message.channel)
+            .or_default()
+            .entry(message.address)
+            .or_default()
+            .push(delivery);
     }
 
-    /// Takes out messages by sender, and each sender's in the order in which they were sent.
+    pub(super) fn arrivals<P>(&mut self, channel: Channel<P>) -> Arrivals<P> {
+        let by_address = self.by_channel.remove(&channel.id).unwrap_or_default();
+        Arrivals { by_address, partitions: self.partitions.clone(), payload: PhantomData }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.by_channel.is_empty()
+    }
+
     pub fn take<T>(&mut self, channel: Channel<T>, address: Address) -> Vec<Delivery<T>> {
-        let mut deliveries = self.0.remove(&(channel.id, address)).unwrap_or_default();
+        let mut arrivals = self.arrivals(channel);
+        let taken = arrivals.take(address);
+        self.by_channel.insert(channel.id, arrivals.by_address);
+        taken
+    }
+
+    pub fn take_items<T: Item>(&mut self, channel: Channel<Vec<T>>, address: Address) -> Vec<T> {
+        self.take(channel, address).into_iter().flat_map(Delivery::open).collect()
+    }
+}
+
+/// The messages that one worker was sent on one channel, in one exchange.
+pub(crate) struct Arrivals<P> {
+    by_address: BTreeMap<Address, Vec<Delivery<()>>>,
+    partitions: Rc<[usize]>,
+    payload: PhantomData<P>,
+}
+
+impl<P> Arrivals<P> {
+    /// Takes out the messages for one address: by sender, and each sender's in the order in which they were sent.
+    pub fn take(&mut self, address: Address) -> Vec<Delivery<P>> {
+        let mut deliveries = self.by_address.remove(&address).unwrap_or_default();
         deliveries.sort_by_key(|delivery| delivery.from);
         let typed =
             |Delivery { from, items, storage, .. }| Delivery { from, items, storage, payload: PhantomData };
         deliveries.into_iter().map(typed).collect()
     }
 
-    /// Takes out the items for one address, in the order of [`Inbox::take`].
-    pub fn take_items<T: Item>(&mut self, channel: Channel<Vec<T>>, address: Address) -> Vec<T> {
-        self.take(channel, address).into_iter().flat_map(Delivery::open).collect()
+    /// Takes out the messages for each of the worker's partitions, with its index.
+    pub fn by_partition(&mut self) -> impl Iterator<Item = (usize, Vec<Delivery<P>>)> {
+        let partitions = self.partitions.clone();
+        (0..partitions.len())
+            .map(move |place| (partitions[place], self.take(Address::Partition(partitions[place]))))
+    }
+}
+
+impl<T: Item> Arrivals<Vec<T>> {
+    /// Takes out the items for one address, in the order of [`Arrivals::take`].
+    pub fn take_items(&mut self, address: Address) -> Vec<T> {
+        self.take(address).into_iter().flat_map(Delivery::open).collect()
     }
 
-    /// Takes out the items for all addresses.
-    pub fn take_all<T: Item>(&mut self, channel: Channel<Vec<T>>) -> Vec<T> {
-        let addresses: Vec<_> = self.0.keys().filter(|key| key.0 == channel.id).map(|key| key.1).collect();
-        addresses.into_iter().flat_map(|address| self.take_items(channel, address)).collect()
+    /// The items for all addresses. Those for everyone come last.
+    pub fn into_items(mut self) -> Vec<T> {
+        let addresses = Vec::from_iter(self.by_address.keys().copied());
+        addresses.into_iter().flat_map(|address| self.take(address)).flat_map(Delivery::open).collect()
     }
+}
 
-    /// Takes out entries: sorted, and one for each triple, with the flags of all its copies.
-    pub fn take_entries(&mut self, channel: Channel<Vec<Entry>>, address: Address) -> Vec<Entry> {
-        let deliveries = self.take(channel, address);
+impl Arrivals<Vec<Entry>> {
+    /// Takes out the entries for one address: sorted, and one for each triple, with the flags of all its copies.
+    pub fn take_entries(&mut self, address: Address) -> Vec<Entry> {
+        let deliveries = self.take(address);
         let expected = deliveries.iter().map(|delivery| delivery.items).sum::<usize>();
         let (mut entries, mut distinct) = (Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX)), 0);
         for delivery in deliveries {
@@ -130,10 +178,5 @@ impl Inbox {
         }
         consolidate(&mut entries);
         entries
-    }
-
-    /// Whether a message waits on `channel` for any address.
-    pub fn has<T>(&self, channel: Channel<T>) -> bool {
-        self.0.keys().any(|key| key.0 == channel.id)
     }
 }

@@ -67,7 +67,12 @@ pub(crate) trait Payload: Clone + Serialize + DeserializeOwned + Send + 'static 
 }
 
 /// An element of a payload that is a list.
-pub(crate) trait Item: Copy + Serialize + DeserializeOwned + Send + 'static {
+pub(crate) trait Item: Clone + Serialize + DeserializeOwned + Send + 'static {
+    /// How much memory it points to.
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
     fn encode(items: &mut Vec<Self>) -> Vec<u8> {
         encode(items)
     }
@@ -79,7 +84,7 @@ pub(crate) trait Item: Copy + Serialize + DeserializeOwned + Send + 'static {
 
 impl<T: Item> Payload for Vec<T> {
     fn bytes(&self) -> usize {
-        size_of_val(self.as_slice())
+        size_of_val(self.as_slice()) + self.iter().map(T::heap_bytes).sum::<usize>()
     }
 
     fn items(&self) -> usize {
@@ -121,7 +126,17 @@ impl Item for u64 {}
 
 impl Item for Id {}
 
-impl<A: Item, B: Item> Item for (A, B) {}
+impl Item for Box<[u8]> {
+    fn heap_bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+impl<A: Item, B: Item> Item for (A, B) {
+    fn heap_bytes(&self) -> usize {
+        self.0.heap_bytes() + self.1.heap_bytes()
+    }
+}
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     compress(&postcard::to_stdvec(value).expect("a payload is plain data"))

@@ -1,8 +1,7 @@
 //! Moves messages between workers, and decides when an exchange is over.
 //!
-//! All workers go through the same sequence of exchanges. A simple one is a single call of one of the [`operators`]. In the
-//! others they send on several channels and then call [`Exchange::barrier`]. Either way an exchange is over once timely's
-//! frontier has passed it. The frontier cannot overtake a message, so silence proves nothing and no clock is involved.
+//! All workers go through the same sequence of exchanges, by calling the [`operators`]. An exchange is over once timely's frontier
+//! has passed it. The frontier cannot overtake a message, so silence proves nothing and no clock is involved.
 //! The [`Tally`] then confirms it independently, and also that all workers were at the same step.
 //!
 //! All the messages that one worker has for another at a time travel in one [`Envelope`]. Between processes a
@@ -16,6 +15,7 @@ mod inbox;
 mod message;
 mod operators;
 mod outbox;
+mod port;
 mod router;
 mod tally;
 mod transport;
@@ -24,6 +24,7 @@ use std::{
     cell::Cell,
     mem,
     panic::{self, Location},
+    rc::Rc,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
@@ -39,9 +40,10 @@ use self::{
     transport::{END, Envelope, Transport},
 };
 pub(crate) use self::{
-    inbox::{Delivery, Inbox},
+    inbox::{Arrivals, Delivery, Inbox},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
+    port::{Any, Port, Sum},
     router::route,
     tally::Votes,
     transport::Packet,
@@ -94,6 +96,10 @@ pub(crate) struct Exchange<'a> {
     buffer: SpillBuffer<'a>,
     /// This exchange and the next, which a faster worker may already have begun.
     open: [(Inbox, Tally); 2],
+    /// For the sums of this exchange.
+    votes: Vec<u64>,
+    /// The partitions that this worker owns.
+    partitions: Rc<[usize]>,
     pub traffic: Traffic,
 }
 
@@ -113,11 +119,12 @@ impl<'a> Exchange<'a> {
             let (outward, inward) = router::local_transports(&mut timely);
             (outward, Some(inward))
         };
+        let index = process * execution.workers + timely.index();
         Self {
             execution,
             budget,
             abandoned,
-            index: process * execution.workers + timely.index(),
+            index,
             timely,
             outward,
             inward,
@@ -128,6 +135,8 @@ impl<'a> Exchange<'a> {
             outbound_bytes: 0,
             buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
             open: Default::default(),
+            votes: Vec::new(),
+            partitions: execution.partitions_of(index).collect(),
             traffic: Traffic::default(),
         }
     }
@@ -177,7 +186,8 @@ impl<'a> Exchange<'a> {
         self.number += 1;
         self.traffic.exchanges += 1;
         self.open.swap(0, 1);
-        let (inbox, tally) = mem::take(&mut self.open[1]);
+        let (mut inbox, tally) = mem::take(&mut self.open[1]);
+        inbox.partitions = self.partitions.clone();
         let votes = tally.close(self.index, self.wave.len());
         (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}")))
     }

@@ -4,12 +4,12 @@ use std::mem;
 
 use super::{Address, Channel, Exchange, Item};
 
-/// Items on their way out through one channel. It must be flushed before the next barrier.
+/// Items on their way out through one channel. It is a [port](super::Port) of the present exchange.
 ///
 /// A list leaves when it has its share of a wave. So lists are all of one size however skewed the items are, and need
 /// neither to grow nor to be copied.
 pub(crate) struct Outbox<T> {
-    channel: Channel<Vec<T>>,
+    pub(super) channel: Channel<Vec<T>>,
     /// One list for each partition, and then one for everyone. Empty until the first item comes.
     lists: Vec<Vec<T>>,
     share: usize,
@@ -49,6 +49,11 @@ impl<T: Item> Outbox<T> {
         self.push_to(exchange, Address::Everyone, item);
     }
 
+    /// Whether anything has been pushed.
+    pub fn is_used(&self) -> bool {
+        !self.lists.is_empty()
+    }
+
     pub fn flush(&mut self, exchange: &mut Exchange) {
         (0..self.lists.len()).for_each(|list| self.send(exchange, list, 0));
     }
@@ -71,21 +76,27 @@ impl<T: Item> Outbox<T> {
 }
 
 impl Exchange<'_> {
-    /// Sends each of `items` to its partition.
-    pub fn send_each<T: Item>(
+    /// An outbox into which each of `items` has been pushed for its partition.
+    #[must_use]
+    pub fn outbox_of<T: Item>(
         &mut self,
         channel: Channel<Vec<T>>,
         items: impl IntoIterator<Item = (usize, T)>,
-    ) {
+    ) -> Outbox<T> {
         let mut outbox = Outbox::new(channel, self);
         items.into_iter().for_each(|(partition, item)| outbox.push(self, partition, item));
-        outbox.flush(self);
+        outbox
     }
 
-    /// Sends all of `items` to every worker.
-    pub fn broadcast<T: Item>(&mut self, channel: Channel<Vec<T>>, items: impl IntoIterator<Item = T>) {
+    /// Sends all of `items` to every worker. Returns the channel, which is the port that brings them.
+    pub fn broadcast<T: Item>(
+        &mut self,
+        channel: Channel<Vec<T>>,
+        items: impl IntoIterator<Item = T>,
+    ) -> Channel<Vec<T>> {
         let everyone = self.execution.owners.len();
-        self.send_each(channel, items.into_iter().map(|item| (everyone, item)));
+        self.outbox_of(channel, items.into_iter().map(|item| (everyone, item))).flush(self);
+        channel
     }
 }
 

@@ -11,43 +11,23 @@ use xxhash_rust::const_xxh32::xxh32;
 
 use super::message::{Message, Recipient};
 
-/// What a worker knows that all must know. Summed over the workers.
+/// The numbers that a worker gives to the [sums](super::Sum) of an exchange, or those sums.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Votes {
-    /// Entries that were added or amended.
-    pub changed: u64,
-    /// Links between terms that are yet to be merged.
-    pub links: u64,
-    /// Further ones, for which there was no room.
-    pub links_left: u64,
-    /// Work that was handed on or put off, and needs a further exchange.
-    pub pending: u64,
-    /// Workers that have paused in the middle of a join.
-    pub paused: u64,
-    /// Workers that have sent their quota of candidates.
-    pub floods: u64,
-    /// Texts of literals that have been requested.
-    pub texts: u64,
-    /// Workers that have no room for more rows in a join's index.
-    pub full_indexes: u64,
-    /// Triples that have lost their last graph.
+    pub sums: [u64; 7],
     pub lost: u64,
-    /// Workers that have done as much work as a join may take.
-    pub exhausted: u64,
 }
 
 impl Votes {
+    pub(super) fn of(numbers: &mut Vec<u64>) -> Self {
+        let mut votes = Self::default();
+        numbers.drain(..).enumerate().for_each(|(place, number)| votes.sums[place] = number);
+        votes
+    }
+
     fn add(&mut self, other: Self) {
-        self.changed += other.changed;
-        self.links += other.links;
-        self.links_left += other.links_left;
-        self.pending += other.pending;
-        self.paused += other.paused;
-        self.floods += other.floods;
-        self.texts += other.texts;
-        self.full_indexes += other.full_indexes;
+        self.sums.iter_mut().zip(other.sums).for_each(|(sum, more)| *sum += more);
         self.lost += other.lost;
-        self.exhausted += other.exhausted;
     }
 }
 
@@ -192,7 +172,7 @@ mod tests {
     #[test]
     fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
         let message = message(5);
-        let votes = Votes { changed: 3, ..Votes::default() };
+        let votes = Votes::of(&mut vec![3]);
         // (case, copies of the message that arrive, copies of the closing that do, the outcome)
         let cases = [
             ("all there", 1, 1, Some(votes)),

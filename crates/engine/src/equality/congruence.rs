@@ -80,7 +80,8 @@ pub(crate) fn follow(
             );
         }
         let known = links.total;
-        links.add(found, exchange);
+        let more = links.send(found, exchange);
+        exchange.complete(more);
         if links.total == known {
             return;
         }

@@ -116,9 +116,9 @@ impl Election<'_, '_> {
                 _ => others.extend(links.iter().filter(|(a, b)| a < b || is_leaf(b))),
             }
         }
-        self.declare(stars.into_iter().flat_map(outcomes));
-        let (others, mut inbox) = Links::exchange(others.into(), self.exchange);
-        (inbox.take_all(REPLACEMENTS).into_iter().collect(), others)
+        let declared = self.declare(stars.into_iter().flat_map(outcomes));
+        let (others, replacements) = Links::exchange(others.into(), declared, self.exchange);
+        (replacements.into_items().into_iter().collect(), others)
     }
 
     /// Each worker enters only its best member of a clique, so that nobody has to hold a giant one.
@@ -132,8 +132,9 @@ impl Election<'_, '_> {
             clique.iter().map(move |ballot| (ballot.member.partition(), (ballot.root, winner)))
         });
         let winners: Replacements = self.exchange.shuffle(told).into_iter().collect();
-        self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])));
-        self.exchange.receive_all().take_all(REPLACEMENTS)
+        let declared =
+            self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])));
+        self.exchange.complete(declared).into_items()
     }
 
     /// Ranks this worker's `members`, which come with their roots. Sorted by member within each partition.
@@ -160,7 +161,7 @@ impl Election<'_, '_> {
     }
 
     /// Tells those concerned who replaces each loser.
-    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) {
+    fn declare(&mut self, outcomes: impl Iterator<Item = (Ballot, Id)>) -> Outbox<(Id, Id)> {
         let mut outbox = Outbox::new(REPLACEMENTS, self.exchange);
         for (loser, winner) in outcomes {
             if loser.rank & rank::WIDELY_KNOWN == 0 {
@@ -169,7 +170,7 @@ impl Election<'_, '_> {
                 outbox.push_to_everyone(self.exchange, (loser.member, winner));
             }
         }
-        outbox.flush(self.exchange);
+        outbox
     }
 
     /// How dear it would be to replace each of `terms`, which are sorted and from one of this worker's partitions.

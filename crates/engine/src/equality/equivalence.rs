@@ -62,14 +62,14 @@ pub(crate) fn close(
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Candidates {
-    let mut links = link_new_triples(equivalences, store, exchange, work);
-    let mut inbox = exchange.receive_all();
-    let new_objects = inbox.take_all(OBJECTS);
+    let mut outboxes = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
+    let mut links = link_new_triples(equivalences, store, &mut outboxes, exchange, work);
+    let (new_objects, mut all_touched) = exchange.complete(outboxes);
 
     // Each touched term is linked to the first member of its old component.
     let mut firsts = BTreeSet::new();
     for stored in store.stored() {
-        let mut touched = inbox.take_items(TOUCHED, Address::Partition(stored.index));
+        let mut touched = all_touched.take_items(Address::Partition(stored.index));
         touched.sort_unstable();
         touched.dedup();
         let (mut reader, mut entries) = (store.reader(stored, Order::BySubject, Age::Old), Vec::new());
@@ -87,9 +87,9 @@ pub(crate) fn close(
             }
         }
     }
-    exchange.send_each(FIRSTS, firsts.into_iter().map(|first| (first.partition(), first)));
-    let (links, mut inbox) = Links::exchange(links.into(), exchange);
-    let firsts = BTreeSet::from_iter(inbox.take_all(FIRSTS));
+    let firsts = exchange.outbox_of(FIRSTS, firsts.into_iter().map(|first| (first.partition(), first)));
+    let (links, firsts) = Links::exchange(links.into(), firsts, exchange);
+    let firsts = BTreeSet::from_iter(firsts.into_items());
     let links = links.into_known(exchange);
     let roots: HashMap<Member, Member> = components::roots(links, exchange, work).into_iter().collect();
     let root = |member: Member| roots.get(&member).copied().unwrap_or(member);
@@ -97,31 +97,28 @@ pub(crate) fn close(
     let to_holders =
         |first: Member| holders(first.term, store).map(move |holder| (holder, (first, root(first))));
     let rooted = BTreeSet::from_iter(exchange.shuffle(firsts.into_iter().flat_map(to_holders)));
-    let objects = exchange.shuffle_with(|send| {
-        for new in new_objects {
-            let component = root(new.component);
-            send(Address::Partition(component.partition()), Object { component, ..new });
+    let at_roots =
+        new_objects.into_items().into_iter().map(|new| Object { component: root(new.component), ..new });
+    let mut objects = exchange.outbox_of(OBJECTS, at_roots.map(|new| (new.component.partition(), new)));
+    for stored in store.stored() {
+        let mut reader = store.reader(stored, Order::BySubject, Age::Old);
+        for &(first, component) in
+            rooted.iter().filter(|it| holders(it.0.term, store).contains(&stored.index))
+        {
+            reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
+                let old = Object { component, old_component: Some(first.term), object: entry.value() };
+                entry.is_live().then(|| objects.push(exchange, component.partition(), old));
+            });
         }
-        for stored in store.stored() {
-            let mut reader = store.reader(stored, Order::BySubject, Age::Old);
-            for &(first, component) in
-                rooted.iter().filter(|it| holders(it.0.term, store).contains(&stored.index))
-            {
-                reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
-                    let old = Object { component, old_component: Some(first.term), object: entry.value() };
-                    entry.is_live().then(|| send(Address::Partition(component.partition()), old));
-                });
-            }
-        }
-    });
-    let mut objects = objects.unwrap_or_default();
+    }
+    let mut objects = exchange.complete(objects).into_items();
     *work += objects.len() as u64;
     objects.sort_unstable();
     for component in objects.chunk_by(|a, b| a.component == b.component) {
         derive_pairs(equivalences[component[0].component.equivalence], component, derivations, exchange);
     }
-    derivations.flush(exchange);
-    Candidates::from_inbox(exchange.receive_all(), store)
+    let pairs = derivations.flush(exchange);
+    exchange.complete(pairs)
 }
 
 /// The partitions that may have triples with this subject.
@@ -130,15 +127,16 @@ fn holders(subject: Id, store: &Store) -> std::ops::Range<usize> {
     if store.is_spread(Order::BySubject, subject) { 0..store.layout.partitions } else { owner..owner + 1 }
 }
 
-/// Sends the objects that new triples bring, and the terms that they touch. Returns links with the same components.
+/// Sends the `objects` that new triples bring, and the terms that they have `touched`. Returns links with the same components.
 fn link_new_triples(
     equivalences: &[Equivalence],
     store: &Store,
+    (objects, touched): &mut (Outbox<Object>, Outbox<Member>),
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Vec<(Member, Member)> {
     let mut forest = Forest::default();
-    let (mut objects, mut touched) = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
+
     let mut bring = |member: Member, object: Id, exchange: &mut Exchange| {
         objects.push(exchange, member.partition(), Object { component: member, old_component: None, object });
         if equivalences[member.equivalence].was_closed {
@@ -162,8 +160,6 @@ fn link_new_triples(
     }
     let mut links = forest.into_roots();
     links.iter().for_each(|&(member, _)| bring(member, member.term, exchange));
-    objects.flush(exchange);
-    touched.flush(exchange);
     links.retain(|(member, root)| member != root);
     links
 }

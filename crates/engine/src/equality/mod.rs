@@ -55,9 +55,9 @@ pub(crate) fn links_in_delta(same_as: Id, store: &Store, exchange: &mut Exchange
     for stored in store.stored() {
         let (mut reader, mut span) =
             (store.reader(stored, Order::BySubject, Age::Delta), Span::predicate(same_as));
-        while !found.has_dropped_any() && reader.read(&mut span, &mut entries) {
+        while !found.has_dropped && reader.read(&mut span, &mut entries) {
             entries.iter().filter_map(|&entry| link(entry)).for_each(|link| found.push(link));
         }
     }
-    Links::exchange(found, exchange).0
+    Links::exchange(found, (), exchange).0
 }

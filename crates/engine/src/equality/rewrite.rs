@@ -8,7 +8,7 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 use super::Replacements;
 use crate::{
     algorithms::find_keys,
-    dataflow::{Address, Channel, Exchange, Inbox, Outbox},
+    dataflow::{Address, Channel, Exchange, Outbox},
     execution::Statistics,
     operators::{CandidateOutbox, Candidates},
     state::Store,
@@ -57,15 +57,15 @@ pub(super) fn rewrite(
             moved.push(rewriter.exchange, holder, new);
         });
     }
-    retired.flush(rewriter.exchange);
-    moved.flush(rewriter.exchange);
-    let mut inbox = if are_all { Inbox::default() } else { rewriter.exchange.receive_all() };
+    let mut told = (!are_all).then(|| rewriter.exchange.complete((retired, moved)));
 
     for stored in store.stored() {
-        rewriter.rewrite_partition(stored, &keys(stored.index, &hub_subjects), &mut inbox);
+        let here = Address::Partition(stored.index);
+        let by_object =
+            told.as_mut().map(|(retired, moved)| [retired, moved].map(|it| it.take_entries(here)));
+        rewriter.rewrite_partition(stored, &keys(stored.index, &hub_subjects), by_object.unwrap_or_default());
     }
-    rewriter.candidates.flush(rewriter.exchange);
-    Candidates::from_inbox(exchange.receive_all(), store)
+    rewriter.candidates.deliver(rewriter.exchange)
 }
 
 struct Rewriter<'a, 'e> {
@@ -77,11 +77,14 @@ struct Rewriter<'a, 'e> {
 }
 
 impl Rewriter<'_, '_> {
-    fn rewrite_partition(&mut self, stored: &Partition, subjects: &[Id], inbox: &mut Inbox) {
-        let address = Address::Partition(stored.index);
-        let by_object = inbox.take_entries(RETIRED, address);
+    fn rewrite_partition(
+        &mut self,
+        stored: &Partition,
+        subjects: &[Id],
+        [by_object, moved]: [Vec<Entry>; 2],
+    ) {
         by_object.iter().for_each(|&triple| self.retire(triple));
-        inbox.take_entries(MOVED, address).into_iter().for_each(|entry| self.propose(entry));
+        moved.into_iter().for_each(|entry| self.propose(entry));
 
         let replacements = self.replacements;
         let mut replace = |entry: Entry| {

@@ -69,6 +69,10 @@ const SCHEMA_ENTRY_BYTES: u64 = 256;
 const LINK_BYTES: u64 = 256;
 
 impl Execution {
+    pub(crate) fn partitions_of(&self, worker: usize) -> impl Iterator<Item = usize> {
+        (0..self.owners.len()).filter(move |&partition| self.owners[partition] == worker)
+    }
+
     /// The number of workers in all processes, leaving out the last ones if they own nothing.
     pub(crate) fn owning_workers(&self) -> usize {
         self.owners.iter().max().map_or(0, |last| last + 1)

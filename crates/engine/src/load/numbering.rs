@@ -229,31 +229,13 @@ fn position_bytes(term_count: usize) -> usize {
 
 /// The ids of `terms` that rules have made. Their owners number those that are new. Takes two exchanges.
 pub(crate) fn number_made_terms(terms: &Terms, store: &Store, exchange: &mut Exchange) -> Vec<Id> {
-    const MADE_IDS: Channel<Vec<Id>> = Channel::new("ids of made terms");
-    let (mut requests, layout) = (Outbox::new(TERMS, exchange), &store.layout);
-    let owners = Vec::from_iter(terms.iter().map(|term| request_id(term, &mut requests, layout, exchange)));
-    requests.flush(exchange);
-
-    let mut inbox = exchange.receive_all();
-    for index in store.stored().map(|stored| stored.index) {
-        for request in inbox.take(TERMS, Address::Partition(index)) {
-            let (from, mut asked) = (request.from, Terms::default());
-            request
-                .open()
-                .split_inclusive(|&it| it == b'\n')
-                .for_each(|line| asked.push(&line[..line.len() - 1]));
-            exchange.send_to_worker(
-                from,
-                MADE_IDS,
-                Address::Partition(index),
-                store.make_terms(index, &asked),
-            );
-        }
-    }
-    let mut inbox = exchange.receive_all();
-    let answers = |partition| inbox.take_items(MADE_IDS, Address::Partition(partition)).into_iter();
-    let mut answers = Vec::from_iter((0..layout.partitions).map(answers));
-    owners.into_iter().map(|owner| answers[usize::from(owner)].next().expect("an id for each term")).collect()
+    let questions = terms.iter().map(|term| (store.layout.partition_of(term), Box::from(term)));
+    let number = |partition, texts: Vec<Box<[u8]>>| {
+        let mut asked = Terms::default();
+        texts.iter().for_each(|text| asked.push(text));
+        store.make_terms(partition, &asked)
+    };
+    exchange.ask(questions, number).unwrap_or_default()
 }
 
 /// Sends `term` to its owner, and returns which partition that is.

@@ -16,7 +16,7 @@ use super::{
     components::{FoundLinks, Links},
 };
 use crate::{
-    dataflow::{Address, Channel, Exchange, Inbox, Outbox, Votes},
+    dataflow::{Address, Any, Arrivals, Channel, Exchange, Outbox},
     execution::Statistics,
     state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, UPDATES, Update, hubs},
 };
@@ -52,13 +52,12 @@ pub(crate) fn insert(
         let lists = candidates.by_partition.iter_mut().enumerate();
         let by_subject: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
-        pass.votes.pending += u64::from(any_left);
+        pass.is_pending |= any_left;
 
-        let (mut inbox, votes) = pass.finish(&mut inserted.links);
-        file(by_subject, &mut inbox, store, statistics);
-        candidates.receive(&mut inbox, store);
-        inserted.changed |= votes.changed > 0;
-        if votes.pending == 0 {
+        let outcome = pass.finish(by_subject, &mut inserted.links);
+        candidates.append(outcome.passed_on);
+        inserted.changed |= outcome.changed;
+        if !outcome.is_pending {
             return inserted;
         }
     }
@@ -78,22 +77,30 @@ pub(crate) fn amend(
     let (room, mut links) = (exchange.budget.sorted_entries, Links::default());
     loop {
         let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
-        pass.votes.exhausted = is_exhausted.into();
+        pass.is_exhausted = is_exhausted;
         let (mut by_subject, mut read) = (Vec::new(), Vec::new());
         for (place, (reader, span)) in unread.iter_mut().enumerate() {
             let mut entries = Vec::new();
             while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
                 entries.extend(read.iter().copied().map(&mut change));
             }
-            pass.votes.pending += u64::from(!span.is_empty());
+            pass.is_pending |= !span.is_empty();
             by_subject.push(pass.add(entries, place));
         }
-        let (mut inbox, votes) = pass.finish(&mut links);
-        file(by_subject, &mut inbox, store, statistics);
-        if votes.pending == 0 || votes.exhausted > 0 {
-            return votes.exhausted > 0;
+        let outcome = pass.finish(by_subject, &mut links);
+        if !outcome.is_pending || outcome.is_exhausted {
+            return outcome.is_exhausted;
         }
     }
+}
+
+/// What all workers together made of a [`Pass`].
+struct PassOutcome {
+    /// The candidates that they have handed to this one.
+    passed_on: Candidates,
+    changed: bool,
+    is_pending: bool,
+    is_exhausted: bool,
 }
 
 struct Pass<'p, 's, 'e> {
@@ -103,7 +110,10 @@ struct Pass<'p, 's, 'e> {
     updates: Outbox<Update>,
     hubs: Vec<Hub>,
     links: FoundLinks<Id>,
-    votes: Votes,
+    /// Whether this worker has added an entry, has work for a further pass, and has to give up.
+    changed: bool,
+    is_pending: bool,
+    is_exhausted: bool,
     same_as: Option<Id>,
     store: &'p mut Store<'s>,
     replicated: &'p mut Replicated,
@@ -127,7 +137,9 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
             updates: Outbox::new(UPDATES, exchange),
             hubs: Vec::new(),
             links: links.find_more(exchange),
-            votes: Votes::default(),
+            changed: false,
+            is_pending: false,
+            is_exhausted: false,
             same_as,
             store,
             replicated,
@@ -141,7 +153,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         while !withheld.is_empty() {
             let portion = withheld.take_portion(self.exchange);
             self.statistics.work += portion.entries.len() as u64;
-            self.votes.pending += 1;
+            self.is_pending = true;
             for candidate in portion.entries {
                 self.passed_on.push(self.exchange, self.store.layout.decider(candidate), candidate);
             }
@@ -163,7 +175,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
             for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
                 self.passed_on.push(self.exchange, layout.decider(entry), entry);
-                self.votes.pending += 1;
+                self.is_pending = true;
             }
         }
         drop_lower_facts(&mut entries, &self.store.partitions[place], &self.replicated.cardinalities);
@@ -174,7 +186,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
 
     /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
     fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> SortedRun {
-        self.votes.changed += entries.len() as u64;
+        self.changed |= !entries.is_empty();
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
             self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
             self.replicated.broadcast.send_changes(entries, &mut self.updates, self.exchange);
@@ -203,22 +215,25 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         });
     }
 
-    /// Ends the exchange, and takes in all that it brought but entries and candidates.
-    fn finish(mut self, links: &mut Links<Id>) -> (Inbox, Votes) {
-        for outbox in [&mut self.by_object, &mut self.by_subject, &mut self.passed_on] {
-            outbox.flush(self.exchange);
-        }
-        self.updates.flush(self.exchange);
-        self.exchange.broadcast(HUBS, self.hubs);
-        self.replicated.cardinalities.send(self.exchange, &mut self.votes);
-        links.send(self.links, self.exchange, &mut self.votes);
+    /// Trades with the other workers, and files the entries that stay here, `by_subject`, with those that come.
+    fn finish(mut self, by_subject: Vec<SortedRun>, links: &mut Links<Id>) -> PassOutcome {
+        let (exchange, Replicated { cardinalities, broadcast }) = (self.exchange, self.replicated);
+        self.passed_on.flush(exchange);
+        let entries = (self.by_object, self.by_subject, Candidates::port());
+        let news = (
+            exchange.broadcast(HUBS, self.hubs),
+            self.updates,
+            cardinalities.send(exchange),
+            links.send(self.links, exchange),
+        );
+        let votes = (Any(self.changed), Any(self.is_pending), Any(self.is_exhausted));
+        let (entries, news, (changed, is_pending, is_exhausted)) = exchange.complete((entries, news, votes));
 
-        let (mut inbox, votes) = self.exchange.barrier(self.votes);
-        hubs::receive(&mut inbox, self.store);
-        self.replicated.cardinalities.receive(&mut inbox);
-        self.statistics.work += self.replicated.broadcast.receive(&mut inbox) as u64;
-        links.receive(&mut inbox, votes);
-        (inbox, votes)
+        let ((by_object, amended, passed_on), (hubs, updates, counts_are_pending, ())) = (entries, news);
+        hubs::receive(hubs.into_items(), self.store);
+        self.statistics.work += broadcast.receive(updates.into_items()) as u64;
+        file(by_subject, [by_object, amended], self.store, self.statistics);
+        PassOutcome { passed_on, changed, is_pending: is_pending || counts_are_pending, is_exhausted }
     }
 }
 
@@ -229,12 +244,17 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 }
 
 /// Makes segments of a pass's entries.
-fn file(by_subject: Vec<SortedRun>, inbox: &mut Inbox, store: &mut Store, statistics: &mut Statistics) {
+fn file(
+    by_subject: Vec<SortedRun>,
+    mut arrivals: [Arrivals<Vec<Entry>>; 2],
+    store: &mut Store,
+    statistics: &mut Statistics,
+) {
     let (generation, retracts) = (store.generation, store.deleting_from.is_some());
     for (place, by_subject) in by_subject.into_iter().enumerate() {
         let address = Address::Partition(store.partitions[place].stored.index);
-        let [by_object, amended] = [BY_OBJECT, BY_SUBJECT].map(|channel| {
-            let entries = inbox.take_entries(channel, address);
+        let [by_object, amended] = arrivals.each_mut().map(|arrivals| {
+            let entries = arrivals.take_entries(address);
             statistics.work += entries.len() as u64;
             store.pack(&entries)
         });

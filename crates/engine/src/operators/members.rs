@@ -11,9 +11,8 @@ use tessera_store::Id;
 use super::rows;
 use crate::{
     algorithms::sort_by_bits,
-    dataflow::{Address, Channel, Delivery, Exchange, Inbox, Item, Outbox, Payload},
+    dataflow::{Channel, Delivery, Exchange, Item, Outbox, Payload, Port},
     plan::Reduction,
-    state::Store,
 };
 
 const MEMBERS: Channel<Vec<u128>> = Channel::new("members of groups");
@@ -51,7 +50,7 @@ fn place(cells: &[u128], seed: u64, places: usize) -> usize {
     ((u128::from(mix(hash, seed)) * places as u128) >> 64) as usize
 }
 
-/// Members on their way out. It must be flushed before each barrier.
+/// Members on their way out.
 pub(crate) struct MemberOutbox {
     repeating: Outbox<u128>,
     cells: Vec<u128>,
@@ -93,9 +92,18 @@ impl MemberOutbox {
         self.counts.clear();
     }
 
-    pub fn flush(&mut self, here: &mut Members, exchange: &mut Exchange) {
+    /// Sends what is left, and returns the port that brings the members for this worker.
+    pub fn flush(
+        &mut self,
+        here: &mut Members,
+        exchange: &mut Exchange,
+    ) -> impl Port<Output = Members> + use<> {
         self.repeating.flush(exchange);
         self.keep_counts(here, exchange);
+        MEMBERS.map(|mut arrivals| Members {
+            repeating: arrivals.by_partition().flat_map(|(_, messages)| messages).collect(),
+            counted: Vec::new(),
+        })
     }
 }
 
@@ -107,11 +115,6 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    pub fn receive(&mut self, inbox: &mut Inbox, store: &Store) {
-        let own = store.stored().flat_map(|stored| inbox.take(MEMBERS, Address::Partition(stored.index)));
-        self.repeating.extend(own);
-    }
-
     pub fn append(&mut self, mut other: Self) {
         self.repeating.append(&mut other.repeating);
         self.counted.append(&mut other.counted);

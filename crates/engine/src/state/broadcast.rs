@@ -16,7 +16,7 @@ use tessera_store::{Births, Entry, Id, Order, Partition, Span};
 use super::{cardinalities::Cardinalities, store::Store};
 use crate::{
     algorithms::{consolidate, for_each_key},
-    dataflow::{Address, Channel, Exchange, Inbox, Item, Outbox},
+    dataflow::{Channel, Exchange, Item, Outbox},
     execution::Execution,
 };
 
@@ -195,8 +195,7 @@ impl Broadcast {
                 Some(hubs) => self.send_hubs(table, hubs, store, &mut outbox, exchange),
             }
         }
-        outbox.flush(exchange);
-        if any { self.receive(&mut exchange.receive_all()) } else { 0 }
+        if any { self.receive(exchange.complete(outbox).into_items()) } else { 0 }
     }
 
     /// Returns the new hubs of both kinds, and the new hub subjects.
@@ -312,8 +311,7 @@ impl Broadcast {
     }
 
     /// Takes in the updates that an exchange brought, and returns their number.
-    pub fn receive(&mut self, inbox: &mut Inbox) -> usize {
-        let mut updates = inbox.take_items(UPDATES, Address::Everyone);
+    pub fn receive(&mut self, mut updates: Vec<Update>) -> usize {
         updates.sort_unstable();
         let group = |update: &Update| match *update {
             Update::Change { table, entry, .. } => Some((table, entry.key())),

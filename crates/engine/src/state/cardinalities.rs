@@ -10,7 +10,7 @@ use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 use tessera_store::{Id, Partition, Span};
 
-use crate::dataflow::{Address, Channel, Exchange, Inbox, Item, Votes};
+use crate::dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Port};
 
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
 const DIRECT_COUNTS_MAX: usize = 1 << 16;
@@ -66,11 +66,8 @@ impl Cardinalities {
             }
         }
         loop {
-            let mut votes = Votes::default();
-            cardinalities.send(exchange, &mut votes);
-            let (mut inbox, votes) = exchange.barrier(votes);
-            cardinalities.receive(&mut inbox);
-            if votes.pending == 0 {
+            let counts = cardinalities.send(exchange);
+            if !exchange.complete(counts) {
                 return cardinalities;
             }
         }
@@ -115,20 +112,24 @@ impl Cardinalities {
         self.counted.entry(predicate).or_default().delta += entries as u64;
     }
 
-    /// Votes for a further exchange if the counts need one to reach everyone.
-    pub fn send(&mut self, exchange: &mut Exchange, votes: &mut Votes) {
-        exchange.broadcast(COUNTS, mem::take(&mut self.added_up));
+    /// Sends what this worker has counted. The port takes in the counts of all workers, and brings whether they need a further
+    /// exchange to reach everyone.
+    pub fn send(&mut self, exchange: &mut Exchange) -> impl Port<Output = bool> + use<'_> {
         let (counted, partitions) = (mem::take(&mut self.counted), exchange.execution.owners.len());
-        if counted.len() * exchange.execution.owning_workers() <= DIRECT_COUNTS_MAX {
-            exchange.broadcast(COUNTS, counted);
-        } else {
-            votes.pending += 1;
-            exchange.send_each(COUNTS, counted.into_iter().map(|row| (row.0.partition() % partitions, row)));
+        let are_many = counted.len() * exchange.execution.owning_workers() > DIRECT_COUNTS_MAX;
+        let mut outbox = Outbox::new(COUNTS, exchange);
+        mem::take(&mut self.added_up).into_iter().for_each(|count| outbox.push_to_everyone(exchange, count));
+        for count @ (predicate, _) in counted {
+            match are_many {
+                true => outbox.push(exchange, predicate.partition() % partitions, count),
+                false => outbox.push_to_everyone(exchange, count),
+            }
         }
+        (outbox.map(|counts| self.receive(counts)), Any(are_many)).map(|((), is_pending)| is_pending)
     }
 
-    pub fn receive(&mut self, inbox: &mut Inbox) {
-        for (predicate, more) in inbox.take_items(COUNTS, Address::Everyone) {
+    fn receive(&mut self, mut counts: Arrivals<Vec<(Id, Count)>>) {
+        for (predicate, more) in counts.take_items(Address::Everyone) {
             let count = self.by_predicate.entry(predicate).or_default();
             if count.all() == 0 {
                 self.terms.insert(predicate.helper_argument().map_or(predicate, |(_, argument)| argument));
@@ -139,7 +140,7 @@ impl Cardinalities {
             count.add(more);
             self.total.add(more);
         }
-        for (predicate, more) in inbox.take_all(COUNTS) {
+        for (predicate, more) in counts.into_items() {
             self.added_up.entry(predicate).or_default().add(more);
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id};
 
 use super::store::Store;
-use crate::dataflow::{Address, Channel, Inbox, Item};
+use crate::dataflow::{Channel, Item};
 
 /// An object becomes a hub when its entries alone would add a quarter to its owner's share of the delta.
 const OBJECT_SHARE_OF_PARTITION: usize = 4;
@@ -69,9 +69,9 @@ pub(crate) fn declare_subjects(candidates: &[Entry], store: &mut Store, declared
 
 /// Enters the hubs of one pass in the layout. They all get the same date (see [`Layout`](tessera_store::Layout)),
 /// whoever declared them.
-pub(crate) fn receive(inbox: &mut Inbox, store: &mut Store) {
+pub(crate) fn receive(hubs: Vec<Hub>, store: &mut Store) {
     let date = store.layout.hubs.len();
-    for hub in inbox.take_items(HUBS, Address::Everyone) {
+    for hub in hubs {
         match hub {
             Hub::Subject(subject) => store.layout.hub_subjects.insert(subject, date),
             Hub::Object(object) => {

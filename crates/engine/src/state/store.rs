@@ -142,7 +142,7 @@ impl<'a> Store<'a> {
     /// The partitions of `worker`, as the execution starts with them.
     pub fn open(execution: &'a Execution, worker: usize, host: &dyn Host) -> Result<Self, Error> {
         let mut partitions = Vec::new();
-        for index in (0..execution.owners.len()).filter(|&index| execution.owners[index] == worker) {
+        for index in execution.partitions_of(worker) {
             let mut segments = host.segments(index).map_err(Error::Host)?;
             if execution.start.generation == 0 {
                 segments =

@@ -16,7 +16,7 @@ pub use self::{
     solo::StoredClosure,
 };
 use crate::{
-    dataflow::Exchange,
+    dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
     maintain::{Context, Deletion, Retirements, Upper},
@@ -230,7 +230,7 @@ impl<'a> Worker<'a> {
             }
             self.upper = progress;
             // The last steps may have had nothing to exchange, and no worker may be a whole round ahead of another.
-            self.exchange.receive_all();
+            self.exchange.complete(());
         }
         self.end_round(false)
     }
@@ -274,7 +274,7 @@ impl<'a> Worker<'a> {
         let triples = self.replicated.cardinalities.total.all();
         if fixpoint && triples > 2 * self.first_triples {
             let work = self.earlier_work + self.statistics.work + self.statistics.derived;
-            let all: u64 = self.exchange.all_gather([work]).into_iter().sum();
+            let all = self.exchange.complete(Sum(work));
             self.store.work_per_triple = all / (triples - self.first_triples + FIXED_COST_TRIPLES);
         }
         // An execution with more memory would take the schema triples in this delta for rows that are settled.

@@ -14,7 +14,7 @@ use super::{
     triples::Triples,
 };
 use crate::{
-    dataflow::{Outbox, Votes},
+    dataflow::{Any, Outbox},
     equality::for_each_live,
     state::Store,
 };
@@ -60,8 +60,7 @@ pub(super) fn dissolve(
             }
         }
     }
-    outbox.flush(exchange);
-    retirements.receive(exchange.receive_all(), worker);
+    retirements.receive(exchange.complete(outbox), worker);
 }
 
 /// Those of the `spared` triples that had a clique among their terms `before` the deletion, if any did.
@@ -75,20 +74,18 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
         terms.into_iter().map(record).collect()
     })?;
 
-    let (mut outbox, mut votes) = (Outbox::new(UNSPARED, exchange), Votes::default());
+    let mut outbox = Outbox::new(UNSPARED, exchange);
     for (mut spared, representatives) in spared.readers().zip(representatives) {
         let mut readers = [(); 3].map(|()| representatives.stored_reader(Order::BySubject));
         spared.for_each(Span::ALL, |triple| {
             let mut terms = terms::of(triple).into_iter().zip(&mut readers);
             if terms.any(|(term, reader)| reader.get(record(term)).is_some()) {
-                votes.changed += 1;
                 outbox.push(exchange, representatives.index, triple.bare());
             }
         });
     }
-    outbox.flush(exchange);
-    let (inbox, votes) = exchange.barrier(votes);
+    let (any, unspared) = exchange.complete((Any(outbox.is_used()), outbox));
     let mut retirements = Retirements::none(worker.store);
-    retirements.receive(inbox, worker);
-    (votes.changed > 0).then_some(retirements)
+    retirements.receive(unspared, worker);
+    any.then_some(retirements)
 }

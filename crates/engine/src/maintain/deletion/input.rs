@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     algorithms::for_each_key,
-    dataflow::{Address, Channel, Delivery, Exchange, Inbox, Outbox},
+    dataflow::{Address, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Execution,
     load::{Numbered, assert_triple, for_each_numbered},
     operators::{CandidateOutbox, Candidates},
@@ -36,10 +36,10 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
             as_stored.push(exchange, store.layout.decider(stored), stored);
         }
     });
-    as_written.flush(exchange);
-    as_stored.flush(exchange);
+    let (lost, unspared) = exchange.complete((as_written, as_stored));
     let mut retirements = Retirements::none(store);
-    retirements.receive(exchange.receive_all(), worker);
+    retirements.receive(unspared, worker);
+    retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
     retirements
 }
 
@@ -47,7 +47,7 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
 pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candidates, worker: &mut Context) {
     let Context { store, exchange, statistics, .. } = worker;
     let mut inbox = find_subjects(retired, before, exchange);
-    let everywhere = inbox.take_items(SUBJECTS, Address::Everyone);
+    let everywhere = inbox.take_items(Address::Everyone);
     let of_partition = |(stored, since): (&Partition, &Partition)| {
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
         let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
@@ -83,12 +83,11 @@ pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candi
     let triples = Vec::from_iter(triples.iter().map(|runs| &runs[..]));
     let mut outbox = CandidateOutbox::new(&store.layout, exchange);
     with_representatives(&triples, store, exchange, |it, exchange| assert_triple(it, &mut outbox, exchange));
-    outbox.flush(exchange);
-    candidates.receive(&mut exchange.receive_all(), store);
+    candidates.append(outbox.deliver(exchange));
 }
 
 /// Sends the subjects of the retired triples, and the aliases that they had, to the partitions that hold their triples.
-fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Inbox {
+fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Arrivals<Vec<Id>> {
     let mut outbox = Outbox::new(SUBJECTS, exchange);
     let mut send = |term: Id, order, exchange: &mut Exchange| match before.is_spread(order, term) {
         true => outbox.push_to_everyone(exchange, term),
@@ -100,10 +99,10 @@ fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> 
             send(entry.key(), Order::ByObject, exchange);
         }
     });
-    outbox.flush(exchange);
-    let mut inbox = exchange.receive_all();
+    let mut inbox = exchange.complete(outbox);
+    let mut outbox = Outbox::new(SUBJECTS, exchange);
 
-    let everywhere = inbox.take_items(SUBJECTS, Address::Everyone);
+    let everywhere = inbox.take_items(Address::Everyone);
     let mut send = |term: Id| match before.is_spread(Order::BySubject, term) {
         true => outbox.push_to_everyone(exchange, term),
         false => outbox.push(exchange, term.partition(), term),
@@ -125,18 +124,17 @@ fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> 
             );
         }
     }
-    outbox.flush(exchange);
-    exchange.receive_all()
+    exchange.complete(outbox)
 }
 
 /// Those for one partition and those for all, in sorted portions that fit the memory. A term may be in several.
 fn take_subjects(
-    inbox: &mut Inbox,
+    inbox: &mut Arrivals<Vec<Id>>,
     stored: &Partition,
     everywhere: &[Id],
     execution: &Execution,
 ) -> impl Iterator<Item = Vec<Id>> + use<> {
-    let own = inbox.take(SUBJECTS, Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
+    let own = inbox.take(Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
     let (mut all, room) =
         (Vec::from(everywhere).into_iter().chain(own), execution.budget().sorted_entries.max(2));
     std::iter::from_fn(move || {

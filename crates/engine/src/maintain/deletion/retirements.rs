@@ -4,9 +4,9 @@ use tessera_store::{Entry, Flags};
 
 use super::{allowance::Allowance, context::Context, triples::Triples};
 use crate::{
-    dataflow::{Address, Channel, Inbox},
+    dataflow::{Arrivals, Channel},
     execution::Error,
-    operators::{Waiting, amend},
+    operators::amend,
     state::Store,
 };
 
@@ -27,16 +27,9 @@ impl Retirements {
         self.0.extend(stored);
     }
 
-    /// Adds those that an exchange brought.
-    pub(super) fn receive(&mut self, mut inbox: Inbox, worker: &mut Context) {
-        let [unspared, lost] = [UNSPARED, LOST].map(|channel| {
-            let at = |index| Waiting::from(inbox.take(channel, Address::Partition(index)));
-            Vec::from_iter(worker.store.stored().map(|stored| stored.index).map(at))
-        });
-        self.add([
-            Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry)),
-            Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED))),
-        ]);
+    /// Adds the `unspared` triples that an exchange brought.
+    pub(super) fn receive(&mut self, unspared: Arrivals<Vec<Entry>>, worker: &mut Context) {
+        self.add([Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry))]);
     }
 
     /// Adds them to the delta, unless they are more than the `allowance` is enough for.

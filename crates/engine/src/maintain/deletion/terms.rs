@@ -3,7 +3,7 @@
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use crate::{
-    dataflow::{Address, Channel, Exchange, Outbox, Votes},
+    dataflow::{Address, Any, Channel, Exchange, Outbox},
     load::{ALIASES, Received},
     state::Store,
 };
@@ -25,13 +25,13 @@ pub(super) fn ask<'r>(
     exchange: &mut Exchange,
     answer: impl Fn(&Partition, Vec<Id>) -> Vec<Entry>,
 ) -> Option<Vec<Partition>> {
-    let (mut questions, mut votes) = (Outbox::new(QUESTIONS, exchange), Votes::default());
+    let (mut questions, mut any) = (Outbox::new(QUESTIONS, exchange), false);
     let (mut entries, mut terms) = (Vec::new(), Vec::new());
     for (stored, mut reader) in store.stored().zip(triples) {
         let (mut span, mut is_last) = (Span::ALL, false);
         while !is_last {
             is_last = !reader.read(&mut span, &mut entries);
-            votes.pending += entries.len() as u64;
+            any |= !entries.is_empty();
             let all = entries.iter().copied().flat_map(of);
             terms.extend(all.filter(|term| term.is_resource()));
             if is_last || size_of_val(&terms[..]) >= exchange.budget.wave_bytes {
@@ -43,13 +43,12 @@ pub(super) fn ask<'r>(
             }
         }
     }
-    questions.flush(exchange);
-    let (mut inbox, votes) = exchange.barrier(votes);
-    (votes.pending > 0).then_some(())?;
+    let (mut questions, any) = exchange.complete((questions, Any(any)));
+    any.then_some(())?;
 
     let mut answers = Outbox::new(ALIASES, exchange);
     for stored in store.stored() {
-        for message in inbox.take(QUESTIONS, Address::Partition(stored.index)) {
+        for message in questions.take(Address::Partition(stored.index)) {
             for questions in message.open().chunk_by(|a, b| a.1 == b.1) {
                 let entries = answer(stored, questions.iter().map(|&(term, _)| term).collect());
                 entries.into_iter().for_each(|entry| answers.push(exchange, questions[0].1 as usize, entry));

@@ -6,7 +6,7 @@ use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, Span};
 
 use super::context::Context;
 use crate::{
-    dataflow::Exchange,
+    dataflow::{Arrivals, Exchange},
     operators::Waiting,
     state::{Cardinalities, Store, keep_briefly, made_in},
 };
@@ -40,11 +40,12 @@ impl Triples {
 
     /// What `keep` makes of the entries that are stored for the triples that wait at each partition.
     pub(super) fn stored(
-        waiting: impl IntoIterator<Item = Waiting>,
+        mut arrivals: Arrivals<Vec<Entry>>,
         worker: &mut Context,
         keep: impl Fn(Entry) -> Option<Entry>,
     ) -> Self {
         let mut triples = Self::none(worker.store);
+        let waiting = arrivals.by_partition().map(|(_, messages)| Waiting::from(messages));
         for_each_portion(waiting, worker, |place, entries, store| {
             let kept = Vec::from_iter(find(&entries, &store.partitions[place].stored).filter_map(&keep));
             triples.push(place, SortedRun::of_sorted(&kept), store);

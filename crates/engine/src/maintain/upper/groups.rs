@@ -9,7 +9,7 @@
 use std::{fmt::Write, mem, sync::Arc};
 
 use hashbrown::HashMap;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tessera_expression::{Accumulator, Aggregate, Value};
 use tessera_rdf::{Interner, Kind};
 use tessera_store::{Entry, Flags, Id, Order, Segment, SortedRun, Span};
@@ -17,7 +17,7 @@ use tessera_store::{Entry, Flags, Id, Order, Segment, SortedRun, Span};
 use super::State;
 use crate::{
     algorithms::for_each_key,
-    dataflow::{Address, Channel, Delivery, Payload},
+    dataflow::{Any, Item},
     load::number_made_terms,
     maintain::deletion::{Context, Triples},
     operators::{Candidates, MemberCount, Members, fetch_texts},
@@ -64,15 +64,9 @@ struct Departure {
     times: u64,
 }
 
-/// For the owner of these keys.
-#[derive(Clone, Serialize, Deserialize)]
-struct ByKey<T>(Vec<(Id, T)>);
+impl Item for GroupState {}
 
-impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> Payload for ByKey<T> {
-    fn bytes(&self) -> usize {
-        size_of_val(&self.0[..])
-    }
-}
+impl Item for Departure {}
 
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) {
@@ -98,7 +92,7 @@ impl State {
         let mut keys = Vec::from_iter(arrivals.iter().map(|it| it.0).chain(departures.iter().map(|it| it.0)));
         keys.sort_unstable_by_key(|&key| (key.partition(), key));
         keys.dedup();
-        if worker.exchange.all_gather([keys.len() as u64]).iter().all(|&keys| keys == 0) {
+        if !worker.exchange.complete(Any(!keys.is_empty())) {
             return;
         }
         let mut tallies = read_tallies(&keys, groups, worker);
@@ -215,20 +209,8 @@ fn for_each_value(
 }
 
 /// Sends each of `items` to the owner of its key, and returns those that have come here.
-fn to_owners<T>(items: Vec<(Id, T)>, worker: &mut Context) -> Vec<(Id, T)>
-where
-    ByKey<T>: Payload,
-{
-    let (channel, exchange) = (Channel::<ByKey<T>>::new("parts of groups"), &mut *worker.exchange);
-    let mut lists = Vec::from_iter((0..worker.store.layout.partitions).map(|_| Vec::new()));
-    items.into_iter().for_each(|item| lists[item.0.partition()].push(item));
-    for (partition, list) in lists.into_iter().enumerate().filter(|(_, list)| !list.is_empty()) {
-        exchange.send(channel, Address::Partition(partition), ByKey(list));
-    }
-    let mut inbox = exchange.receive_all();
-    let deliveries =
-        worker.store.stored().flat_map(|stored| inbox.take(channel, Address::Partition(stored.index)));
-    deliveries.map(Delivery::open).flat_map(|list| list.0).collect()
+fn to_owners<T: Item>(items: Vec<(Id, T)>, worker: &mut Context) -> Vec<(Id, T)> {
+    worker.exchange.shuffle(items.into_iter().map(|item| (item.0.partition(), item)))
 }
 
 /// The live triples of `relation` under this worker's `keys`, which are sorted within each partition. They have no flags.

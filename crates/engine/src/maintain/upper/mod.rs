@@ -224,8 +224,7 @@ impl State {
     ) -> bool {
         let mut outbox = CandidateOutbox::new(&worker.store.layout, worker.exchange);
         propose(&worker.store.partitions, &mut |candidate| outbox.push(worker.exchange, candidate));
-        outbox.flush(worker.exchange);
-        self.file(Candidates::from_inbox(worker.exchange.receive_all(), worker.store), worker)
+        self.file(outbox.deliver(worker.exchange), worker)
     }
 
     /// Retires all that the layer has.

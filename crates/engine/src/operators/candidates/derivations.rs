@@ -2,9 +2,9 @@
 
 use tessera_store::{Entry, Id};
 
-use super::{outbox::CandidateOutbox, products::ProductOutbox};
+use super::{Candidates, outbox::CandidateOutbox, products::ProductOutbox};
 use crate::{
-    dataflow::Exchange,
+    dataflow::{Exchange, Port},
     execution::{Host, Statistics},
     state::Store,
 };
@@ -38,7 +38,6 @@ impl SentFilter {
     }
 }
 
-/// It must be flushed before each barrier.
 pub(crate) struct Derivations<'a> {
     host: &'a dyn Host,
     sent: &'a mut SentFilter,
@@ -132,10 +131,12 @@ impl<'a> Derivations<'a> {
         self.unfiltered.drain(..).take(admitted).for_each(|candidate| self.triples.push(exchange, candidate));
     }
 
-    pub fn flush(&mut self, exchange: &mut Exchange) {
+    /// Sends all that has been derived, and returns the port that brings it.
+    pub fn flush(&mut self, exchange: &mut Exchange) -> impl Port<Output = Candidates> + use<> {
         self.filter(exchange);
         self.triples.flush(exchange);
         self.products.flush(exchange);
+        Candidates::port()
     }
 
     pub fn report(self, statistics: &mut Statistics) {

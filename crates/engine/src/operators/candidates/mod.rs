@@ -20,7 +20,7 @@ pub(crate) use self::{
 use super::members::Members;
 use crate::{
     algorithms::UNCONSOLIDATED_ENTRIES_MAX,
-    dataflow::{Address, Delivery, Exchange, Inbox},
+    dataflow::{Address, Delivery, Exchange, Inbox, Port},
     state::Store,
 };
 
@@ -48,32 +48,38 @@ pub(crate) struct Portion {
 }
 
 impl Candidates {
-    /// Those that one exchange brought.
-    pub fn from_inbox(mut inbox: Inbox, store: &Store) -> Self {
-        let by_partition = store.stored().map(|_| Waiting::default()).collect();
-        let mut candidates = Self { by_partition, withheld: Waiting::default(), members: Members::default() };
-        candidates.receive(&mut inbox, store);
-        candidates
+    /// The port for all the candidates that are sent in an exchange.
+    pub fn port() -> impl Port<Output = Self> {
+        (CANDIDATES, PRODUCTS).map(|(mut triples, mut products)| {
+            let withheld = triples.take(Address::Everyone).into();
+            let both = triples.by_partition().zip(products.by_partition());
+            let by_partition =
+                both.map(|((_, triples), (_, products))| Waiting { triples, products }).collect();
+            Self { by_partition, withheld, members: Members::default() }
+        })
     }
 
-    pub fn receive(&mut self, inbox: &mut Inbox, store: &Store) {
-        if inbox.has(CANDIDATES) || inbox.has(PRODUCTS) {
-            for (waiting, stored) in self.by_partition.iter_mut().zip(store.stored()) {
-                waiting.triples.extend(inbox.take(CANDIDATES, Address::Partition(stored.index)));
-                waiting.products.extend(inbox.take(PRODUCTS, Address::Partition(stored.index)));
-            }
-            self.withheld.triples.extend(inbox.take(CANDIDATES, Address::Everyone));
-        }
+    pub fn none(store: &Store) -> Self {
+        let by_partition = store.stored().map(|_| Waiting::default()).collect();
+        Self { by_partition, withheld: Waiting::default(), members: Members::default() }
+    }
+
+    pub fn from_inbox(mut inbox: Inbox, _: &Store) -> Self {
+        Self::port().receive(&mut inbox)
     }
 
     pub fn with(mut self, other: Self) -> Self {
+        self.append(other);
+        self
+    }
+
+    pub fn append(&mut self, other: Self) {
         let own = self.by_partition.iter_mut().chain([&mut self.withheld]);
         for (own, other) in own.zip(other.by_partition.into_iter().chain([other.withheld])) {
             own.triples.extend(other.triples);
             own.products.extend(other.products);
         }
         self.members.append(other.members);
-        self
     }
 
     /// Drops the duplicates among derived candidates, and the known triples unless it `keeps_known`. Returns how many are left.

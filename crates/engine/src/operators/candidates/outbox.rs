@@ -8,6 +8,7 @@ use std::mem;
 
 use tessera_store::{Entry, Id, Layout};
 
+use super::Candidates;
 use crate::dataflow::{Address, Channel, Exchange, Outbox};
 
 /// A sender gives a partition at most this many times the mean, beyond a first allowance.
@@ -18,7 +19,7 @@ const SENDERS_TO_DECLARE: usize = 8;
 /// For the deciding partition. Those that a worker withholds it sends to itself, addressed to everyone.
 pub(crate) const CANDIDATES: Channel<Vec<Entry>> = Channel::new("candidates");
 
-/// Candidates on their way out. It must be flushed before the next barrier.
+/// Candidates on their way out.
 pub(crate) struct CandidateOutbox<'a> {
     layout: &'a Layout,
     /// Whether a partition owns a hub subject.
@@ -86,6 +87,13 @@ impl<'a> CandidateOutbox<'a> {
             |&subject: &Id| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject);
         let lie_together = || objects.iter().all(|object| object.partition() == objects[0].partition());
         !self.layout.hub_subjects.is_empty() && (subjects.iter().any(is_hub) || lie_together())
+    }
+
+    /// Sends what is left, and returns the candidates that all workers have for this one.
+    #[track_caller]
+    pub fn deliver(mut self, exchange: &mut Exchange) -> Candidates {
+        self.flush(exchange);
+        exchange.complete(Candidates::port())
     }
 
     pub fn flush(&mut self, exchange: &mut Exchange) {

@@ -46,7 +46,6 @@ impl Payload for Products {
     }
 }
 
-/// It must be flushed before the next barrier.
 pub(super) struct ProductOutbox {
     rows: RowOutbox<'static, Flags>,
     /// For each partition, how many triples its rows stand for.

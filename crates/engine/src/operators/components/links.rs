@@ -7,13 +7,13 @@ use std::hash::Hash;
 
 use tessera_store::Id;
 
-use crate::dataflow::{Address, Channel, Exchange, Inbox, Item, Outbox, Votes};
+use crate::dataflow::{Address, Any, Channel, Exchange, Item, Outbox, Port, Sum};
 
 /// A vertex with more links than this from one worker would flood its owner.
 const DEGREE_MAX: usize = 1024;
 
 /// What links connect.
-pub(crate) trait Vertex: Item + Ord + Hash {
+pub(crate) trait Vertex: Item + Copy + Ord + Hash {
     /// The term whose partition owns it.
     fn term(self) -> Id;
 
@@ -30,15 +30,11 @@ impl Vertex for Id {
 
 pub(crate) type Link<V> = (V, V);
 
-const fn channel<V>() -> Channel<Vec<Link<V>>> {
-    Channel::new("links")
-}
-
 /// The links that one worker has found for the next exchange.
 pub(crate) struct FoundLinks<V> {
     links: Vec<Link<V>>,
     room: usize,
-    dropped: u64,
+    pub has_dropped: bool,
 }
 
 impl<V> FoundLinks<V> {
@@ -46,12 +42,8 @@ impl<V> FoundLinks<V> {
         if self.links.len() < self.room {
             self.links.push(link);
         } else {
-            self.dropped += 1;
+            self.has_dropped = true;
         }
-    }
-
-    pub fn has_dropped_any(&self) -> bool {
-        self.dropped > 0
     }
 }
 
@@ -84,17 +76,25 @@ impl<V> Default for Links<V> {
 impl<V: Vertex> Links<V> {
     /// Room for as many more as this worker may send.
     pub fn find_more(&self, exchange: &Exchange) -> FoundLinks<V> {
-        FoundLinks { links: Vec::new(), room: exchange.budget.links.saturating_sub(self.sent), dropped: 0 }
+        FoundLinks {
+            links: Vec::new(),
+            room: exchange.budget.links.saturating_sub(self.sent),
+            has_dropped: false,
+        }
     }
 
-    pub fn send(&mut self, found: FoundLinks<V>, exchange: &mut Exchange, votes: &mut Votes) {
+    /// Sends the links that this worker has `found`. The port adds those that arrive.
+    pub fn send(
+        &mut self,
+        found: FoundLinks<V>,
+        exchange: &mut Exchange,
+    ) -> impl Port<Output = ()> + use<'_, V> {
         let links = without_hubs(found.links);
-        votes.links += links.len() as u64;
-        votes.links_left += found.dropped;
+        let (count, dropped) = (Sum(links.len() as u64), Any(found.has_dropped));
         self.sent += links.len();
         let seem_few =
             self.sent <= exchange.execution.tuning.shared_links_max / exchange.execution.owning_workers();
-        let mut outbox = Outbox::new(channel(), exchange);
+        let mut outbox = Outbox::new(const { Channel::new("links") }, exchange);
         for (a, b) in links {
             outbox.push(exchange, a.partition(), (a, b));
             outbox.push(exchange, b.partition(), (b, a));
@@ -102,31 +102,21 @@ impl<V: Vertex> Links<V> {
                 outbox.push_to_everyone(exchange, (a, b));
             }
         }
-        outbox.flush(exchange);
+        (outbox, count, dropped).map(|(mut arrivals, count, dropped)| {
+            self.shared.extend(arrivals.take_items(Address::Everyone));
+            self.around.extend(arrivals.into_items());
+            self.total += count;
+            self.some_were_dropped |= dropped;
+        })
     }
 
-    /// Takes in what the exchange brought.
-    pub fn receive(&mut self, inbox: &mut Inbox, votes: Votes) {
-        self.shared.extend(inbox.take_items(channel(), Address::Everyone));
-        self.around.extend(inbox.take_all(channel()));
-        self.total += votes.links;
-        self.some_were_dropped |= votes.links_left > 0;
-    }
-
-    /// Ends an exchange with the links that this worker `found`. Also returns whatever else it brought.
-    pub fn exchange(found: FoundLinks<V>, exchange: &mut Exchange) -> (Self, Inbox) {
+    /// Trades the links that each worker has `found`, and with them whatever the `other` port brings.
+    #[track_caller]
+    pub fn exchange<P: Port>(found: FoundLinks<V>, other: P, exchange: &mut Exchange) -> (Self, P::Output) {
         let mut links = Self::default();
-        let inbox = links.add(found, exchange);
-        (links, inbox)
-    }
-
-    /// The same for further links.
-    pub fn add(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> Inbox {
-        let mut votes = Votes::default();
-        self.send(found, exchange, &mut votes);
-        let (mut inbox, votes) = exchange.barrier(votes);
-        self.receive(&mut inbox, votes);
-        inbox
+        let port = links.send(found, exchange);
+        let ((), other) = exchange.complete((port, other));
+        (links, other)
     }
 
     /// Each of this worker's vertices with each of its neighbours, in the order of the exchanges that brought them.
@@ -155,7 +145,7 @@ impl<V: Vertex> Links<V> {
 
 impl<V> From<Vec<Link<V>>> for FoundLinks<V> {
     fn from(links: Vec<Link<V>>) -> Self {
-        Self { room: links.len(), links, dropped: 0 }
+        Self { room: links.len(), links, has_dropped: false }
     }
 }
 

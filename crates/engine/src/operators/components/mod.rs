@@ -5,7 +5,7 @@
 
 mod links;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
 use crate::dataflow::Exchange;
@@ -33,12 +33,11 @@ pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &
     between.sort_unstable();
     between.dedup();
 
-    let smaller = Links::exchange(between.into(), exchange).0.into_known(exchange);
+    let smaller = Links::exchange(between.into(), (), exchange).0.into_known(exchange);
     let is_known_to_all = matches!(smaller, Known::All(_));
     let mut above: Parents<V> = roots(smaller, exchange, work).into_iter().collect();
     if !is_known_to_all {
-        above = grandparents(parents.iter().map(|(&own, &parent)| (own, parent)), &above, exchange, work)
-            .unwrap_or_default();
+        above = grandparents(parents.values().copied(), &above, exchange, work).unwrap_or_default();
     }
     parents
         .into_iter()
@@ -56,30 +55,26 @@ fn scrambled(vertex: impl Vertex) -> u64 {
 fn flatten<V: Vertex>(parents: &mut Parents<V>, exchange: &mut Exchange, work: &mut u64) {
     let mut climbing: Vec<V> =
         parents.iter().filter(|(own, parent)| own != parent).map(|(own, _)| *own).collect();
-    while let Some(above) =
-        grandparents(climbing.iter().map(|own| (*own, parents[own])), parents, exchange, work)
-    {
+    while let Some(above) = grandparents(climbing.iter().map(|own| parents[own]), parents, exchange, work) {
         climbing.retain(|own| {
             above.get(&parents[own]).map(|&grandparent| parents.insert(*own, grandparent)).is_some()
         });
     }
 }
 
-/// Takes some of this worker's vertices, each with its parent. Asks the parents' owners what those have `above` them, unless
-/// they are roots. `None` if no worker had anything to ask.
+/// Asks the owners of some `parents` what those have `above` them. The answer leaves out the roots, and is `None` if no worker asked.
 fn grandparents<V: Vertex>(
-    children: impl Iterator<Item = (V, V)>,
+    parents: impl Iterator<Item = V>,
     above: &Parents<V>,
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Option<Parents<V>> {
-    let one_child_each: HashMap<V, V> = children.map(|(child, parent)| (parent, child)).collect();
-    let asked = exchange.shuffle_if_any(one_child_each.into_iter().map(|it| (it.0.partition(), it)))?;
-    *work += asked.len() as u64;
-    let answers = asked.into_iter().filter_map(|(parent, child)| {
-        Some((child.partition(), (parent, *above.get(&parent).filter(|&&it| it != parent)?)))
-    });
-    Some(exchange.shuffle(answers).into_iter().collect())
+    let parents: HashSet<V> = parents.collect();
+    let answers = exchange.ask(parents.iter().map(|&parent| (parent.partition(), parent)), |_, asked| {
+        *work += asked.len() as u64;
+        asked.iter().map(|parent| *above.get(parent).unwrap_or(parent)).collect()
+    })?;
+    Some(parents.into_iter().zip(answers).filter(|(parent, above)| parent != above).collect())
 }
 
 /// Each vertex of `links` with its component's root.

@@ -89,7 +89,7 @@ impl RunAhead {
     ) {
         let shared = || neighbours.0.lock().expect("no worker panicked");
         shared().extend(store.stored().map(|partition| (partition.index, partition.clone())));
-        exchange.receive_all();
+        exchange.complete(());
         let mut delta = VecDeque::new();
         for partition in store.stored() {
             let mut reader = store.reader(partition, Order::BySubject, Age::Delta);

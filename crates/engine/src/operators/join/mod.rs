@@ -58,7 +58,7 @@ use super::{
     rows::{self, RowOutbox},
 };
 use crate::{
-    dataflow::{Address, Exchange, Inbox, Votes},
+    dataflow::{Address, Any, Exchange, Sum},
     execution::{BUCKET_CELLS_FACTOR, Statistics},
     plan::{Merge, Operator, Plan, Reduction},
     state::{Broadcast, Cardinalities, Store},
@@ -131,7 +131,7 @@ pub(crate) fn join(
         peak_cells: 0,
         derivations,
         pause_at_size: 2 * quota,
-        candidates: Candidates::from_inbox(Inbox::default(), store),
+        candidates: Candidates::none(store),
         doubling,
         texts: Default::default(),
         indexing: None,
@@ -194,7 +194,7 @@ impl Join<'_, '_, '_> {
     fn run(&mut self, due: impl Fn(usize) -> bool) {
         let triggers = Triggers::new(self.plans, due);
         self.sites.iter().for_each(|site| triggers.fire(site, self));
-        while self.barrier(false) {}
+        while self.trade_rows(false) {}
     }
 
     /// Joins with the rows that have come for the index so far, and drops them.
@@ -208,69 +208,56 @@ impl Join<'_, '_, '_> {
     }
 
     /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
-    fn barrier(&mut self, is_paused: bool) -> bool {
+    fn trade_rows(&mut self, is_paused: bool) -> bool {
         let interrupted = self.costs.switch_to(None);
-        self.derivations.flush(self.exchange);
-        self.members.flush(&mut self.candidates.members, self.exchange);
-        let sent = self.rows.size() as u64;
-        let mut texts = 0;
+        let (cells, mut requests) = (Sum(self.rows.size() as u64), texts::Requests::new(self.exchange));
+        let candidates = self.derivations.flush(self.exchange);
+        let members = self.members.flush(&mut self.candidates.members, self.exchange);
         self.rows.take(|to, rows| {
             let (plan, layout) = (self.plans[rows.purpose.plan], rows.purpose.row(self.plans));
             self.statistics.rows_shipped += (rows.cells.len() / rows::width(layout)) as u64;
-            texts += texts::request(texts::needed(plan, layout, &rows.cells), to, self.exchange);
+            requests.add(texts::needed(plan, layout, &rows.cells), to, self.exchange);
             self.exchange.send(ROWS, to, rows);
         });
-        let full_indexes =
-            (self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)).into();
-        let is_flooding = self.derivations.size() >= self.pause_at_size;
-        let votes = Votes {
-            pending: sent,
-            paused: is_paused.into(),
-            floods: is_flooding.into(),
-            exhausted: self.is_exhausted().into(),
-            texts,
-            full_indexes,
-            ..Votes::default()
-        };
-        let (mut inbox, votes) = self.exchange.barrier(votes);
+        let votes = (
+            Any(is_paused),
+            Any(self.is_exhausted()),
+            Any(self.derivations.size() >= self.pause_at_size),
+            Any(self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)),
+        );
+        let ((candidates, members), (mut rows, cells, requests), votes) =
+            self.exchange.complete(((candidates, members), (ROWS, cells, requests.port()), votes));
+        let (any_paused, any_exhausted, any_flooding, any_index_full) = votes;
 
-        self.is_given_up |= votes.exhausted > 0;
-        self.peak_cells = self.peak_cells.max(votes.pending);
-        self.candidates.receive(&mut inbox, self.store);
-        self.candidates.members.receive(&mut inbox, self.store);
-        if votes.floods > 0 {
+        self.is_given_up |= any_exhausted;
+        self.peak_cells = self.peak_cells.max(cells);
+        self.candidates.append(Candidates { members, ..candidates });
+        if any_flooding {
             let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
             let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
             self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
         }
-        if votes.pending > 0 {
-            let brought = if votes.texts > 0 {
-                texts::trade(&mut inbox, self.store, self.exchange)
-            } else {
-                Texts::new()
-            };
+        if cells > 0 {
+            let brought = requests.map(|it| texts::answer(it, self.store, self.exchange)).unwrap_or_default();
             let (sites, paused_texts) = (self.sites, mem::replace(&mut self.texts, [brought, Texts::new()]));
-            for site in sites {
-                self.carry_on(
-                    inbox.take(ROWS, Address::Partition(site.partition.index)),
-                    std::slice::from_ref(site),
-                );
+            for (site, (_, own)) in sites.iter().zip(rows.by_partition()) {
+                self.carry_on(own, std::slice::from_ref(site));
             }
-            self.carry_on(inbox.take(ROWS, Address::Everyone), sites);
+            self.carry_on(rows.take(Address::Everyone), sites);
             self.texts = paused_texts;
-            while self.barrier(false) {}
+            while self.trade_rows(false) {}
         }
-        if votes.full_indexes > 0 {
+        if any_index_full {
             self.search_index();
         }
         self.working_on(interrupted);
-        votes.paused > 0
+        any_paused
     }
 
     #[inline]
     fn pause_if_flooding(&mut self) {
         if self.derivations.size() >= self.pause_at_size {
-            self.barrier(true);
+            self.trade_rows(true);
         }
     }
 
@@ -278,7 +265,7 @@ impl Join<'_, '_, '_> {
     fn pause_unless_rows_repeat(&mut self) {
         self.rows.deduplicate();
         if self.rows.size() > self.cells_max / 2 {
-            self.barrier(true);
+            self.trade_rows(true);
         }
     }
 

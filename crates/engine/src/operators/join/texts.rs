@@ -8,33 +8,24 @@ use tessera_store::Id;
 
 use super::functions::within_limits;
 use crate::{
-    dataflow::{Address, Channel, Exchange, Inbox, Item, Payload},
+    dataflow::{Address, Any, Channel, Exchange, Item, Outbox, Port},
     operators::rows,
     plan::{Comparison, Plan, RowLayout},
     state::Store,
 };
 
 const REQUESTS: Channel<Vec<Request>> = Channel::new("requests for texts");
-const ANSWERS: Channel<SentTexts> = Channel::new("texts");
+const ANSWERS: Channel<Vec<(Id, Box<[u8]>)>> = Channel::new("texts");
 
 pub(crate) type Texts = HashMap<Id, Operand>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Request {
+pub(super) struct Request {
     to: Address,
     literal: Id,
 }
 
 impl Item for Request {}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct SentTexts(Vec<(Id, Box<[u8]>)>);
-
-impl Payload for SentTexts {
-    fn bytes(&self) -> usize {
-        self.0.iter().map(|text| size_of_val(text) + text.1.len()).sum()
-    }
-}
 
 /// The literals whose texts the rows in `cells` need, by partition.
 pub(super) fn needed(plan: &Plan, layout: &RowLayout, cells: &[u128]) -> Vec<Id> {
@@ -52,35 +43,43 @@ pub(super) fn needed(plan: &Plan, layout: &RowLayout, cells: &[u128]) -> Vec<Id>
     literals
 }
 
-/// Asks for those of the `literals` that the receiver does not own to be sent `to` it. Returns how many those are.
-pub(super) fn request(mut literals: Vec<Id>, to: Address, exchange: &mut Exchange) -> u64 {
-    let owners = &exchange.execution.owners;
-    literals.retain(|it| !matches!(to, Address::Partition(to) if owners[to] == owners[it.partition()]));
-    exchange
-        .send_each(REQUESTS, literals.iter().map(|&literal| (literal.partition(), Request { to, literal })));
-    literals.len() as u64
-}
+/// Requests on their way to the owners of literals.
+pub(super) struct Requests(Outbox<Request>);
 
-/// Answers the requests in `inbox`, and returns the texts that have come for this worker. Takes an exchange.
-pub(super) fn trade(inbox: &mut Inbox, store: &Store, exchange: &mut Exchange) -> Texts {
-    for owner in store.stored() {
-        let mut requests = inbox.take_items(REQUESTS, Address::Partition(owner.index));
-        requests.sort_unstable();
-        requests.dedup();
-        let mut texts = Texts::new();
-        read(&Vec::from_iter(requests.iter().map(|it| it.literal)), store, &mut texts);
-        for requests in requests.chunk_by(|a, b| a.to == b.to) {
-            let answer = requests.iter().map(|it| (it.literal, texts[&it.literal][..].into()));
-            exchange.send(ANSWERS, requests[0].to, SentTexts(answer.collect()));
+impl Requests {
+    pub fn new(exchange: &Exchange) -> Self {
+        Self(Outbox::new(REQUESTS, exchange))
+    }
+
+    /// Asks for the texts of `literals` to be sent `to` an address, unless the worker there owns them.
+    pub fn add(&mut self, literals: Vec<Id>, to: Address, exchange: &mut Exchange) {
+        let owners = &exchange.execution.owners;
+        for literal in literals {
+            if !matches!(to, Address::Partition(to) if owners[to] == owners[literal.partition()]) {
+                self.0.push(exchange, literal.partition(), Request { to, literal });
+            }
         }
     }
-    let mut inbox = exchange.receive_all();
-    let addresses = store.stored().map(|it| Address::Partition(it.index)).chain([Address::Everyone]);
-    addresses
-        .flat_map(|to| inbox.take(ANSWERS, to))
-        .flat_map(|answer| answer.open().0)
-        .map(|(id, text)| (id, text.into()))
-        .collect()
+
+    /// Brings the requests that this worker has to [`answer`], unless no worker has made any.
+    pub fn port(self) -> impl Port<Output = Option<Vec<Request>>> {
+        (Any(self.0.is_used()), self.0).map(|(any, requests)| any.then(|| requests.into_items()))
+    }
+}
+
+/// Answers `requests`, and returns the texts that have come for this worker. Takes an exchange.
+pub(super) fn answer(mut requests: Vec<Request>, store: &Store, exchange: &mut Exchange) -> Texts {
+    requests.sort_unstable_by_key(|&request| (request.literal.partition(), request));
+    requests.dedup();
+    let mut outbox = Outbox::new(ANSWERS, exchange);
+    for requests in requests.chunk_by(|a, b| a.literal.partition() == b.literal.partition()) {
+        let mut texts = Texts::new();
+        read(&Vec::from_iter(requests.iter().map(|it| it.literal)), store, &mut texts);
+        for &Request { to, literal } in requests {
+            outbox.push_to(exchange, to, (literal, texts[&literal][..].into()));
+        }
+    }
+    exchange.complete(outbox).into_items().into_iter().map(|(id, text)| (id, text.into())).collect()
 }
 
 /// Adds to `texts` those of the `literals` that this worker owns.
@@ -92,14 +91,16 @@ pub(super) fn read(literals: &[Id], store: &Store, texts: &mut Texts) {
     }
 }
 
-/// The texts of any `terms`, outside a join. Takes two exchanges.
+/// The texts of any `terms`, outside a join. Takes up to two exchanges.
 pub(crate) fn fetch_texts(mut terms: Vec<Id>, store: &Store, exchange: &mut Exchange) -> Texts {
     terms.sort_unstable_by_key(|&term| (term.partition(), term));
     terms.dedup();
+    let mut requests = Requests::new(exchange);
     if let Some(own) = store.stored().next() {
-        request(terms.clone(), Address::Partition(own.index), exchange);
+        requests.add(terms.clone(), Address::Partition(own.index), exchange);
     }
-    let mut texts = trade(&mut exchange.receive_all(), store, exchange);
+    let mut texts =
+        exchange.complete(requests.port()).map(|it| answer(it, store, exchange)).unwrap_or_default();
     read(&terms, store, &mut texts);
     texts
 }
