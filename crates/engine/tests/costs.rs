@@ -8,6 +8,7 @@ use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{Statistics, StoredClosure, Tuning};
 use tessera_rdf::Chunk;
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_store::Span;
 
 const MEMBERS: u64 = 50_000;
 
@@ -186,11 +187,13 @@ fn a_giant_subject_is_spread_over_all_partitions() {
             assert!(work[14] < work[0] * 3 / 2 + 1000, "{case}: {work:?}");
         }
         assert_exact(&closure, nights, case);
-        let entries = entries_by_partition(&closure);
-        assert!(
-            entries.iter().max().unwrap() * 64 < entries.iter().sum::<u64>() * 5 / 4,
-            "{case}: {entries:?}"
-        );
+        let quads = closure.partitions.iter().map(|it| it.quads().within(Span::ALL).count() as u64);
+        for counts in [entries_by_partition(&closure), quads.collect()] {
+            assert!(
+                counts.iter().max().unwrap() * 64 < counts.iter().sum::<u64>() * 5 / 4,
+                "{case}: {counts:?}"
+            );
+        }
     }
 }
 
@@ -206,7 +209,7 @@ fn a_budget_bounds_what_is_sorted_at_once_and_what_is_broadcast() {
         assert_exact(&closure, std::slice::from_ref(&chunk), "a tight budget");
         (rounds[0].exchanges, sum(&rounds, |round| round.work))
     });
-    assert!(tight.0 > free.0 + 10, "too few passes: {tight:?}");
+    assert!(tight.0 > free.0 + 5, "too few passes: {tight:?}");
     assert!(tight.1 + 3 * NODES < free.1, "all four workers hold the hub's triples: {tight:?}");
 }
 

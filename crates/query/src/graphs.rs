@@ -1,7 +1,7 @@
 //! Which graphs hold which asserted triples. Terms have their keys in [`View::Asserted`].
 //!
-//! The quads of a triple lie where the triple hashes to, in order of predicate and subject. So a pattern with a
-//! subject or an object is first matched among all asserted triples, and the graphs of each match are then looked up.
+//! The quads of a triple lie [in one partition](tessera_store::Layout::graphs_partition), in order of predicate and subject. So a
+//! pattern with a subject or an object is first matched among all asserted triples, and the graphs of each match are then looked up.
 //! For any other pattern every partition goes through its quads.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -26,55 +26,60 @@ pub fn id(upper: u32, partition: u32) -> Id {
 }
 
 impl Entry {
-    /// Sorted `entries` as a message. Each block lists its predicates once, and has the steps from key to key.
+    /// Sorted `entries` as a message.
     pub fn pack(entries: &[Self]) -> Vec<u8> {
-        let (mut out, mut groups) = (Vec::new(), Vec::new());
-        for rows in entries.chunks(ROWS_MAX) {
-            groups.clear();
-            groups.extend(rows.chunk_by(|a, b| a.predicate() == b.predicate()));
-            out.extend([rows.len(), groups.len()].map(|count| (count - 1) as u8));
-            write(&groups, &mut out, |group| group.len() as u32);
-            write(&groups, &mut out, |group| upper(group[0].predicate()));
-            write(&groups, &mut out, |group| group[0].predicate().partition() as u32);
-            write(&groups, &mut out, |group| upper(group[0].key()));
-
-            let mut last = rows[0];
-            write(rows, &mut out, |&entry| {
-                let last = mem::replace(&mut last, entry);
-                if last.predicate() == entry.predicate() { upper(entry.key()) - upper(last.key()) } else { 0 }
-            });
-            write(rows, &mut out, |entry| entry.key().partition() as u32);
-            write(rows, &mut out, |entry| upper(entry.value()) >> SEQUENCE_BITS);
-            write(rows, &mut out, |entry| upper(entry.value()) % (1 << SEQUENCE_BITS));
-            write(rows, &mut out, |entry| entry.value().partition() as u32);
-            write(rows, &mut out, |entry| entry.flags().0.into());
-        }
+        let mut out = Vec::new();
+        entries.chunks(ROWS_MAX).for_each(|rows| write_entries(rows, &mut out));
         out.shrink_to_fit();
         out
     }
 
     /// What [`Entry::pack`] wrote, unless the bytes are plainly something else.
     pub fn unpack(mut bytes: &[u8]) -> Option<Vec<Self>> {
-        let (bytes, mut entries) = (&mut bytes, Vec::new());
-        entries.reserve(bytes.len() / 4);
+        let mut entries = Vec::with_capacity(bytes.len() / 4);
         while !bytes.is_empty() {
-            let [rows, groups] = take(bytes)?.map(|count| usize::from(count) + 1);
-            let [sizes, predicates, predicate_partitions, first_keys] = read_columns(bytes, groups)?;
-            let [steps, key_partitions, kinds, sequences, value_partitions, flags] =
-                read_columns(bytes, rows)?;
-            let mut left = 0..rows;
-            for group in 0..groups {
-                let (predicate, mut key) =
-                    (id(predicates[group], predicate_partitions[group]), first_keys[group]);
-                entries.extend(left.by_ref().take(sizes[group] as usize).map(|row| {
-                    key = key.wrapping_add(steps[row]);
-                    let value = id(kinds[row] << SEQUENCE_BITS | sequences[row], value_partitions[row]);
-                    Self::new(predicate, id(key, key_partitions[row]), value).with(Flags(flags[row] as u8))
-                }));
-            }
+            read_entries(&mut bytes, &mut entries)?;
         }
         Some(entries)
     }
+}
+
+/// Appends a block of 1 to [`ROWS_MAX`] sorted entries. It lists their predicates once, and has the steps from key to key.
+pub fn write_entries(rows: &[Entry], out: &mut Vec<u8>) {
+    let groups = Vec::from_iter(rows.chunk_by(|a, b| a.predicate() == b.predicate()));
+    out.extend([rows.len(), groups.len()].map(|count| (count - 1) as u8));
+    write(&groups, out, |group| group.len() as u32);
+    write(&groups, out, |group| upper(group[0].predicate()));
+    write(&groups, out, |group| group[0].predicate().partition() as u32);
+    write(&groups, out, |group| upper(group[0].key()));
+
+    let mut last = rows[0];
+    write(rows, out, |&entry| {
+        let last = mem::replace(&mut last, entry);
+        if last.predicate() == entry.predicate() { upper(entry.key()) - upper(last.key()) } else { 0 }
+    });
+    write(rows, out, |entry| entry.key().partition() as u32);
+    write(rows, out, |entry| upper(entry.value()) >> SEQUENCE_BITS);
+    write(rows, out, |entry| upper(entry.value()) % (1 << SEQUENCE_BITS));
+    write(rows, out, |entry| entry.value().partition() as u32);
+    write(rows, out, |entry| entry.flags().0.into());
+}
+
+/// Takes one such block off the start of `bytes`, and appends what it holds to `entries`.
+pub fn read_entries(bytes: &mut &[u8], entries: &mut Vec<Entry>) -> Option<()> {
+    let [rows, groups] = take(bytes)?.map(|count| usize::from(count) + 1);
+    let [sizes, predicates, predicate_partitions, first_keys] = read_columns(bytes, groups)?;
+    let [steps, key_partitions, kinds, sequences, value_partitions, flags] = read_columns(bytes, rows)?;
+    let mut left = 0..rows;
+    for group in 0..groups {
+        let (predicate, mut key) = (id(predicates[group], predicate_partitions[group]), first_keys[group]);
+        entries.extend(left.by_ref().take(sizes[group] as usize).map(|row| {
+            key = key.wrapping_add(steps[row]);
+            let value = id(kinds[row] << SEQUENCE_BITS | sequences[row], value_partitions[row]);
+            Entry::new(predicate, id(key, key_partitions[row]), value).with(Flags(flags[row] as u8))
+        }));
+    }
+    Some(())
 }
 
 /// A column is its least number, its width, and the bits.

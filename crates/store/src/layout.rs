@@ -8,11 +8,10 @@
 //! from before. The object's owner has, unless the object was a hub first; and in that case the subject's owner
 //! has never stopped deciding. So of two hubs, the triples between them lie with the later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::term_hash;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Entry, Id, Order, PARTITIONS_MAX};
 
@@ -27,13 +26,15 @@ pub struct Layout {
     pub hubs: BTreeMap<Id, usize>,
     /// Subjects whose by-subject entries may lie in any partition.
     pub hub_subjects: BTreeMap<Id, usize>,
+    /// Those of them that had too many triples in the input already. Their quads lie with their objects.
+    pub input_hubs: BTreeSet<Id>,
 }
 
 impl Layout {
     /// The layout of an empty closure.
     pub fn new(partitions: usize) -> Self {
         assert!((1..=PARTITIONS_MAX).contains(&partitions), "a closure has 1 to {PARTITIONS_MAX} partitions");
-        Self { partitions, hubs: BTreeMap::new(), hub_subjects: BTreeMap::new() }
+        Self { partitions, hubs: BTreeMap::new(), hub_subjects: BTreeMap::new(), input_hubs: BTreeSet::new() }
     }
 
     /// The partition whose dictionary holds `term`, if any does.
@@ -42,10 +43,11 @@ impl Layout {
         (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
     }
 
-    /// The partition that keeps the [`Quad`](crate::Quad)s of the triple of this by-subject entry.
+    /// The partition that keeps the [`Quad`](crate::Quad)s of the triple of this by-subject entry. It is nearly always the
+    /// [decider](Self::decider), so a loaded triple has to travel only once.
     #[inline]
     pub fn graphs_partition(&self, triple: Entry) -> usize {
-        (((xxh3_64(&triple.bare().bits().to_le_bytes()) >> 32) * self.partitions as u64) >> 32) as usize
+        if self.input_hubs.contains(&triple.key()) { triple.value() } else { triple.key() }.partition()
     }
 
     /// Whether `object` is a hub object, so that a look-up by it must ask every partition.

@@ -52,6 +52,12 @@ impl Partition {
         self.quads().only(graphs)
     }
 
+    /// The subjects that [`Quad::of_input_hub`](crate::Quad::of_input_hub) has recorded here.
+    pub fn input_hubs(&self) -> Vec<Id> {
+        let records = Span { start: Span::ALL.end, end: Entry::END };
+        self.quads().within(records).map(|record| record.triple.key()).collect()
+    }
+
     /// What is stored for each of the sorted by-subject `entries`, of which this is the [decider](crate::Layout::decider):
     /// its flags, or `None`.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {

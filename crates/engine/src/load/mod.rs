@@ -4,6 +4,7 @@
 //! triple that gains its first graph is a candidate, or, when a closure is computed anew, each that a graph holds.
 
 mod graphs;
+mod hubs;
 mod numbering;
 
 use tessera_rdf::Chunk;
@@ -15,7 +16,7 @@ pub(crate) use self::{
     numbering::{Numbered, number, number_made_terms},
 };
 use self::{
-    graphs::{ChangeOutbox, Netted},
+    graphs::{ChangeOutbox, Netted, move_quads},
     numbering::NumberedChunk,
 };
 use crate::{
@@ -42,6 +43,7 @@ pub(crate) fn load(
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Result<Loaded, Error> {
+    let earlier_hubs = store.layout.input_hubs.clone();
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
     let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
@@ -51,13 +53,15 @@ pub(crate) fn load(
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
         changes.flush(exchange);
+        move_quads(layout.input_hubs.difference(&earlier_hubs), store, exchange);
         let mut received = Received::new(store.execution, exchange.receive_all());
         for place in 0..store.partitions.len() {
+            received.store_moved(place, store);
             let stored = &store.partitions[place].stored;
             let aliases = received.aliases(stored.index);
             let send = |triple, exchange: &mut Exchange| assert_triple(triple, &mut candidates, exchange);
             let Netted { mut quads, lost } = for_each_numbered(&aliases, exchange, send, |take| {
-                if !is_new || stored.quads().next().is_none() {
+                if !is_new || stored.quads().within(Span::ALL).next().is_none() {
                     return received.net(changeset, stored, take);
                 }
                 let netted = received.net(changeset, stored, &mut drop);

@@ -4,17 +4,18 @@
 //! remember to which partition each term went. The owner also knows the term's representative, which is why
 //! input, like everything derived, reaches the store in canonical terms.
 
-use std::{mem, sync::Arc, vec};
+use std::{mem, vec};
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
 use tessera_store::{Dictionary, Id, Layout, Segment};
 
+use super::hubs::{self, INPUT_HUBS, Sampler};
 use crate::{
     dataflow::{Address, Channel, Delivery, Exchange, Outbox, Payload},
     execution::Error,
     plan::Constants,
-    state::{OwnedPartition, Store},
+    state::Store,
 };
 
 /// What numbering a term takes beside its text.
@@ -105,17 +106,27 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         &store.layout,
         exchange,
     );
-    let mut waiting = Vec::new();
-    while let Some(chunk) = input().inspect_err(|_| requests.discard())? {
+    let (mut waiting, mut subjects) = (Vec::new(), Sampler::new(exchange));
+    while let Some(chunk) =
+        input().inspect_err(|_| _ = [&mut requests, &mut subjects.outbox].map(Outbox::discard))?
+    {
+        subjects.sample(&chunk, &store.layout, exchange);
         waiting.push(request(&mut requests, chunk, &store.layout, exchange));
     }
     requests.flush(exchange);
-    drop(requests);
+    subjects.outbox.flush(exchange);
 
     let (mut inbox, mut distinct) = (exchange.receive_all(), Interner::default());
     for place in 0..store.partitions.len() {
-        let mut requests =
-            inbox.take(TERMS, Address::Partition(store.partitions[place].stored.index)).into_iter();
+        let stored = &store.partitions[place].stored;
+        let mut requests = inbox.take(TERMS, Address::Partition(stored.index)).into_iter();
+        let frequent = hubs::frequent_subjects(&mut inbox, stored.index, store.execution);
+        if store.generation == 0 {
+            exchange.broadcast(INPUT_HUBS, stored.input_hubs());
+        }
+        if !frequent.is_empty() {
+            exchange.broadcast(INPUT_HUBS, number_terms(place, &frequent, store).iter().map(|it| it.0));
+        }
         let text_bytes = requests.as_slice().iter().map(|request| request.items).sum::<usize>();
         distinct.reserve_text(text_bytes.min(exchange.budget.portion_bytes));
         // In portions, since one partition's terms may be more than fit.
@@ -126,6 +137,7 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     }
 
     let mut inbox = exchange.receive_all();
+    hubs::receive(&mut inbox, &mut store.layout);
     let answers = |partition| {
         let messages = inbox.take(IDS, Address::Partition(partition));
         messages.into_iter().flat_map(move |message| message.open().numbered(partition))
@@ -180,11 +192,11 @@ fn answer_some(
 
 /// Looks up distinct terms, and gives those that are new the next sequence numbers.
 fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered> {
-    let OwnedPartition { stored, new_terms: earlier_portion, .. } = &mut store.partitions[place];
+    let earlier_portion = mem::take(&mut store.partitions[place].new_terms);
     if !earlier_portion.sequences().is_empty() {
-        let (dictionary, generation) = (mem::take(earlier_portion), store.generation + 1);
-        stored.segments.push(Arc::new(Segment { dictionary, generation, ..Segment::default() }));
+        store.push_loaded(place, Segment { dictionary: earlier_portion, ..Segment::default() });
     }
+    let stored = &store.partitions[place].stored;
     let known = stored.ids(terms);
     let mut representatives =
         stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();

@@ -17,7 +17,7 @@ const OBJECT_SAMPLES: usize = 8;
 /// What is left of a word beside an object, to tell its subjects apart.
 const SUBJECT_BITS: u32 = u64::BITS - Id::BITS;
 /// A subject becomes a hub when it has a third of its owner's candidates.
-const SUBJECT_SHARE_OF_PARTITION: usize = 3;
+pub(crate) const SUBJECT_SHARE_OF_PARTITION: usize = 3;
 const SUBJECT_SAMPLES: usize = 64;
 
 pub(crate) const HUBS: Channel<Vec<Hub>> = Channel::new("hubs");

@@ -282,6 +282,12 @@ impl<'a> Store<'a> {
         }
     }
 
+    /// Puts there a `segment` of terms or quads, which the rest of loading is to read. It counts towards the next delta.
+    pub fn push_loaded(&mut self, place: usize, segment: Segment) {
+        let segment = Segment { generation: self.generation + 1, ..segment };
+        self.partitions[place].stored.segments.push(Arc::new(segment));
+    }
+
     fn make_filter_if_due(&mut self, place: usize) {
         let owned = &mut self.partitions[place];
         let runs = || owned.stored.segments[owned.inherited..].iter().map(|segment| &segment.by_subject);

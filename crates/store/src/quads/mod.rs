@@ -74,7 +74,14 @@ impl Quad {
         (self.triple, self.graph, self.stamp.time())
     }
 
-    /// Quads in any order as a message.
+    /// Records that `subject` is one of the [`Layout::input_hubs`](crate::Layout::input_hubs), for a closure that is computed anew from
+    /// these quads. It lies beyond [`Span::ALL`](crate::Span::ALL), where no other reader looks.
+    pub fn of_input_hub(subject: Id) -> Self {
+        let triple = Entry::new(Id::MAX, subject, Id::MIN);
+        Self { triple, graph: Id::UNNAMED_GRAPH, stamp: Stamp::new(0, Change::Added) }
+    }
+
+    /// Quads that are sorted by their triples, as a message.
     pub fn pack(quads: &[Self]) -> Vec<u8> {
         let mut bytes = Vec::new();
         quads.chunks(BLOCK_QUADS).for_each(|quads| block::pack(quads, &mut bytes));

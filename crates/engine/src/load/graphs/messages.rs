@@ -6,6 +6,8 @@ use tessera_store::{Entry, Id};
 use crate::dataflow::{Channel, Payload};
 
 pub(super) const CHANGES: Channel<Changes> = Channel::new("changes to graphs");
+/// Stored quads whose subject has just become a hub.
+pub(super) const MOVED: Channel<Changes> = Channel::new("moved quads");
 /// The representatives of the terms in the changes, as [`Id::ALIAS_OF`] entries.
 pub(crate) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
 /// Graphs that are cleared, and when.

@@ -1,22 +1,20 @@
 //! Sends changes to the partitions that keep the graphs of their triples.
 
 use tessera_rdf::Action;
-use tessera_store::{Change, Entry, Id, Layout, Quad, Stamp};
+use tessera_store::{Change, Entry, Id, Layout, Quad, QuadWriter, Segment, Span, Stamp};
 
-use super::messages::{ALIASES, CHANGES, CLEARINGS, Changes};
+use super::messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED};
 use crate::{
     algorithms::sort_by_bits,
-    dataflow::{Address, Exchange, Outbox},
+    dataflow::{Address, Channel, Exchange, Outbox},
     execution::Changeset,
     load::numbering::NumberedChunk,
+    state::Store,
 };
 
 /// Changes on their way out. It must be flushed before the next barrier.
 pub(crate) struct ChangeOutbox<'a> {
-    layout: &'a Layout,
-    by_partition: Vec<Vec<Quad>>,
-    /// How many are gathered for one partition before they are sent.
-    gathered_max: usize,
+    quads: QuadOutbox<'a>,
     /// A partition needs the representatives of the terms that it is sent, to pass the new triples on.
     aliases: Outbox<Entry>,
     clearings: Vec<(Id, u64)>,
@@ -25,9 +23,7 @@ pub(crate) struct ChangeOutbox<'a> {
 impl<'a> ChangeOutbox<'a> {
     pub fn new(layout: &'a Layout, exchange: &Exchange) -> Self {
         Self {
-            layout,
-            by_partition: vec![Vec::new(); layout.partitions],
-            gathered_max: exchange.budget.wave_bytes / size_of::<Quad>() / layout.partitions,
+            quads: QuadOutbox::new(CHANGES, layout, exchange),
             aliases: Outbox::new(ALIASES, exchange),
             clearings: Vec::new(),
         }
@@ -52,7 +48,7 @@ impl<'a> ChangeOutbox<'a> {
             for positions in triples {
                 let [subject, predicate, object] = positions.map(|position| ids[position as usize]);
                 let triple = Entry::new(predicate.0, subject.0, object.0);
-                let partition = self.layout.graphs_partition(triple);
+                let partition = self.quads.push(exchange, Quad { triple, graph, stamp });
                 if triple != Entry::new(predicate.1, subject.1, object.1) {
                     for (id, other) in
                         [subject, predicate, object].into_iter().filter(|(id, other)| id != other)
@@ -60,28 +56,80 @@ impl<'a> ChangeOutbox<'a> {
                         self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, other));
                     }
                 }
-                self.by_partition[partition].push(Quad { triple, graph, stamp });
-                if self.by_partition[partition].len() >= self.gathered_max {
-                    self.send(exchange, partition);
-                }
             }
         }
     }
 
     pub fn flush(mut self, exchange: &mut Exchange) {
-        (0..self.by_partition.len()).for_each(|partition| self.send(exchange, partition));
+        self.quads.flush(exchange);
         self.aliases.flush(exchange);
         exchange.broadcast(CLEARINGS, self.clearings);
     }
+}
+
+/// Records the `new_hubs` of the input that this worker owns, and sends the quads that it has of them to their new places.
+pub(crate) fn move_quads<'a>(
+    new_hubs: impl Iterator<Item = &'a Id> + Clone,
+    store: &mut Store,
+    exchange: &mut Exchange,
+) {
+    for place in 0..store.partitions.len() {
+        let (stored, layout) = (&store.partitions[place].stored, &store.layout);
+        let mut own = new_hubs.clone().filter(|hub| hub.partition() == stored.index).peekable();
+        if own.peek().is_none() {
+            continue;
+        }
+        let mut moved = QuadOutbox::new(MOVED, layout, exchange);
+        let mut left_behind = QuadWriter::new(Some(&store.execution.tuning.scratch));
+        for quad in stored.quads().history(Span::ALL) {
+            if layout.graphs_partition(quad.triple) != stored.index {
+                moved.push(exchange, quad);
+                left_behind.push(Quad { stamp: Stamp::new(quad.stamp.time(), Change::Forgotten), ..quad });
+            }
+        }
+        moved.flush(exchange);
+        own.for_each(|&hub| left_behind.push(Quad::of_input_hub(hub)));
+        store.push_loaded(place, Segment { quads: left_behind.finish(), ..Segment::default() });
+    }
+}
+
+/// Unlike an [`Outbox`], it also packs what stays in this process, which is then a sixth of the size.
+struct QuadOutbox<'a> {
+    channel: Channel<Changes>,
+    layout: &'a Layout,
+    by_partition: Vec<Vec<Quad>>,
+    /// How many are gathered for one partition before they are sent.
+    gathered_max: usize,
+}
+
+impl<'a> QuadOutbox<'a> {
+    fn new(channel: Channel<Changes>, layout: &'a Layout, exchange: &Exchange) -> Self {
+        let gathered_max = exchange.budget.wave_bytes / size_of::<Quad>() / layout.partitions;
+        Self { channel, layout, by_partition: vec![Vec::new(); layout.partitions], gathered_max }
+    }
+
+    /// Returns the partition that `quad` goes to.
+    #[inline]
+    fn push(&mut self, exchange: &mut Exchange, quad: Quad) -> usize {
+        let partition = self.layout.graphs_partition(quad.triple);
+        self.by_partition[partition].push(quad);
+        if self.by_partition[partition].len() >= self.gathered_max {
+            self.send(exchange, partition);
+        }
+        partition
+    }
+
+    fn flush(&mut self, exchange: &mut Exchange) {
+        (0..self.by_partition.len()).for_each(|partition| self.send(exchange, partition));
+    }
 
     fn send(&mut self, exchange: &mut Exchange, partition: usize) {
-        let changes = &mut self.by_partition[partition];
-        if !changes.is_empty() {
-            // In order they pack a third smaller.
-            sort_by_bits(changes, |change| change.triple.bits());
-            let message = Changes { count: changes.len(), packed: Quad::pack(changes) };
-            exchange.send(CHANGES, Address::Partition(partition), message);
-            changes.clear();
+        let quads = &mut self.by_partition[partition];
+        if !quads.is_empty() {
+            sort_by_bits(quads, |quad| quad.triple.bits());
+            let message = Changes { count: quads.len(), packed: Quad::pack(quads) };
+            exchange.send(self.channel, Address::Partition(partition), message);
+            quads.clear();
         }
     }
 }

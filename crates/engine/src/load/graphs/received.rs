@@ -8,14 +8,14 @@ use tessera_store::{
 
 use super::{
     Clearings, Netted,
-    messages::{ALIASES, CHANGES, CLEARINGS, Changes},
+    messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
     net::net,
 };
 use crate::{
     algorithms::{consolidate, sort_by_bits},
     dataflow::{Address, Delivery, Inbox},
     execution::{Changeset, Execution},
-    state::SPILLED_BYTES_MIN,
+    state::{SPILLED_BYTES_MIN, Store},
 };
 
 /// How many sorted portions of like size are merged, which keeps the number of open files low.
@@ -42,6 +42,17 @@ impl<'a> Received<'a> {
         let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
         let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
         Self { execution, inbox, clearings }
+    }
+
+    /// Stores the quads that have [moved](super::move_quads) to the partition at `place`.
+    pub fn store_moved(&mut self, place: usize, store: &mut Store) {
+        let messages = self.inbox.take(MOVED, Address::Partition(store.partitions[place].stored.index));
+        let (runs, last_portion) = self.sort(messages);
+        let last = (!last_portion.is_empty()).then(|| QuadRun::of_sorted(last_portion, None));
+        for mut quads in runs.into_iter().chain(last) {
+            store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
+            store.push_loaded(place, Segment { quads, ..Segment::default() });
+        }
     }
 
     /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.

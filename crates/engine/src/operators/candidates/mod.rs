@@ -53,8 +53,10 @@ impl Candidates {
         (CANDIDATES, PRODUCTS).map(|(mut triples, mut products)| {
             let withheld = triples.take(Address::Everyone).into();
             let both = triples.by_partition().zip(products.by_partition());
-            let by_partition =
-                both.map(|((_, triples), (_, products))| Waiting { triples, products }).collect();
+            let mut by_partition =
+                Vec::from_iter(both.map(|((_, triples), (_, products))| Waiting { triples, products }));
+            // They are opened from the end. What was loaded comes in order, and then needs no sorting.
+            by_partition.iter_mut().for_each(|waiting| waiting.triples.reverse());
             Self { by_partition, withheld, members: Members::default() }
         })
     }

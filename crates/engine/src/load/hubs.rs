@@ -1,0 +1,69 @@
+//! Notices the subjects that have too many triples in the input for one partition, before those are sent.
+//!
+//! Workers send a sample of their subjects along with their terms. An owner announces those that are frequent along with the ids, and
+//! they become [`Layout::input_hubs`]. Quads that such a subject has from before [move](super::graphs::move_quads).
+
+use tessera_rdf::{Chunk, Interner, Terms};
+use tessera_store::{Id, Layout};
+
+use crate::{
+    dataflow::{Address, Channel, Exchange, Inbox, Outbox},
+    execution::Execution,
+    state::hubs::SUBJECT_SHARE_OF_PARTITION,
+};
+
+/// How many times a subject must be in the sample for that to be more than chance.
+const SAMPLES_MIN: usize = 16;
+
+/// One to a line.
+const SUBJECTS: Channel<Vec<u8>> = Channel::new("sampled subjects");
+pub(super) const INPUT_HUBS: Channel<Vec<Id>> = Channel::new("hubs of the input");
+
+/// Sends every so many subjects to their owners. Its outbox must be flushed before the next barrier.
+pub(super) struct Sampler {
+    pub outbox: Outbox<u8>,
+    /// The position in the next chunk of the next triple to sample.
+    next: usize,
+}
+
+impl Sampler {
+    pub fn new(exchange: &Exchange) -> Self {
+        Self { outbox: Outbox::new(SUBJECTS, exchange), next: stride(exchange.execution) - 1 }
+    }
+
+    pub fn sample(&mut self, chunk: &Chunk, layout: &Layout, exchange: &mut Exchange) {
+        while let Some(&[subject, ..]) = chunk.triples.get(self.next) {
+            let subject = chunk.terms.get(subject as usize);
+            self.outbox.append(exchange, layout.partition_of(subject), |lines| {
+                lines.extend(subject.iter().chain(b"\n"));
+            });
+            self.next += stride(exchange.execution);
+        }
+        self.next -= chunk.triples.len();
+    }
+}
+
+fn stride(execution: &Execution) -> usize {
+    execution.tuning.hub_subject_entries_min.div_ceil(SAMPLES_MIN)
+}
+
+/// The subjects that are frequent in the sample for one `partition`.
+pub(super) fn frequent_subjects(inbox: &mut Inbox, partition: usize, execution: &Execution) -> Terms {
+    let (mut subjects, mut frequent) = (Interner::default(), Terms::default());
+    let mut sample = subjects.intern_lines(&inbox.take_items(SUBJECTS, Address::Partition(partition)));
+    sample.sort_unstable();
+    let threshold = (sample.len() / SUBJECT_SHARE_OF_PARTITION)
+        .max(execution.tuning.hub_subject_entries_min / stride(execution));
+    for same in sample.chunk_by(|a, b| a == b).filter(|same| same.len() >= threshold) {
+        frequent.push(subjects.terms().get(same[0] as usize));
+    }
+    frequent
+}
+
+/// Enters those that were announced in the `layout`.
+pub(super) fn receive(inbox: &mut Inbox, layout: &mut Layout) {
+    for subject in inbox.take_items(INPUT_HUBS, Address::Everyone) {
+        layout.input_hubs.insert(subject);
+        layout.hub_subjects.entry(subject).or_insert(layout.hubs.len());
+    }
+}
