@@ -160,6 +160,33 @@ fn what_has_older_support_is_not_retired() {
 }
 
 #[test]
+fn a_triple_about_a_clique_is_spared_only_if_it_is_younger_than_the_clique() {
+    let staying = ":a owl:sameAs :b . :p rdfs:domain :K . :K rdfs:subClassOf :L . :a :p 1 .";
+    assert_eq!(delete(staying, ":b :p 2 .").unwrap().retired, 1);
+
+    // Rewriting makes `:a a :K` younger than `:y a :K`, which followed from it and now seems to be its reason.
+    let staying =
+        ":K owl:onProperty :to ; owl:allValuesFrom :K . :p rdfs:domain :K . :b :to :y . :y :to :b .";
+    let (closure, _) = extend(StoredClosure::empty(5), turtle([":a :name 1 .".to_owned()])).unwrap();
+    let (closure, _) = extend(closure, turtle([staying, ":b :p 1 ."].map(String::from))).unwrap();
+    let (closure, _) = extend(closure, turtle([":a owl:sameAs :b .".to_owned()])).unwrap();
+    let (closure, _) = extend(closure, deletion_of(":b :p 1 .")).unwrap();
+    assert_exact(
+        &closure,
+        &[turtle([staying, ":a :name 1 . :a owl:sameAs :b ."].map(String::from))],
+        "rewritten",
+    );
+}
+
+/// It would take 400 rounds, and give way to a rebuild.
+#[test]
+fn cliques_that_depend_on_each_other_are_dissolved_at_once() {
+    let steps = (0..200).map(|it| format!(":a{it} :next :a{0} . :b{it} :next :b{0} .\n", it + 1));
+    let chains = String::from_iter(steps.chain([":next a owl:FunctionalProperty .".to_owned()]));
+    assert!(delete(&chains, ":a0 owl:sameAs :b0 .").unwrap().retired > 400);
+}
+
+#[test]
 fn the_work_follows_what_is_deleted() {
     let things = (0..20_000).map(|thing| format!(":t{thing} a :A ; :near :t{} .\n", thing / 2));
     let schema = ":A rdfs:subClassOf :B . :near rdfs:domain :C ; rdfs:range :B ; owl:inverseOf :by .";

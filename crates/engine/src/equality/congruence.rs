@@ -90,7 +90,7 @@ pub(crate) fn follow(
 
 /// Calls `take` with each of `items` whose `term` has a resource as its value, and with one such value. The items are this
 /// worker's, and sorted by partition and term.
-fn for_each_value<T>(
+pub(crate) fn for_each_value<T>(
     &Functional { predicate, order, .. }: &Functional,
     items: &[T],
     term: impl Fn(&T) -> Id,

@@ -14,7 +14,10 @@ use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
 use self::election::Election;
-pub(crate) use self::{congruence::follow, rewrite::for_each_live};
+pub(crate) use self::{
+    congruence::{follow, for_each_value},
+    rewrite::for_each_live,
+};
 use crate::{
     dataflow::Exchange,
     execution::Statistics,

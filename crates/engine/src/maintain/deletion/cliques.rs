@@ -1,11 +1,13 @@
 //! What a deletion does to cliques. A retired `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are retired.
 //!
-//! A stored triple with a clique among its terms stands for many. It is never spared for good, since it may have been the
-//! reason for that clique in other terms: with an inverse-functional `p`, `a p v` and `b p v` are stored as one. Only the terms'
-//! owners can tell, so the spared triples are kept until they have been asked.
+//! A stored triple with a clique among its terms stands for many, and may have been the reason for that clique in other terms:
+//! with an inverse-functional `p`, `a p v` and `b p v` are stored as one. Nor does its birth say much if it was rewritten. So it is
+//! spared only if it was born after the clique's last merge. Only the terms' owners can tell, so the spared triples are kept until
+//! they have been asked.
 
+use hashbrown::HashSet;
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use super::{
     context::Context,
@@ -15,40 +17,97 @@ use super::{
 };
 use crate::{
     dataflow::{Any, Outbox},
-    equality::for_each_live,
+    equality::{for_each_live, for_each_value},
     state::Store,
 };
 
-/// Adds to the `retirements` all that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`.
-pub(super) fn dissolve(
-    retired: &Triples,
-    before: &Store,
-    retirements: &mut Retirements,
-    worker: &mut Context,
-) {
-    let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
-    let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return };
+/// Each step along functional predicates takes an exchange. After so many they are left to the rounds, which have a limit.
+const FOLLOWED_STEPS_MAX: usize = 512;
+
+/// The cliques that a deletion has dissolved.
+#[derive(Default)]
+pub(super) struct Dissolved {
+    /// Those that this worker owns.
+    representatives: HashSet<Id>,
+    followed_steps: usize,
+}
+
+impl Dissolved {
+    /// Adds to the `retirements` all that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`.
+    pub fn extend(
+        &mut self,
+        retired: &Triples,
+        before: &Store,
+        retirements: &mut Retirements,
+        worker: &mut Context,
+    ) {
+        let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
+        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return };
+        let mut found = Vec::new();
+        for reader in retired.readers() {
+            reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
+                found.extend((entry.key() == entry.value()).then_some(entry.key()));
+            });
+        }
+        retire_mentions(self.follow(found, same_as, before, worker), before, retirements, worker);
+    }
+
+    /// Those of the `found` cliques that are new, and the cliques that are their values under functional predicates, and so on.
+    /// The rules would dissolve those too, but in two rounds for each step.
+    fn follow(&mut self, mut found: Vec<Id>, same_as: Id, before: &Store, worker: &mut Context) -> Vec<Id> {
+        let (mut functionals, mut all) = (worker.program.functionals(), Vec::new());
+        functionals.retain(|it| worker.replicated.cardinalities.get(it.predicate).all() > 0);
+        loop {
+            found.retain(|&term| self.representatives.insert(term));
+            all.extend(&found);
+            if functionals.is_empty() || self.followed_steps == FOLLOWED_STEPS_MAX {
+                return all;
+            }
+            let mut values = Vec::new();
+            for functional in &functionals {
+                for_each_value(
+                    functional,
+                    &found,
+                    |&term| term,
+                    before,
+                    |_, it| values.push((it.partition(), it)),
+                );
+            }
+            worker.statistics.work += (found.len() + values.len()) as u64;
+            let Some(mut values) = worker.exchange.shuffle_if_any(values) else { return all };
+            self.followed_steps += 1;
+            values.sort_unstable_by_key(|&term| (term.partition(), term));
+            found.clear();
+            for terms in values.chunk_by(|a, b| a.partition() == b.partition()) {
+                let stored = before.partition(terms[0].partition()).expect("terms come to their owners");
+                let mut reader = stored.stored_reader(Order::BySubject);
+                found.extend(terms.iter().filter(|&&term| is_clique(term, same_as, &mut reader)));
+            }
+        }
+    }
+}
+
+fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
+    by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
+}
+
+/// Adds to the `retirements` the triples that mention one of the `terms`, of which each worker has its own.
+fn retire_mentions(mut terms: Vec<Id>, before: &Store, retirements: &mut Retirements, worker: &mut Context) {
     let Context { replicated, exchange, .. } = worker;
-    let is_widely_known = |&term: &Id| {
+    // The triples of these may lie in any partition.
+    let is_widely_known = |&mut term: &mut Id| {
         replicated.cardinalities.is_in_a_predicate(term)
             || before.is_spread(Order::BySubject, term)
             || before.is_spread(Order::ByObject, term)
     };
-    let mut own = vec![Vec::new(); before.partitions.len()];
-    for (reader, dissolved) in retired.readers().zip(&mut own) {
-        reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
-            dissolved.extend((entry.key() == entry.value()).then_some(entry.key()));
-        });
-    }
-    // The triples of these may lie in any partition.
-    let mut widely_known =
-        exchange.all_gather(own.iter_mut().flat_map(|it| it.extract_if(.., |term| is_widely_known(term))));
+    let mut widely_known = exchange.all_gather(terms.extract_if(.., is_widely_known));
     widely_known.sort_unstable();
 
     let mut outbox = Outbox::new(UNSPARED, exchange);
     let mut retire = |entry: Entry| outbox.push(exchange, before.layout.decider(entry), entry.bare());
-    for (stored, mut dissolved) in before.stored().zip(own) {
-        dissolved.extend(&widely_known);
+    for stored in before.stored() {
+        let own = terms.iter().filter(|term| term.partition() == stored.index);
+        let mut dissolved = Vec::from_iter(own.chain(&widely_known).copied());
         dissolved.sort_unstable();
         for_each_live(stored, Order::BySubject, &dissolved, &mut retire);
         for_each_live(stored, Order::ByObject, &dissolved, |entry| retire(entry.flipped()));
@@ -63,24 +122,28 @@ pub(super) fn dissolve(
     retirements.receive(exchange.complete(outbox), worker);
 }
 
-/// Those of the `spared` triples that had a clique among their terms `before` the deletion, if any did.
+/// Those of the `spared` triples that are no younger than a clique among their terms `before` the deletion, if any are.
 pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
-    (worker.replicated.cardinalities.get(Id::ALIAS_OF).all() > 0).then_some(())?;
+    worker.has_aliases().then_some(())?;
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
-    let record = |term| Entry::new(Id::ALIAS_OF, term, term);
-    let representatives = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
+    let last_merges = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
         let mut reader = stored.stored_reader(Order::BySubject);
-        terms.retain(|&term| reader.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live));
-        terms.into_iter().map(record).collect()
+        terms.retain(|&term| is_clique(term, same_as, &mut reader));
+        last_merges(&terms, stored, before)
     })?;
 
     let mut outbox = Outbox::new(UNSPARED, exchange);
-    for (mut spared, representatives) in spared.readers().zip(representatives) {
-        let mut readers = [(); 3].map(|()| representatives.stored_reader(Order::BySubject));
-        spared.for_each(Span::ALL, |triple| {
-            let mut terms = terms::of(triple).into_iter().zip(&mut readers);
-            if terms.any(|(term, reader)| reader.get(record(term)).is_some()) {
-                outbox.push(exchange, representatives.index, triple.bare());
+    for (spared, last_merges) in spared.partitions.iter().zip(last_merges) {
+        let mut readers = [(); 3].map(|()| last_merges.stored_reader(Order::BySubject));
+        let mut births = Births::new(spared, Order::BySubject);
+        spared.stored_reader(Order::BySubject).for_each(Span::ALL, |triple| {
+            let birth = Id::from_bits(births.get(triple).unwrap_or(0).into());
+            let is_merged_since = |(term, reader): (Id, &mut Reader)| {
+                let first = reader.first_from(Entry::new(Id::ALIAS_OF, term, birth));
+                first.is_some_and(|it| it.key() == term)
+            };
+            if terms::of(triple).into_iter().zip(&mut readers).any(is_merged_since) {
+                outbox.push(exchange, spared.index, triple.bare());
             }
         });
     }
@@ -88,4 +151,16 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
     let mut retirements = Retirements::none(worker.store);
     retirements.receive(unspared, worker);
     any.then_some(retirements)
+}
+
+/// Each of the sorted `cliques` with the birth of its youngest alias. Those of a hub lie everywhere, so it counts as just merged.
+fn last_merges(cliques: &[Id], stored: &Partition, store: &Store) -> Vec<Entry> {
+    let (mut reader, mut births) =
+        (stored.stored_reader(Order::ByObject), Births::new(stored, Order::ByObject));
+    let last_merge = |&clique: &Id| {
+        let mut last = if store.is_spread(Order::ByObject, clique) { u32::MAX } else { 0 };
+        reader.for_each(Span::key(Id::ALIAS_OF, clique), |it| last = last.max(births.get(it).unwrap_or(0)));
+        Entry::new(Id::ALIAS_OF, clique, Id::from_bits(last.into()))
+    };
+    cliques.iter().map(last_merge).collect()
 }

@@ -36,6 +36,11 @@ impl Context<'_, '_> {
         self.earlier_work + self.statistics.work + self.statistics.derived
     }
 
+    /// False only if no two terms have ever been equal.
+    pub(super) fn has_aliases(&self) -> bool {
+        self.replicated.cardinalities.get(tessera_store::Id::ALIAS_OF).all() > 0
+    }
+
     /// Plans `joins` that start from the `given` triples. Fetches the broadcast tables that they want, of the worker's closure or
     /// else of an `earlier` one.
     pub(super) fn plan(

@@ -1,7 +1,7 @@
 //! What a deletion does to the input: it starts from the triples that were lost, and ends by loading some again.
 //!
 //! An asserted triple is stored as it was written, and stands behind the same triple in the terms that represent its cliques.
-//! When that one is retired, the written one is found under the same subject or one of its aliases.
+//! When that one is retired, the written one is found under the same subject and predicate, or under their aliases.
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 
@@ -14,30 +14,30 @@ use super::{
 use crate::{
     algorithms::for_each_key,
     dataflow::{Address, Arrivals, Channel, Delivery, Exchange, Outbox},
-    execution::Execution,
     load::{Numbered, assert_triple, for_each_numbered},
     operators::{CandidateOutbox, Candidates},
     state::{SPILLED_BYTES_MIN, Store},
 };
 
-/// Terms whose asserted triples, or whose aliases, are wanted.
-const SUBJECTS: Channel<Vec<Id>> = Channel::new("subjects of retired triples");
+/// Subjects whose aliases are wanted, each with a predicate.
+const SUBJECTS: Channel<Vec<(Id, Id)>> = Channel::new("subjects of retired triples");
+/// Predicates, each with a subject, whose asserted triples are wanted.
+const WRITTEN: Channel<Vec<(Id, Id)>> = Channel::new("terms as they may have been written");
 
 /// The retirements of the triples that each of this worker's partitions found to be `lost`.
 pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
-    let Context { store, exchange, .. } = worker;
-    let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|channel| Outbox::new(channel, exchange));
-    let lost = Vec::from_iter(lost.iter().map(std::slice::from_ref));
-    with_representatives(&lost, store, exchange, |[subject, predicate, object], exchange| {
+    let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|it| Outbox::new(it, worker.exchange));
+    let (lost, layout) = (Vec::from_iter(lost.iter().map(std::slice::from_ref)), worker.store.layout.clone());
+    with_representatives(&lost, worker, |[subject, predicate, object], exchange| {
         let written = Entry::new(predicate.0, subject.0, object.0);
         let stored = Entry::new(predicate.1, subject.1, object.1);
-        as_written.push(exchange, store.layout.decider(written), written);
+        as_written.push(exchange, layout.decider(written), written);
         if stored != written {
-            as_stored.push(exchange, store.layout.decider(stored), stored);
+            as_stored.push(exchange, layout.decider(stored), stored);
         }
     });
-    let (lost, unspared) = exchange.complete((as_written, as_stored));
-    let mut retirements = Retirements::none(store);
+    let (lost, unspared) = worker.exchange.complete((as_written, as_stored));
+    let mut retirements = Retirements::none(worker.store);
     retirements.receive(unspared, worker);
     retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
     retirements
@@ -45,33 +45,32 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
 
 /// Adds to the `candidates` the input that stood behind the `retired` triples in the closure `before`, and what the changeset adds.
 pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candidates, worker: &mut Context) {
+    let mut arrivals = worker.has_aliases().then(|| find_written_terms(retired, before, worker.exchange));
+    let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
     let Context { store, exchange, statistics, .. } = worker;
-    let mut inbox = find_subjects(retired, before, exchange);
-    let everywhere = inbox.take_items(Address::Everyone);
     let of_partition = |(stored, since): (&Partition, &Partition)| {
         let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
         let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
         let writer =
             || SortedRunWriter::new((bytes > room_bytes).then_some(&*store.execution.tuning.scratch));
-        let (mut runs, mut entries) = (Vec::new(), Vec::new());
-        for subjects in take_subjects(&mut inbox, stored, &everywhere, store.execution) {
+        let mut hidden = |partition: &Partition, spans: &mut dyn Iterator<Item = Span>| {
+            let (mut reader, mut entries) = (partition.stored_reader(Order::BySubject), Vec::new());
             let mut written = writer();
-            for_each_key(
-                &mut stored.stored_reader(Order::BySubject),
-                Span::FACTS,
-                &subjects,
-                |reader, _, mut span| {
-                    while reader.read(&mut span, &mut entries) {
-                        statistics.work += entries.len() as u64;
-                        let hidden = entries
-                            .iter()
-                            .filter(|entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED));
-                        hidden.for_each(|entry| written.push(entry.bare()));
-                    }
-                },
-            );
-            runs.push(written.finish());
-        }
+            for mut span in spans {
+                while reader.read(&mut span, &mut entries) {
+                    statistics.work += entries.len() as u64;
+                    let hidden = entries.iter().filter(|it| it.flags().has(Flags::ASSERTED | Flags::RETIRED));
+                    hidden.for_each(|entry| written.push(entry.bare()));
+                }
+            }
+            written.finish()
+        };
+        let mut runs = match &mut arrivals {
+            None => vec![hidden(since, &mut [Span::FACTS].into_iter())],
+            Some(arrivals) => Vec::from_iter(take_pairs(arrivals, stored, &everywhere, store).map(|pairs| {
+                hidden(stored, &mut pairs.into_iter().map(|(predicate, key)| Span::key(predicate, key)))
+            })),
+        };
         let mut added = writer();
         let (mut quads, mut last) = (since.quads(), None);
         let triples = quads.within(Span::ALL).map(|quad| quad.triple);
@@ -80,88 +79,101 @@ pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candi
         runs
     };
     let triples = Vec::from_iter(store.stored().zip(&retired.partitions).map(of_partition));
-    let triples = Vec::from_iter(triples.iter().map(|runs| &runs[..]));
-    let mut outbox = CandidateOutbox::new(&store.layout, exchange);
-    with_representatives(&triples, store, exchange, |it, exchange| assert_triple(it, &mut outbox, exchange));
-    candidates.append(outbox.deliver(exchange));
+    let (triples, layout) = (Vec::from_iter(triples.iter().map(|runs| &runs[..])), store.layout.clone());
+    let mut outbox = CandidateOutbox::new(&layout, exchange);
+    with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
+    candidates.append(outbox.deliver(worker.exchange));
 }
 
-/// Sends the subjects of the retired triples, and the aliases that they had, to the partitions that hold their triples.
-fn find_subjects(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Arrivals<Vec<Id>> {
-    let mut outbox = Outbox::new(SUBJECTS, exchange);
-    let mut send = |term: Id, order, exchange: &mut Exchange| match before.is_spread(order, term) {
-        true => outbox.push_to_everyone(exchange, term),
-        false => outbox.push(exchange, term.partition(), term),
+/// Sends the predicate and the subject of each retired triple, under all their aliases, to the partitions that hold such triples.
+fn find_written_terms(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Arrivals<Vec<(Id, Id)>> {
+    let holders = |order, term: Id| match before.is_spread(order, term) {
+        true => Address::Everyone,
+        false => Address::Partition(term.partition()),
     };
-    let mut last = None;
+    let (predicates, mut aliases) =
+        (Vec::from_iter(retired.counts.within(Span::FACTS).map(|it| it.0)), Vec::new());
+    before
+        .stored()
+        .for_each(|it| for_each_alias(it, &predicates, |at, alias| aliases.push((predicates[at], alias))));
+    let mut aliases = exchange.all_gather(aliases);
+    aliases.sort_unstable();
+
+    let (mut outbox, mut last) = (Outbox::new(SUBJECTS, exchange), None);
     retired.for_each(Span::FACTS, |entry| {
-        if last.replace(entry.key()) != Some(entry.key()) {
-            send(entry.key(), Order::ByObject, exchange);
+        let (predicate, subject) = (entry.predicate(), entry.key());
+        if last.replace((predicate, subject)) != Some((predicate, subject)) {
+            let own = aliases[aliases.partition_point(|it| it.0 < predicate)..].iter();
+            for written in own.take_while(|it| it.0 == predicate).map(|it| it.1).chain([predicate]) {
+                outbox.push_to(exchange, holders(Order::ByObject, subject), (subject, written));
+            }
         }
     });
-    let mut inbox = exchange.complete(outbox);
-    let mut outbox = Outbox::new(SUBJECTS, exchange);
+    let mut arrivals = exchange.complete(outbox);
 
-    let everywhere = inbox.take_items(Address::Everyone);
-    let mut send = |term: Id| match before.is_spread(Order::BySubject, term) {
-        true => outbox.push_to_everyone(exchange, term),
-        false => outbox.push(exchange, term.partition(), term),
+    let (mut outbox, everywhere) = (Outbox::new(WRITTEN, exchange), arrivals.take_items(Address::Everyone));
+    let mut send = |predicate, subject| {
+        outbox.push_to(exchange, holders(Order::BySubject, subject), (predicate, subject))
     };
-    for past in before.stored() {
-        for subjects in take_subjects(&mut inbox, past, &everywhere, before.execution) {
-            subjects.iter().filter(|subject| subject.partition() == past.index).for_each(|&it| send(it));
-            for_each_key(
-                &mut past.stored_reader(Order::ByObject),
-                Span::predicate(Id::ALIAS_OF),
-                &subjects,
-                |reader, _, span| {
-                    reader.for_each(span, |alias| {
-                        if alias.is_live() {
-                            send(alias.value())
-                        }
-                    });
-                },
-            );
+    for stored in before.stored() {
+        for pairs in take_pairs(&mut arrivals, stored, &everywhere, before) {
+            pairs.iter().filter(|it| it.0.partition() == stored.index).for_each(|it| send(it.1, it.0));
+            let subjects = Vec::from_iter(pairs.iter().map(|it| it.0));
+            for_each_alias(stored, &subjects, |at, alias| send(pairs[at].1, alias));
         }
     }
     exchange.complete(outbox)
 }
 
-/// Those for one partition and those for all, in sorted portions that fit the memory. A term may be in several.
-fn take_subjects(
-    inbox: &mut Arrivals<Vec<Id>>,
+/// Hands over each alias that `stored` has of one of the sorted `terms`, with that term's position.
+fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, Id)) {
+    let mut reader = stored.stored_reader(Order::ByObject);
+    for_each_key(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |reader, position, span| {
+        reader.for_each(span, |alias| {
+            if alias.is_live() {
+                take(position, alias.value());
+            }
+        });
+    });
+}
+
+/// Those for one partition and those for all, in sorted portions that fit the memory. A pair may be in several.
+fn take_pairs(
+    arrivals: &mut Arrivals<Vec<(Id, Id)>>,
     stored: &Partition,
-    everywhere: &[Id],
-    execution: &Execution,
-) -> impl Iterator<Item = Vec<Id>> + use<> {
-    let own = inbox.take(Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
+    everywhere: &[(Id, Id)],
+    store: &Store,
+) -> impl Iterator<Item = Vec<(Id, Id)>> + use<> {
+    let own = arrivals.take(Address::Partition(stored.index)).into_iter().flat_map(Delivery::open);
     let (mut all, room) =
-        (Vec::from(everywhere).into_iter().chain(own), execution.budget().sorted_entries.max(2));
+        (Vec::from(everywhere).into_iter().chain(own), store.execution.budget().sorted_entries.max(2));
     std::iter::from_fn(move || {
-        let mut subjects = Vec::from_iter(all.by_ref().take(room));
-        subjects.sort_unstable();
-        subjects.dedup();
-        (!subjects.is_empty()).then_some(subjects)
+        let mut pairs = Vec::from_iter(all.by_ref().take(room));
+        pairs.sort_unstable();
+        pairs.dedup();
+        (!pairs.is_empty()).then_some(pairs)
     })
 }
 
 /// Hands over the `triples` of each of this worker's partitions, with their terms' representatives.
 fn with_representatives(
     triples: &[&[SortedRun]],
-    store: &Store,
-    exchange: &mut Exchange,
+    worker: &mut Context,
     mut take: impl FnMut([Numbered; 3], &mut Exchange),
 ) {
-    let readers = triples.iter().map(|&runs| Reader::new(runs));
-    let aliases = terms::ask(readers, store, exchange, |stored, terms| {
-        let pairs = terms.iter().zip(stored.representatives(&terms));
-        pairs
-            .filter(|(term, other)| *term != other)
-            .map(|(&term, other)| Entry::new(Id::ALIAS_OF, term, other))
-            .collect()
-    });
-    for (runs, aliases) in triples.iter().zip(aliases.iter().flatten()) {
-        for_each_numbered(aliases, exchange, &mut take, |take| {
+    let (readers, has_aliases) = (triples.iter().map(|&runs| Reader::new(runs)), worker.has_aliases());
+    let ask = || {
+        terms::ask(readers, worker.store, worker.exchange, |stored, terms| {
+            let pairs = terms.iter().zip(stored.representatives(&terms));
+            pairs
+                .filter(|(term, other)| *term != other)
+                .map(|(&term, other)| Entry::new(Id::ALIAS_OF, term, other))
+                .collect()
+        })
+    };
+    let aliases = has_aliases.then(ask).flatten().unwrap_or_else(|| Triples::none(worker.store).partitions);
+    for (runs, aliases) in triples.iter().zip(&aliases) {
+        for_each_numbered(aliases, worker.exchange, &mut take, |take| {
             runs.iter().for_each(|run| Reader::new([run]).for_each(Span::ALL, &mut *take));
         });
     }

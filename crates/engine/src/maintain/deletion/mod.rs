@@ -28,6 +28,7 @@ use tessera_store::SortedRun;
 
 use self::{
     allowance::Allowance,
+    cliques::Dissolved,
     context::Earlier,
     support::{Support, Suspects},
 };
@@ -41,6 +42,7 @@ pub(crate) struct Deletion<'a> {
     support: Support,
     /// The suspects that stay unless they turn out to have a clique among their terms.
     spared: Triples,
+    dissolved: Dissolved,
     allowance: Allowance,
 }
 
@@ -56,6 +58,7 @@ impl<'a> Deletion<'a> {
             overdeleting: GivenJoins::overdeleting(worker.program),
             support: Support::default(),
             spared: Triples::none(worker.store),
+            dissolved: Dissolved::default(),
             allowance: Allowance::new(from, worker),
         }
     }
@@ -92,7 +95,7 @@ impl<'a> Deletion<'a> {
 
         let mut retirements = Retirements::none(worker.store);
         retirements.add([hopeless, unsupported]);
-        cliques::dissolve(retired, &self.before.store, &mut retirements, worker);
+        self.dissolved.extend(retired, &self.before.store, &mut retirements, worker);
         Ok(retirements)
     }
 

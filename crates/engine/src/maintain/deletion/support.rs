@@ -125,31 +125,30 @@ fn divide(
     let mut supported = Triples::none(worker.store);
     for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
         let derived = worker.join(plans, &suspects, None, allowance)?;
+        let mut found = Triples::none(worker.store);
         for_each_portion(derived.by_partition, worker, |place, entries, store| {
-            supported.push(place, SortedRun::of_sorted(&entries), store);
+            found.push(place, SortedRun::of_sorted(&entries), store);
         });
-        suspects = Triples {
-            counts: mem::take(&mut suspects.counts),
-            ..without(&suspects, &supported, worker.store)
-        };
+        let [among, others] = split(&suspects, &found, worker.store);
+        supported.extend([among]);
+        suspects.partitions = others.partitions;
     }
     Ok([supported, suspects])
 }
 
-/// The `suspects` that are not among `others`, with their births.
-fn without(suspects: &Triples, others: &Triples, store: &Store) -> Triples {
-    let mut left = Triples::none(store);
-    for (place, (partition, mut others)) in suspects.partitions.iter().zip(others.readers()).enumerate() {
+/// The `suspects` that are among those `found`, and the others. Both keep their births.
+fn split(suspects: &Triples, found: &Triples, store: &Store) -> [Triples; 2] {
+    let mut both = [(); 2].map(|()| Triples::none(store));
+    for (place, (partition, mut found)) in suspects.partitions.iter().zip(found.readers()).enumerate() {
         let mut births = Births::new(partition, Order::BySubject);
         for segment in &partition.segments {
-            let mut writer = SortedRunWriter::new(None);
+            let mut writers = [(); 2].map(|()| SortedRunWriter::new(None));
             Reader::new([&segment.by_subject]).for_each(Span::ALL, |entry| {
-                if others.get(entry).is_none() {
-                    writer.push_born(entry, births.get(entry).expect("it was kept with its birth"));
-                }
+                let birth = births.get(entry).expect("it was kept with its birth");
+                writers[usize::from(found.get(entry).is_none())].push_born(entry, birth);
             });
-            left.push(place, writer.finish(), store);
+            both.iter_mut().zip(writers).for_each(|(it, writer)| it.push(place, writer.finish(), store));
         }
     }
-    left
+    both
 }

@@ -4,7 +4,7 @@ use tessera_store::Id;
 
 use super::{
     lookup::{Lookup, Route, wanted},
-    partial::{PartialMatch, Position, Reached, until_enough},
+    partial::{PartialMatch, Position, Reached, SKIP_KEY, until_enough},
     sink::Sink,
 };
 use crate::{
@@ -27,6 +27,9 @@ impl<'a> PartialMatch<'a> {
         later: &mut [Lookup<'a>],
         sink: &mut impl Sink,
     ) -> Reached {
+        if sink.is_exhausted() {
+            return SKIP_KEY;
+        }
         let Intersection { atoms, visits, take, .. } = intersection;
         let may_merge = !at.has_arrived && matches!(take, Take::Each);
         if may_merge && lookup.intersect(self.site, &visits[..*atoms], &self.registers) {

@@ -330,15 +330,15 @@ impl Sink for Join<'_, '_, '_> {
     fn doubling_credit(&mut self) -> &mut i64 {
         &mut self.doubling.credit
     }
-}
 
-impl Accounting for Join<'_, '_, '_> {
     #[inline]
     fn is_exhausted(&self) -> bool {
         let work = self.statistics.work + self.costs.work() + self.derivations.total;
         self.is_given_up || work >= self.input.work_max
     }
+}
 
+impl Accounting for Join<'_, '_, '_> {
     fn working_on(&mut self, plan: Option<usize>) {
         self.costs.switch_to(plan);
     }

@@ -246,6 +246,9 @@ impl<'a> PartialMatch<'a> {
             lookup.require(Flags::DIRECT);
         }
         if !lookup.is_for(wanted) {
+            if sink.is_exhausted() {
+                return SKIP_KEY;
+            }
             lookup.aim(self.site, probe, wanted, at.has_arrived);
             lookup.fetch(self.site, probe);
         }

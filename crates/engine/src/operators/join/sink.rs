@@ -48,6 +48,11 @@ pub(super) trait Sink {
         unreachable!("only a whole join reduces");
     }
 
+    /// Whether it has no use for more matches.
+    fn is_exhausted(&self) -> bool {
+        false
+    }
+
     /// The text of a literal, if it has been fetched for the rows that are being matched.
     fn text(&self, literal: Id) -> Option<&Operand>;
 

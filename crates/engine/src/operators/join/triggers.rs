@@ -10,10 +10,9 @@ use crate::{
     state::Age,
 };
 
-/// A sink that wants to know which plan is at work, and may have no use for more.
+/// A sink that wants to know which plan is at work.
 pub(super) trait Accounting: Sink {
     fn working_on(&mut self, plan: Option<usize>);
-    fn is_exhausted(&self) -> bool;
 }
 
 /// The plans that read one age in one order.
