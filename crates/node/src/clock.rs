@@ -3,6 +3,6 @@
 use std::time::SystemTime;
 
 /// Unix time.
-pub(crate) fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_peer::Secret;
 
-use crate::memory::MemoryShares;
+use crate::{AllowedService, MemoryShares};
 
 /// One node's settings. `tessera node --help` gives the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub struct Config {
     /// The names under which it answers if it has no secret, beside IP addresses and those in its own settings.
     pub allowed_hosts: Vec<String>,
     /// The endpoints that `SERVICE` may reach.
-    pub allowed_services: Vec<crate::AllowedService>,
+    pub allowed_services: Vec<AllowedService>,
     /// Space that files leave free for the catalog's log; by default 5% of the disk, at most 1 GiB.
     pub disk_reserve_bytes: Option<u64>,
     /// How long a node may be silent before its copies are made anew elsewhere.
@@ -64,7 +64,8 @@ pub struct TlsFiles {
 }
 
 impl Config {
-    pub(crate) fn memory(&self) -> MemoryShares {
+    /// How its memory is divided.
+    pub fn memory(&self) -> MemoryShares {
         MemoryShares::of(self.memory_bytes)
     }
 

@@ -1,5 +1,7 @@
 //! What this process has done since it started, for `/metrics`.
 
+#![expect(missing_docs, reason = "`/metrics` describes each")]
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ const BUCKET_SECONDS: [f64; 16] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, f64::INFINITY];
 
 #[derive(Default)]
-pub(crate) struct Counter(AtomicU64);
+pub struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add(&self, amount: u64) {
@@ -21,7 +23,7 @@ impl Counter {
 }
 
 #[derive(Default)]
-pub(crate) struct Histogram {
+pub struct Histogram {
     buckets: [Counter; BUCKET_SECONDS.len()],
     sum_microseconds: Counter,
 }
@@ -46,7 +48,7 @@ impl Histogram {
 }
 
 #[derive(Default)]
-pub(crate) struct Counters {
+pub struct Counters {
     pub answered_queries: Histogram,
     /// Refused, broken off, or given up by the client.
     pub failed_queries: Histogram,

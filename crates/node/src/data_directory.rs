@@ -17,12 +17,12 @@ const FORMAT: &str = "tessera data format 11";
 const FORMAT_OF_FIRST_RELEASE: u32 = 7;
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.
-pub(crate) const HISTORY: &str = "history";
+pub const HISTORY: &str = "history";
 /// The folder of the catalog's files.
-pub(crate) const CATALOG: &str = "catalog";
+pub const CATALOG: &str = "catalog";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
-pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {
+pub fn claim(directory: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(directory)?;
     let mut file = File::options().read(true).append(true).create(true).open(directory.join("FORMAT"))?;
     match file.try_lock() {
@@ -72,7 +72,7 @@ fn way_on(format: u32) -> String {
 
 /// Returns once the directory has vanished, been replaced or failed. The node must then stop: for as long as it
 /// answers, the others count on its copies and its vote.
-pub(crate) async fn until_lost(directory: &Path, claim: &File) -> io::Error {
+pub async fn until_lost(directory: &Path, claim: &File) -> io::Error {
     let claimed = claim.metadata().map(|it| (it.dev(), it.ino())).ok();
     loop {
         tokio::time::sleep(LOOK_EVERY).await;

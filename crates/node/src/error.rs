@@ -10,7 +10,7 @@ use tessera_sandbox::Ended;
 const DETAIL_CHARS_MAX: usize = 4096;
 
 /// As much of `message` as a client is shown.
-pub(crate) fn shortened(message: impl Display) -> String {
+pub fn shortened(message: impl Display) -> String {
     message.to_string().chars().take(DETAIL_CHARS_MAX).collect()
 }
 
@@ -49,22 +49,24 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn bad_input(detail: impl Display) -> Self {
+    /// [`Error::BadInput`], at no particular place.
+    pub fn bad_input(detail: impl Display) -> Self {
         Self::BadInput { detail: detail.to_string(), line_and_column: None }
     }
 
-    pub(crate) fn unavailable(detail: impl Display) -> Self {
+    /// [`Error::Unavailable`].
+    pub fn unavailable(detail: impl Display) -> Self {
         Self::Unavailable(detail.to_string())
     }
 
     /// Also logs it, as nobody may be waiting for the result.
-    pub(crate) fn internal(detail: impl Display) -> Self {
+    pub fn internal(detail: impl Display) -> Self {
         tracing::error!(%detail, "internal error");
         Self::Internal(detail.to_string())
     }
 
     /// Whether the request itself is at fault, so that it has certainly had no effect.
-    pub(crate) fn is_rejection(&self) -> bool {
+    pub fn is_rejection(&self) -> bool {
         match self {
             Self::Refused(refusal) => !refusal.retry_may_help(),
             Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) | Self::Unmet(_) => true,

@@ -9,9 +9,12 @@ const SHARE_BYTES_MIN: u64 = 256 << 20;
 const EXPORT_PAGE_BYTES: u64 = 8 << 20;
 const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 
+/// How many audits a node takes part in at once.
+pub(crate) const AUDITS_MAX: usize = 2;
+
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct MemoryShares {
+pub struct MemoryShares {
     /// Text and chunks on their way in, those of a restore included.
     pub uploads: u64,
     /// What the heavy queries hold together.
@@ -22,7 +25,7 @@ pub(crate) struct MemoryShares {
 }
 
 impl MemoryShares {
-    pub fn of(memory_bytes: u64) -> Self {
+    pub(crate) fn of(memory_bytes: u64) -> Self {
         let share = |part: u64| (memory_bytes / part).max(SHARE_BYTES_MIN.min(memory_bytes / 6));
         let (uploads, queries, upkeep) = (share(12), share(8), share(24));
         Self { uploads, queries, upkeep, reasoning: memory_bytes - uploads - queries - upkeep }
@@ -63,7 +66,7 @@ impl MemoryShares {
         (self.upkeep / 8 * 3 / (EXPORT_PAGE_BYTES + 2 * self.export_names())).max(2)
     }
 
-    /// For the tables of one audit, and as much again for its checks. Two may be under way.
+    /// For the tables of one audit, and as much again for its checks.
     pub fn audit_tables(self) -> u64 {
         self.reasoning / 8
     }
@@ -74,7 +77,7 @@ impl MemoryShares {
     }
 
     /// For the reasoning process, while this many `audits` are under way.
-    pub fn reasoning_beside(self, audits: usize) -> u64 {
+    pub(crate) fn reasoning_beside(self, audits: usize) -> u64 {
         self.reasoning - audits as u64 * 2 * self.audit_tables()
     }
 }

@@ -2,19 +2,20 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tessera_catalog::{Catalog, Command, NodeId, Outcome};
 use tessera_consensus::Consensus;
 use tessera_peer::Network;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::Config;
-use crate::Error;
 use crate::counters::Counters;
-use crate::files::{FileError, Files};
-use crate::read::Reads;
+use crate::files::{FileError, FileStore, Files};
+use crate::memory::AUDITS_MAX;
+use crate::{Config, Error, data_directory};
 
 /// A running node.
 pub struct Node {
@@ -26,12 +27,54 @@ pub struct Node {
     pub consensus: Consensus,
     /// Its files, and the way to others'.
     pub files: Files,
-    pub(crate) reads: Reads,
-    pub(crate) counters: Counters,
-    pub(crate) stopped: CancellationToken,
+    /// One permit for each audit that it may take part in. An audit borrows its memory from reasoning.
+    pub audits: Arc<Semaphore>,
+    /// What it has done so far.
+    pub counters: Counters,
+    /// Cancelled when it stops.
+    pub stopped: CancellationToken,
 }
 
 impl Node {
+    /// Opens a data directory that has been [claimed](data_directory::claim), and joins the cluster.
+    pub async fn open(config: Config, network: Network) -> anyhow::Result<Arc<Self>> {
+        config.link_bytes_per_second.inspect(|&speed| network.throttle.set_link(speed));
+        let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
+        store.clear_incoming(Duration::ZERO)?;
+        store.restore_from_bundles()?;
+        let (disk, listed) = (store.clone(), store.clone());
+        let membership = tessera_consensus::Config {
+            dir: config.data.join(data_directory::CATALOG),
+            history: config.data.join(data_directory::HISTORY),
+            address: config.advertise.clone(),
+            seeds: config.seeds.clone(),
+            machine: config.machine.clone(),
+            workers: config.workers.try_into()?,
+            gone_after: config.gone_after,
+            wait_for_voters: config.wait_for_voters,
+            holds: Arc::new(move |label| disk.holds(label)),
+            unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
+        };
+        let consensus = Consensus::start(membership, network.clone()).await?;
+        let (address, copies_bytes) = (config.advertise.clone(), config.memory().copies());
+        let files = Files::new(store, network.clone(), consensus.watch(), address, copies_bytes);
+        let (audits, counters) = (Arc::new(Semaphore::new(AUDITS_MAX)), Counters::default());
+        Ok(Arc::new(Self {
+            config,
+            network,
+            consensus,
+            files,
+            audits,
+            counters,
+            stopped: CancellationToken::new(),
+        }))
+    }
+
+    /// The memory for reasoning, less what the audits under way have borrowed.
+    pub fn reasoning_bytes(&self) -> u64 {
+        self.config.memory().reasoning_beside(AUDITS_MAX - self.audits.available_permits())
+    }
+
     /// Runs a task until it ends or the node stops. If it panics, the process ends: a node that
     /// had silently lost its repair or its coordinator would be worse than one that is down.
     pub fn spawn(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {

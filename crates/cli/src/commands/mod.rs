@@ -141,7 +141,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
             Self::Attempt => attempt::run(),
-            Self::Sandbox => Ok(tessera_node::serve_as_sandbox()?),
+            Self::Sandbox => Ok(tessera_server::serve_as_sandbox()?),
         }
     }
 }

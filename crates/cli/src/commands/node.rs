@@ -95,7 +95,7 @@ pub struct Args {
     /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
     scrub_every: Duration,
-    /// What to log: a level, or filters such as `info,tessera_node=debug`
+    /// What to log: a level, or filters such as `info,tessera_http=debug`
     #[arg(
         long,
         env = "TESSERA_LOG",
@@ -144,7 +144,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 _ = orphaned, if stop_with_stdin => {}
             }
         };
-        tessera_node::run_until(args.into_config()?, Box::pin(stop)).await
+        tessera_server::run_until(args.into_config()?, Box::pin(stop)).await
     });
     runtime.shutdown_background();
     outcome

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tessera_node::http::{Role, issue_token};
+use tessera_http::{Role, issue_token};
 use tessera_peer::Secret;
 
 use crate::exit::bad_input;

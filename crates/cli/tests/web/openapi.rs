@@ -199,7 +199,7 @@ fn routed_paths(source: &Path) -> BTreeSet<String> {
 #[test]
 fn every_route_is_described_with_its_methods_and_its_role() {
     let api = Described::start();
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/src");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../http/src");
     assert_eq!(routed_paths(&source), api.paths().map(|(path, _)| path.clone()).collect());
 
     let tokens = ROLES.map(|role| token(&api.cluster, role));

@@ -14,7 +14,16 @@ use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-pub(super) async fn keep_erasing(node: Arc<Node>) {
+/// Those on this node who read versions, and so may keep what a purge has dropped.
+pub trait Readers: Send + Sync {
+    /// Stops the queries on the versions before this one.
+    fn stop_before(&self, version: u64);
+
+    /// Lets go of what has been kept of dropped versions and files, and says whether some of that is still on the disk.
+    fn release_dropped(&self) -> bool;
+}
+
+pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
     let mut catalogs = node.consensus.watch();
     loop {
         let catalog = catalogs.borrow_and_update().clone();
@@ -22,14 +31,14 @@ pub(super) async fn keep_erasing(node: Arc<Node>) {
             || node.consensus.holder().is_none_or(|me| !catalog.must_erase(me.node))
         {
             _ = catalogs.changed().await;
-        } else if let Err(error) = erase(&node).await {
+        } else if let Err(error) = erase(&node, &*readers).await {
             tracing::warn!(%error, "cannot erase what was purged yet");
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 }
 
-async fn erase(node: &Node) -> Result<(), Error> {
+async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     failpoint("purge-before-erasing");
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;
@@ -37,7 +46,7 @@ async fn erase(node: &Node) -> Result<(), Error> {
         return Ok(());
     };
     let version = catalog.last_purge.version;
-    node.reads.running.purge(version);
+    readers.stop_before(version);
     // As if a disk that was away had nothing to erase.
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
         let files = node.files.on_disk(move |store| {
@@ -50,14 +59,13 @@ async fn erase(node: &Node) -> Result<(), Error> {
     }
     drop(collecting);
     // A merge or a request that is under way may still have old segments open, and a query what it has spilled.
-    while is_purged_file_in_use(node) {
+    while readers.release_dropped() || is_purged_file_in_use(node) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
     node.propose(Command::Erased { holder, version }).await.map(drop)
 }
 
 fn is_purged_file_in_use(node: &Node) -> bool {
-    node.close_unused();
     let catalog = node.consensus.local();
-    node.files.store.is_any_in_use(|id| catalog.is_purged(id)) || node.has_spilled_from_dropped(&catalog)
+    node.files.store.is_any_in_use(|id| catalog.is_purged(id))
 }

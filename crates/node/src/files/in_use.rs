@@ -9,7 +9,7 @@ use super::{FileError, FileStore};
 impl FileStore {
     /// Counts a file as in use for as long as `user` lives, which has it open or keeps a part of it on the disk.
     /// Refuses if the file has been purged.
-    pub(crate) fn track<T: Send + Sync + 'static>(&self, id: FileId, user: T) -> Result<Arc<T>, FileError> {
+    pub fn track<T: Send + Sync + 'static>(&self, id: FileId, user: T) -> Result<Arc<T>, FileError> {
         let user = Arc::new(user);
         {
             let mut users = self.in_use.lock();

@@ -27,12 +27,12 @@ use tessera_catalog::{Catalog, FileId};
 use tessera_peer::Network;
 use tokio::sync::watch;
 
+pub use self::erase::Readers;
 pub use self::error::FileError;
-pub use self::store::FileStore;
-pub(crate) use self::store::{EIO, FOLDERS_WITH_COPIES};
-pub use self::stored::label_of;
-pub(crate) use self::stored::may_be_chunk;
-pub(crate) use self::tasks::start;
+pub(crate) use self::store::EIO;
+pub use self::store::{FOLDERS_WITH_COPIES, FileStore};
+pub use self::stored::{label_of, may_be_chunk};
+pub use self::tasks::start;
 
 /// This node's files, and the way to other nodes' files.
 #[derive(Clone)]

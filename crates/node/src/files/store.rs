@@ -31,7 +31,7 @@ const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
 const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
-pub(crate) const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
+pub const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
 
 /// A larger file goes into no bundle: it takes longer to write twice than to sync.
 pub(super) const BUNDLED_BYTES_MAX: u64 = 128 << 10;

@@ -114,7 +114,7 @@ fn first_word(cluster: u32, bytes: u64) -> u64 {
 }
 
 /// Whether a file begins as a chunk does. One that cannot be read just now may.
-pub(crate) fn may_be_chunk(path: &Path) -> bool {
+pub fn may_be_chunk(path: &Path) -> bool {
     let start = disk::open(path).and_then(|file| disk::read(&file, 0, Chunk::MAGIC.len()));
     start.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |start| start == Chunk::MAGIC)
 }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{collect, erase, health, repair, scrub};
+use super::{Readers, collect, erase, health, repair, scrub};
 use crate::Node;
 
 /// After this long the files of a bundle are synced, and the bundle goes.
 const SETTLE_AFTER: Duration = Duration::from_secs(2);
 
-pub(crate) fn start(node: &Arc<Node>) {
+/// Starts them.
+pub fn start(node: &Arc<Node>, readers: Arc<dyn Readers>) {
     node.spawn("repair", repair::keep_repairing(node.clone()));
     node.spawn("collection", collect::keep_collecting(node.clone()));
-    node.spawn("erasing", erase::keep_erasing(node.clone()));
+    node.spawn("erasing", erase::keep_erasing(node.clone(), readers));
     node.spawn("settling", keep_settling(node.clone()));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
     node.spawn("watching the disk", health::keep_watching(node.clone()));

@@ -105,7 +105,7 @@ impl Files {
     }
 
     /// Has the node at `address` check its whole copy, and returns the size.
-    pub(crate) async fn verify(&self, address: &str, id: FileId) -> Result<u64, FileError> {
+    pub async fn verify(&self, address: &str, id: FileId) -> Result<u64, FileError> {
         self.network.call(address, &Verify(id), VERIFY_TIME_MAX).await?
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use tessera_node::salvage::Disks;
+use tessera_ingest::salvage::Disks;
 
 use super::TRANSFERS_AT_ONCE;
 use super::archive::{Archive, Manifest, Place};

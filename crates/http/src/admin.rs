@@ -1,0 +1,147 @@
+//! Creating and changing the cluster. Each request may be repeated, and answers with the new status.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tessera_api::{CopyCounts, Init, RuleSet, Status};
+use tessera_catalog::{Command, Copies, NodeId, Refusal, Rules};
+use tessera_consensus::Error;
+use tessera_node::Node;
+use tessera_rules::{RuleError, RuleFile};
+use tessera_sandbox::Ended;
+
+use crate::status::describe;
+use crate::{Caller, Problem};
+
+type WithCaller = Extension<Arc<Caller>>;
+type Answer = Result<Json<Status>, Problem>;
+
+pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> Answer {
+    if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
+        return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
+    }
+    let rules = resolve(&node, init.rules).await?;
+    match node.consensus.init(init.nodes, rules.clone()).await {
+        Ok(()) | Err(Error::Refused(Refusal::AlreadyCreated)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let catalog = node.catalog().await?;
+    let copies =
+        copies(catalog.copies, CopyCounts { batch: init.batch_copies, segment: init.segment_copies });
+    if *catalog.rules_of(&catalog.versions[&0]) != rules
+        || (copies != catalog.copies && !catalog.batches.is_empty())
+    {
+        return Err(Problem::conflict(
+            "the cluster exists already, with other settings; see `tessera admin`",
+        ));
+    }
+    if copies == catalog.copies {
+        Ok(Json(describe(&node, &catalog)))
+    } else {
+        change(&node, Command::SetCopies { copies }).await
+    }
+}
+
+pub(crate) async fn set_rules(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(sets): Json<Vec<RuleSet>>,
+) -> Answer {
+    caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
+    change(&node, Command::SetRules { rules: resolve(&node, sets).await? }).await
+}
+
+pub(crate) async fn set_copies(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(counts): Json<CopyCounts>,
+) -> Answer {
+    let copies = copies(node.catalog().await?.copies, counts);
+    caller.changes(format!("{} copies of a batch, {} of a segment", copies.batch, copies.segment));
+    change(&node, Command::SetCopies { copies }).await
+}
+
+pub(crate) async fn keep_versions(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(count): Json<u64>,
+) -> Answer {
+    caller.changes(format!("{count} versions"));
+    change(&node, Command::KeepVersions { count }).await
+}
+
+pub(crate) async fn keep_changes(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(seconds): Json<u64>,
+) -> Answer {
+    caller.changes(format!("{seconds} seconds of changes"));
+    change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000) }).await
+}
+
+pub(crate) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    change(&node, Command::Drain { node: NodeId(id), draining: true }).await
+}
+
+pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    change(&node, Command::Drain { node: NodeId(id), draining: false }).await
+}
+
+/// Answers 503 until the node's data has moved.
+pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+    node.propose(Command::Drain { node: NodeId(id), draining: true }).await?;
+    change(&node, Command::Remove { node: NodeId(id) }).await
+}
+
+/// The operator's override for a cluster that has lost too many voters to recover by itself.
+pub(crate) async fn recover(State(node): State<Arc<Node>>) -> Answer {
+    tracing::warn!("an operator is forcing recovery");
+    node.consensus.force_recovery().await?;
+    Ok(Json(describe(&node, &node.consensus.local())))
+}
+
+async fn change(node: &Node, command: Command) -> Answer {
+    node.propose(command).await?;
+    Ok(Json(describe(node, &node.consensus.local())))
+}
+
+fn copies(now: Copies, counts: CopyCounts) -> Copies {
+    Copies { batch: counts.batch.unwrap_or(now.batch), segment: counts.segment.unwrap_or(now.segment) }
+}
+
+/// The rule files that a client means, checked. A name is never taken for a path on this node.
+async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
+    if sets.is_empty() {
+        sets.push(RuleSet { name: "owl-horst".into(), text: None });
+    }
+    let mut files = Vec::new();
+    for RuleSet { name, text } in sets {
+        let named = match text {
+            Some(text) => vec![RuleFile { name, text }],
+            None => RuleFile::built_in_set(&name)
+                .ok_or_else(|| Problem::bad_request(format!("there is no built-in rule set {name}")))?,
+        };
+        for file in named {
+            if !files.contains(&file) {
+                files.push(file);
+            }
+        }
+    }
+    let rules = Arc::new(files);
+    check_rules(node, rules.clone()).await?;
+    Ok(rules)
+}
+
+/// Refuses rules that are invalid, or too costly for nodes to read whenever they need them.
+pub(crate) async fn check_rules(node: &Node, rules: Rules) -> Result<(), Problem> {
+    let bytes_max = node.config.memory().queries as usize;
+    let check = move || {
+        RuleFile::check_cost(&rules, bytes_max)?;
+        tessera_rules::RuleSet::parse(&rules).map(drop)
+    };
+    tokio::task::spawn_blocking(check).await.map_err(Problem::internal)?.map_err(|error| match error {
+        RuleError::TooCostly(Ended::Interrupted(_)) => Problem::retry(error),
+        _ => Problem::bad_request(error),
+    })
+}

@@ -1,0 +1,100 @@
+//! The routes of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
+
+use std::io;
+use std::io::{BufReader, Read};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::{get, put};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use futures::stream;
+use tessera_api as api;
+use tessera_catalog::Refusal;
+use tessera_ingest::backup::{RECORDS_PER_PART, describe_batch, describe_history, records_of};
+use tessera_ingest::{Uploads, backup};
+use tessera_node::Node;
+use tokio::task::spawn_blocking;
+
+use crate::Problem;
+use crate::admin::check_rules;
+use crate::body::reader;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/admin/backup", get(history))
+        .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
+        .route("/admin/restore", put(begin_restore))
+        .route("/admin/restore/batches/{id}", put(restore_batch))
+}
+
+async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
+    let catalog = node.catalog().await?;
+    if catalog.is_restoring() {
+        return Err(Refusal::Restoring.into());
+    }
+    let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
+    let history = describe_history(&catalog.rules, versions, std::iter::empty());
+    let text = serde_json::to_string(&api::History { revision: catalog.revision, ..history });
+    // The batches come last, and are written as the client takes them.
+    let start = text.map_err(Problem::internal)?.trim_end_matches("]}").to_owned();
+    let mut after = Unbounded::<String>;
+    let batches = std::iter::from_fn(move || {
+        let mut part = String::new();
+        for (id, batch) in
+            catalog.batches.range::<_, String>((after.clone(), Unbounded)).take(RECORDS_PER_PART)
+        {
+            part += if std::mem::replace(&mut after, Excluded(id.clone())) == Unbounded { "" } else { "," };
+            part += &serde_json::to_string(&describe_batch(id, batch))
+                .expect("it has no maps with other keys than text");
+        }
+        (!part.is_empty()).then_some(part)
+    });
+    let parts = [start].into_iter().chain(batches).chain(["]}".to_owned()]);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(parts.map(Ok::<_, io::Error>)))))
+}
+
+async fn chunk(
+    State(node): State<Arc<Node>>,
+    Path((id, number)): Path<(String, usize)>,
+) -> Result<Bytes, Problem> {
+    let catalog = node.catalog().await?;
+    let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
+    let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
+    Ok(node.read_file(file).await?)
+}
+
+async fn begin_restore(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    body: Body,
+) -> Result<Json<Vec<String>>, Problem> {
+    let (node, body) =
+        (&uploads.node, reader(&uploads.node, body).take(uploads.node.config.memory_bytes / 2));
+    let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
+    let api::Restore { backup, last_seen, history, accept_data_loss } = read?;
+    let history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
+    check_rules(node, history.rules.clone()).await?;
+    Ok(Json(backup::begin_restore(node, backup, last_seen, history, accept_data_loss).await?))
+}
+
+/// The catalog of a history takes more memory than its text, so one that is cut off here could not have been held.
+fn read_restore(mut body: io::Take<impl Read>) -> Result<api::Restore, Problem> {
+    serde_json::from_reader(BufReader::new(&mut body)).map_err(|error| match body.limit() {
+        0 => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "this history needs nodes with more --memory"),
+        _ if error.is_io() => Problem::retry(format!("the request broke off: {error}")),
+        _ => Problem::bad_request(error),
+    })
+}
+
+async fn restore_batch(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<Json<api::Batch>, Problem> {
+    Ok(Json(uploads.restore_batch(id, reader(&uploads.node, body)).await?))
+}

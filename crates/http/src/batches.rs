@@ -1,0 +1,178 @@
+//! Saving, listing and withdrawing batches, and starting a purge.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, IF_MATCH};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use axum::routing::{get, post, put};
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use tessera_api::{Batch, BatchKind, ListedBatch, Prefixes, RunStarted, Withdrawal};
+use tessera_catalog::{Command, Outcome};
+use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
+use tessera_node::{Node, now_ms};
+use tessera_rdf::{Compression, Format};
+use tessera_read::Reads;
+
+use crate::body::reader;
+use crate::output::body;
+use crate::{Caller, Problem, Role};
+
+const LISTED_BY_DEFAULT: usize = 200;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/batches", get(list))
+        .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
+        .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
+        .route("/batches/{id}/content", get(content))
+        .route("/batches/{id}/undone-by", get(undone_by))
+        .route("/prefixes", get(list_prefixes))
+        .route("/admin/purge", post(start_purge))
+}
+
+/// A misspelt parameter must not turn a replacement into an addition.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Target {
+    graph: Option<String>,
+    #[serde(default)]
+    replace: bool,
+    /// IRIs, with spaces between them.
+    #[serde(default)]
+    imports: String,
+}
+
+async fn save(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(id): Path<String>,
+    Query(Target { graph, replace, imports }): Query<Target>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<Batch>), Problem> {
+    if replace && graph.is_none() {
+        return Err(Problem::bad_request("`replace` needs a `graph`"));
+    }
+    // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
+    let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
+    let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
+    let imports = imports.split_whitespace().map(str::to_owned).collect();
+    let condition = if_match(&headers)?.map(Condition::Unchanged);
+    let new = NewBatch { id, kind, graph, sender: caller.sender(), imports, condition, is_patient: false };
+    let (created, batch) = save_body(&uploads, new, &headers, body).await?;
+    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// Saves the body of a request as a batch, and says whether that is new.
+pub(crate) async fn save_body(
+    uploads: &Arc<Uploads>,
+    new: NewBatch,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<(bool, Batch), Problem> {
+    let (format, compression) = encoding(headers)?;
+    Ok(uploads.save_text(new, reader(&uploads.node, body), format, compression).await?)
+}
+
+/// The version that `If-Match` names.
+pub(crate) fn if_match(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
+    let Some(tag) = headers.get(IF_MATCH) else { return Ok(None) };
+    let version = tag.to_str().unwrap_or_default().trim_start_matches("W/").trim_matches('"').parse();
+    version.map(Some).map_err(|_| Problem::bad_request("If-Match must name one version, as in \"7\""))
+}
+
+fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
+    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
+    let format = header(CONTENT_TYPE).and_then(Format::from_media_type).ok_or_else(|| {
+        unsupported(format!("Content-Type must be one of {}", Format::ALL.map(Format::media_type).join(", ")))
+    })?;
+    let compression = header(CONTENT_ENCODING).map_or(Some(Compression::None), Compression::from_encoding);
+    Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    limit: Option<usize>,
+    kind: Option<BatchKind>,
+}
+
+/// The batches that were saved or withdrawn most recently.
+async fn list(
+    State(node): State<Arc<Node>>,
+    Query(Listing { limit, kind }): Query<Listing>,
+) -> Result<Json<Vec<ListedBatch>>, Problem> {
+    let catalog = node.catalog().await?;
+    let mut batches = Vec::from_iter(
+        catalog.batches.iter().filter(|(_, it)| kind.is_none_or(|kind| kind == it.source.kind)),
+    );
+    batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
+    let listed = batches
+        .into_iter()
+        .take(limit.unwrap_or(LISTED_BY_DEFAULT))
+        .map(|(id, batch)| catalog.listed(id, batch));
+    Ok(Json(listed.collect()))
+}
+
+async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
+    Ok(Json(node.catalog().await?.batch(&id)?.acknowledgement(&id)))
+}
+
+async fn look_up_withdrawal(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+) -> Result<Json<Withdrawal>, Problem> {
+    let version = node.catalog().await?.batch(&id)?.withdrawn;
+    Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
+}
+
+async fn content(
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(id): Path<String>,
+    http: axum::http::Version,
+) -> Result<impl IntoResponse, Problem> {
+    // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
+    caller.role.require(Role::Write)?;
+    Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&id).await?, http)?))
+}
+
+#[derive(Deserialize)]
+struct Limit {
+    limit: Option<usize>,
+}
+
+async fn undone_by(
+    Extension(reads): Extension<Arc<Reads>>,
+    Path(id): Path<String>,
+    Query(Limit { limit }): Query<Limit>,
+) -> Result<Json<Vec<ListedBatch>>, Problem> {
+    Ok(Json(reads.batches.undoing(&id, limit).await?))
+}
+
+async fn withdraw(
+    State(node): State<Arc<Node>>,
+    Path(batch): Path<String>,
+    headers: HeaderMap,
+) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
+    match node.propose(Command::Withdraw { batch, if_match: if_match(&headers)? }).await? {
+        Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
+        other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
+    }
+}
+
+async fn start_purge(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<RunStarted>), Problem> {
+    match node.propose(Command::Purge { at_ms: now_ms() }).await? {
+        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
+        other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
+    }
+}
+
+async fn list_prefixes(State(node): State<Arc<Node>>) -> Result<Json<Prefixes>, Problem> {
+    Ok(Json(prefixes::known(&*node.catalog().await?)))
+}

@@ -1,0 +1,134 @@
+//! Bounds how long a request's body may keep a node waiting, and how much of the bodies of queries it holds.
+
+use std::io;
+use std::io::Read;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Frame, SizeHint};
+use tessera_node::Node;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use crate::Problem;
+
+/// For the TLS handshake, for a request's head, and between requests.
+pub(crate) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
+/// For a client that stops sending its request's body, or stops reading the answer.
+pub(crate) const STALL_TIME_MAX: Duration = Duration::from_secs(120);
+/// Waiting for a body uses up its allowance, and each byte earns this much back. So one that
+/// only drips, at under 1,000 bytes a second, cannot hold a connection or an upload's turn for long.
+const TIME_PER_BYTE: Duration = Duration::from_millis(1);
+
+/// The longest query, as a form that escapes every byte.
+const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64;
+/// These never wait for room, so long ones cannot hold them up.
+const SHORT_QUERY_BYTES: u64 = 16 << 10;
+
+/// A body that fails if it is too slow. Time in which the node does not ask for more is not counted.
+pub(crate) struct Paced {
+    body: Body,
+    allowance: Duration,
+    waiting: Option<Pin<Box<Sleep>>>,
+}
+
+impl Paced {
+    pub fn wrap(body: Body) -> Body {
+        Body::new(Self { body, allowance: STALL_TIME_MAX, waiting: None })
+    }
+}
+
+impl hyper::body::Body for Paced {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let Self { body, allowance, waiting } = &mut *self;
+        let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
+            ready!(waiting.get_or_insert_with(|| Box::pin(sleep(*allowance))).as_mut().poll(context));
+            let late = io::Error::new(io::ErrorKind::TimedOut, "the request's body comes too slowly");
+            return Poll::Ready(Some(Err(axum::Error::new(late))));
+        };
+        if let Some(wait) = waiting.take() {
+            *allowance = wait.deadline().saturating_duration_since(Instant::now());
+        }
+        let bytes = frame.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
+        *allowance = (*allowance + TIME_PER_BYTE * bytes as u32).min(STALL_TIME_MAX);
+        Poll::Ready(frame)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// After an early answer the rest is read, for a while. Closing on a client that is still sending
+/// would reset the connection and lose it the answer.
+impl Drop for Paced {
+    fn drop(&mut self) {
+        if !self.body.is_end_stream() {
+            let mut rest = std::mem::take(&mut self.body);
+            tokio::spawn(timeout(
+                IDLE_TIME_MAX,
+                async move { while let Some(Ok(_)) = rest.frame().await {} },
+            ));
+        }
+    }
+}
+
+/// Room for the bodies of queries, in KiB. Uploads have their own, and only administrators send other bodies.
+pub(crate) fn room_for_queries(bytes: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new((bytes.max(4 * QUERY_BYTES_MAX) >> 10) as usize))
+}
+
+/// Leaves a long query unread until there is room for it.
+pub(crate) async fn make_room(
+    State(room): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(QUERY_BYTES_MAX);
+    if request.uri().path() != "/sparql" || bytes <= SHORT_QUERY_BYTES {
+        return Ok(next.run(request).await);
+    }
+    let taken = timeout(IDLE_TIME_MAX, room.acquire_many((bytes >> 10) as u32)).await;
+    let _taken = taken.map_err(|_| Problem::retry("this node is busy with other long queries"))?;
+    Ok(next.run(request).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_may_pause_but_neither_stall_nor_drip() {
+    use futures::StreamExt;
+    // (bytes in each of 100 parts, seconds before each, whether it arrives)
+    for (bytes, seconds, arrives) in
+        [(200_000, 110, true), (200_000, 130, false), (1, 1, true), (1, 5, false)]
+    {
+        let parts = futures::stream::iter(0..100).then(move |_| async move {
+            sleep(Duration::from_secs(seconds)).await;
+            Ok::<_, io::Error>(vec![0; bytes])
+        });
+        let whole = Paced::wrap(Body::from_stream(parts)).collect().await;
+        assert_eq!(whole.is_ok(), arrives, "{bytes} bytes every {seconds} s");
+    }
+}
+
+/// A request's body, for a thread that may block.
+pub(crate) fn reader(node: &Arc<Node>, body: Body) -> impl Read + Send + use<> {
+    let node = node.clone();
+    let bytes =
+        body.into_data_stream().inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
+    SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
+}

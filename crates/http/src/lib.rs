@@ -1,0 +1,109 @@
+//! The HTTP API: the server, access, errors and the routes.
+//!
+//! A route only reads its request and writes its answer. The work is done by `ingest`, `run` and `read`, whose errors get
+//! their statuses in `problem`.
+
+mod access;
+mod admin;
+mod backup;
+mod bad_head;
+mod batches;
+mod body;
+mod caller;
+mod connection;
+mod console;
+mod host;
+mod metrics;
+mod output;
+mod parameters;
+mod problem;
+mod role;
+mod runs;
+mod server;
+mod sparql;
+mod status;
+mod store;
+mod versions;
+mod write;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{Request, State};
+use axum::http::header::X_CONTENT_TYPE_OPTIONS;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use axum::routing::{delete, get, post, put};
+use axum::{Extension, Router, middleware};
+use tessera_ingest::Uploads;
+use tessera_node::Node;
+use tessera_peer::Secret;
+use tessera_read::Reads;
+
+pub use self::access::issue_token;
+pub(crate) use self::caller::Caller;
+pub(crate) use self::problem::Problem;
+pub use self::role::Role;
+pub use self::server::{serve, tls_acceptor};
+
+fn open_routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(status::ready))
+        .route("/status", get(status::cluster))
+        .route("/metrics", get(metrics::metrics))
+        .route("/versions/latest", get(status::latest_version))
+        .route("/versions/{version}", get(status::version))
+        .route("/admin/init", post(admin::init))
+        .route("/admin/rules", put(admin::set_rules))
+        .route("/admin/copies", put(admin::set_copies))
+        .route("/admin/changes-kept", put(admin::keep_changes))
+        .route("/admin/versions-kept", put(admin::keep_versions))
+        .route("/admin/nodes/{node}", delete(admin::remove))
+        .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))
+        .route("/admin/recover", post(admin::recover))
+        .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))
+        .merge(backup::routes())
+        .merge(batches::routes())
+        .merge(console::routes())
+        .merge(runs::routes())
+        .merge(sparql::routes())
+        .merge(versions::routes())
+}
+
+/// All routes, behind the check of tokens. What they answer is logged.
+pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret: Option<&Secret>) -> Router {
+    let origins = &node.config.cors_origins;
+    let routes = open_routes()
+        .layer(Extension(uploads))
+        .layer(Extension(reads))
+        .layer(middleware::from_fn_with_state(
+            body::room_for_queries(node.config.memory().query_bodies()),
+            body::make_room,
+        ))
+        .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
+    let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
+    let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
+        .layer(middleware::map_response(problem::as_problems))
+        .layer(middleware::map_response(forbid_sniffing))
+        .layer(middleware::from_fn_with_state(node.clone(), log))
+        .with_state(node.clone());
+    if origins.is_empty() { routes } else { routes.layer(access::cors(origins)) }
+}
+
+/// Answers hold other people's terms, which a browser must not take for a page or a script of ours.
+async fn forbid_sniffing(mut response: Response) -> Response {
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+async fn log(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let (method, uri, started) = (request.method().clone(), request.uri().clone(), Instant::now());
+    let response = next.run(request).await;
+    let (path, status, seconds) = (uri.path(), response.status().as_u16(), started.elapsed().as_secs_f32());
+    node.counters.requests.add(1);
+    node.counters.retry_answers.add((status == StatusCode::SERVICE_UNAVAILABLE).into());
+    tracing::debug!(%method, path, status, seconds, "answered");
+    response
+}

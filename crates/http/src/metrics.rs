@@ -1,0 +1,150 @@
+//! `/metrics`, in Prometheus's text format. It reads this node's own copy of the catalog, so it
+//! still answers when the cluster cannot.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Extension;
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{TryStreamExt, stream};
+use tessera_catalog::Catalog;
+use tessera_node::Node;
+use tessera_node::counters::Counters;
+use tessera_read::Reads;
+
+use crate::status::describe;
+
+/// A name, what it means, and its value. Counters are those whose name ends in `_total`.
+type Metric = (&'static str, &'static str, u64);
+
+pub(crate) async fn metrics(
+    State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+) -> impl IntoResponse {
+    let catalog = node.consensus.local();
+    let mut metrics = of_node(&node, &reads);
+    if catalog.is_created() {
+        metrics.extend(of_cluster(&node, &catalog));
+    }
+    let lines = metrics.into_iter().map(|(name, help, value)| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        format!("# HELP tessera_{name} {help}\n# TYPE tessera_{name} {kind}\ntessera_{name} {value}\n")
+    });
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], lines.collect::<String>() + &query_durations(&node))
+}
+
+fn query_durations(node: &Node) -> String {
+    let name = "tessera_query_duration_seconds";
+    format!(
+        "# HELP {name} From a query's arrival to the end of its answer.\n# TYPE {name} histogram\n{}{}",
+        node.counters.answered_queries.samples(name, r#"outcome="answered""#),
+        node.counters.failed_queries.samples(name, r#"outcome="failed""#),
+    )
+}
+
+/// Observes the duration of a query when it is dropped.
+pub(crate) struct QueryTimer {
+    node: Arc<Node>,
+    started: Instant,
+    is_answered: bool,
+}
+
+impl QueryTimer {
+    pub fn start(node: &Arc<Node>) -> Self {
+        Self { node: node.clone(), started: Instant::now(), is_answered: false }
+    }
+
+    /// Keeps running until the body of `response` has been sent.
+    pub fn until_sent(mut self, response: Response) -> Response {
+        if response.body().size_hint().exact().is_some() {
+            self.is_answered = true;
+            return response;
+        }
+        let (head, body) = response.into_parts();
+        let pieces = stream::try_unfold((body.into_data_stream(), self), async |(mut rest, mut timer)| {
+            let piece = rest.try_next().await?;
+            timer.is_answered = piece.is_none();
+            Ok::<_, axum::Error>(piece.map(|piece| (piece, (rest, timer))))
+        });
+        Response::from_parts(head, Body::from_stream(pieces))
+    }
+}
+
+impl Drop for QueryTimer {
+    fn drop(&mut self) {
+        let Counters { answered_queries, failed_queries, .. } = &self.node.counters;
+        if self.is_answered { answered_queries } else { failed_queries }.observe(self.started.elapsed());
+    }
+}
+
+fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
+    let (counters, scrub) = (&node.counters, node.consensus.scrub_report());
+    vec![
+        ("ready", "Whether this node has caught up.", node.consensus.is_ready().into()),
+        (
+            "leader",
+            "Whether this node leads the catalog.",
+            node.consensus.leadership().borrow().is_some().into(),
+        ),
+        ("disk_room_bytes", "How much more this node may store.", node.files.store.room_bytes().unwrap_or(0)),
+        ("requests_total", "Requests answered.", counters.requests.get()),
+        ("retry_answers_total", "Requests answered with 503.", counters.retry_answers.get()),
+        ("received_bytes_total", "Bytes of batches received.", counters.received_bytes.get()),
+        ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
+        ("query_tasks_total", "Tasks of heavy queries done on this node.", counters.query_tasks.get()),
+        ("query_spilled_bytes", "What queries have on this node's disk.", reads.queries.spilled_bytes()),
+        ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
+        ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
+        ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),
+        ("catalog_repairs_total", "Damaged files of the catalog written again here.", scrub.repairs),
+        (
+            "catalog_damaged_files",
+            "Files of the catalog that stay damaged here.",
+            scrub.unrepaired.len() as u64,
+        ),
+    ]
+}
+
+fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
+    let status = describe(node, catalog);
+    let published = catalog.reports.values().rfind(|report| report.has_made_version());
+    let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
+    let round = catalog.run.as_ref().and_then(|run| run.round).unwrap_or(0);
+    vec![
+        ("version", "The latest published version.", status.version),
+        ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),
+        ("version_triples", "The lines of its canonical form.", status.triples),
+        ("contradictions", "Its contradictions.", status.contradictions.iter().map(|it| it.count).sum()),
+        (
+            "new_contradictions",
+            "Those that the version before did not have.",
+            status.contradictions.iter().map(|it| it.new).sum(),
+        ),
+        ("batches", "Saved batches.", status.batches),
+        ("pending_batches", "Saved batches that no version holds yet.", status.pending_batches),
+        ("pending_withdrawals", "Withdrawals that no version shows yet.", status.pending_withdrawals),
+        (
+            "pending_rules",
+            "Whether the rules have changed since the latest version.",
+            status.pending_rules.into(),
+        ),
+        (
+            "unfinished_purge",
+            "Whether a purge has stopped, and is to be asked for again.",
+            status.unfinished_purge.into(),
+        ),
+        ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
+        ("run_round", "The last round of that run that has a checkpoint.", round.into()),
+        ("under_replicated_files", "Files that are short of copies.", status.under_replicated),
+        (
+            "lost_history",
+            "Batches, withdrawals and versions that only nodes know.",
+            catalog.lost.events.len() as u64,
+        ),
+        ("nodes", "Members of the cluster.", status.nodes.len() as u64),
+        ("nodes_up", "Members that are up.", status.nodes.iter().filter(|node| node.live).count() as u64),
+    ]
+}

@@ -1,0 +1,164 @@
+//! Starting, following and cancelling runs, on any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use tessera_api as api;
+use tessera_catalog::{Catalog, Command, Refusal, Report, RunState};
+use tessera_node::{Node, now_ms};
+use tessera_run::{details_so_far, start_run};
+use tokio::time::timeout;
+
+use crate::{Caller, Problem, Role};
+
+const WAIT_MAX: Duration = Duration::from_secs(60);
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new().route("/runs", post(start)).route("/runs/{run}", get(report).delete(cancel))
+}
+
+#[derive(Deserialize)]
+struct Start {
+    #[serde(default)]
+    rebuild: bool,
+}
+
+async fn start(
+    State(node): State<Arc<Node>>,
+    Query(Start { rebuild }): Query<Start>,
+) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
+    Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run: start_run(&node, rebuild).await? })))
+}
+
+async fn cancel(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(run): Path<u64>,
+) -> Result<Json<api::Run>, Problem> {
+    let catalog = node.catalog().await?;
+    // A run is a purge from its start or never, so only one that has yet to start could slip through.
+    catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
+    if catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
+        caller.role.require(Role::Admin)?;
+    }
+    node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
+    report(State(node), Path(run), Query(Wait::default())).await
+}
+
+#[derive(Default, Deserialize)]
+struct Wait {
+    #[serde(default)]
+    wait_ms: u64,
+    #[serde(default)]
+    wait_for: Awaited,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Awaited {
+    #[default]
+    End,
+    Changes,
+}
+
+impl Awaited {
+    /// Whether it has yet to happen, and still can.
+    fn is_pending(self, catalog: &Catalog, run: u64) -> bool {
+        catalog.reports.get(&run).is_some_and(|report| match report.state {
+            RunState::Running | RunState::Erasing => true,
+            RunState::Published => {
+                self == Self::Changes
+                    && report.has_made_version()
+                    && report.changes.is_none()
+                    && catalog.closure(report.version).is_some()
+            }
+            RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => false,
+        })
+    }
+}
+
+async fn report(
+    State(node): State<Arc<Node>>,
+    Path(run): Path<u64>,
+    Query(Wait { wait_ms, wait_for }): Query<Wait>,
+) -> Result<Json<api::Run>, Problem> {
+    let is_running = |catalog: &Arc<Catalog>| catalog.run.as_ref().is_some_and(|it| it.id == run);
+    let mut catalog = node.catalog().await?;
+    if wait_ms > 0 && wait_for.is_pending(&catalog, run) {
+        let mut catalogs = node.consensus.watch();
+        let happened = catalogs.wait_for(|it| !wait_for.is_pending(it, run));
+        _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
+        catalog = node.consensus.local();
+    }
+    let report = catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
+    let details = match catalog.attempt().filter(|_| is_running(&catalog)) {
+        Some(attempt) => details_so_far(&node, attempt.id).await,
+        None => Some(report.details.clone()),
+    };
+    let details = details.and_then(|json| serde_json::from_str(&json).ok());
+    let unfinished_purge = report.state != RunState::Running && catalog.is_purge_unfinished();
+    Ok(Json(api::Run { unfinished_purge, ..describe(run, report, details.unwrap_or_default()) }))
+}
+
+/// The catalog's record of a run, with the `details` that the coordinator of its last attempt gathered.
+fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
+    let seconds_until = |ms: u64| ms.saturating_sub(report.started_ms) as f64 / 1e3;
+    let (state, error) = match &report.state {
+        RunState::Running | RunState::Erasing => (api::RunState::Running, None),
+        RunState::Published => (api::RunState::Published, None),
+        RunState::Cancelled => (api::RunState::Cancelled, None),
+        RunState::Failed(reason) | RunState::Runaway(reason) => (api::RunState::Failed, Some(reason.clone())),
+    };
+    if let Some(last) = report.attempts.back().filter(|_| report.attempts.len() > 1) {
+        let earlier =
+            api::Phase { phase: "earlier attempts".into(), seconds: seconds_until(last.started_ms) };
+        details.phases.insert(0, earlier);
+    }
+    let rounds = report.rounds.iter().map(|round| api::Round {
+        round: round.round.into(),
+        derived: round.derived,
+        shipped: round.shipped,
+        new: round.new,
+        retired: round.retired,
+        seconds: round.micros as f64 / 1e6,
+        bytes_shipped: round.shipped_bytes,
+    });
+    let attempts = report.attempts.iter().map(|attempt| api::Attempt {
+        started_after_ms: attempt.started_ms.saturating_sub(report.started_ms),
+        from_round: attempt.from_round.into(),
+        last_round: attempt.last_round.into(),
+        ended_by: attempt.ended_by.clone(),
+    });
+    let round = report.attempts.back().map_or(0, |attempt| attempt.last_round.into());
+    api::Run {
+        run,
+        state,
+        error,
+        rebuild: report.rebuild,
+        from_batches: report.from_batches,
+        version: report.version,
+        seconds: seconds_until(report.ended_ms.unwrap_or_else(now_ms)),
+        round: report
+            .rounds
+            .back()
+            .filter(|_| state == api::RunState::Published)
+            .map_or(round, |it| it.round.into()),
+        rounds: rounds.collect(),
+        attempts: attempts.collect(),
+        derived_by_rule: api::Derivations::ranked(report.by_rule.iter().map(|(rule, counts)| {
+            api::Derivations {
+                rule: rule.clone(),
+                derived: counts.derived,
+                work: counts.work,
+                seconds: counts.micros as f64 / 1e6,
+            }
+        })),
+        changes: report.changes.as_ref().and_then(|json| serde_json::from_str(json).ok()),
+        ..details
+    }
+}

@@ -1,0 +1,119 @@
+//! Accepts clients, and bounds what a slow, idle or numerous one can hold on to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tessera_node::TlsFiles;
+use tessera_peer::Unauthenticated;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::bad_head::{Stream, Turns};
+use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
+use crate::connection::{ClientConnection, Slots};
+
+/// Of clients that have shown a token. Unauthenticated ones are counted apart.
+const CONNECTIONS_MAX: usize = 4096;
+/// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
+const BUFFER_BYTES_MAX: usize = 96 << 10;
+
+/// Reads the certificate and its key.
+pub fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(&files.certificate)?.collect::<Result<_, _>>()?;
+    let config = rustls::ServerConfig::builder_with_provider(tessera_peer::crypto_provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?;
+    Ok(Arc::new(config).into())
+}
+
+/// Serves until `stop`, and returns once the requests under way have been answered.
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router, stop: CancellationToken) {
+    let (connections, unauthenticated) = (TaskTracker::new(), Unauthenticated::default());
+    let slots = Slots::new(CONNECTIONS_MAX);
+    while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((socket, from)) => {
+                let evicted = CancellationToken::new();
+                let eviction = evicted.clone();
+                let client = ClientConnection::new(
+                    from.ip(),
+                    unauthenticated.enter(from.ip(), move || eviction.cancel()),
+                    slots.clone(),
+                );
+                let served = serve_client(socket, tls.clone(), routes.clone(), client, stop.clone());
+                connections.spawn(evicted.run_until_cancelled_owned(async move {
+                    if let Err(error) = served.await {
+                        tracing::debug!(%from, %error, "a client's connection broke");
+                    }
+                }));
+                // So that a burst of clients is heard before it reaches the limit on unauthenticated connections.
+                tokio::task::yield_now().await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+    drop(listener);
+    connections.close();
+    connections.wait().await;
+}
+
+async fn serve_client(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+    client: ClientConnection,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+    let stream = match tls {
+        Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket)).await??),
+        None => Either::Right(socket),
+    };
+    let (routes, turns) = (TowerToHyperService::new(routes), Turns::default());
+    let mut stream = Stream::new(stream, turns.clone());
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(client.clone());
+        let turn = turns.begin();
+        // Unlike the other adapters, `map_err` keeps a body's length.
+        let keep_turn = move |error| {
+            let _turn = &turn;
+            error
+        };
+        let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
+        answer.map_ok(|answer| answer.map(|body| body.map_err(keep_turn)))
+    });
+    let mut connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIME_MAX)
+        .max_buf_size(BUFFER_BYTES_MAX)
+        .serve_connection(TokioIo::new(&mut stream), service);
+    if let Some(ended) = stop.run_until_cancelled(&mut connection).await {
+        // The connection must still count against its limit meanwhile.
+        let _service = connection.into_parts().service;
+        stop.run_until_cancelled(timeout(IDLE_TIME_MAX, stream.finish())).await;
+        return Ok(ended?);
+    }
+    std::pin::Pin::new(&mut connection).graceful_shutdown();
+    Ok(connection.await?)
+}

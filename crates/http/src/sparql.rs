@@ -1,0 +1,195 @@
+//! `/sparql`, which is the SPARQL 1.1 Protocol, and `/queries`.
+
+use std::{pin::pin, sync::Arc};
+
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::{Path, State},
+    http::{
+        Method, StatusCode,
+        header::{ACCEPT, CONTENT_TYPE, IF_NONE_MATCH},
+        request::Parts,
+    },
+    response::{IntoResponse, Response},
+    routing::{delete, get},
+};
+use futures::future::{Either, select};
+use tessera_api::{BatchKind, RunningQueries, RunningQuery};
+use tessera_node::Node;
+use tessera_query::sparql::Outline;
+use tessera_rdf::Scope;
+use tessera_read::{QueryOutput, QueryRequest, Reading, Reads, UpdateRequest};
+
+use crate::{
+    Caller, Problem,
+    metrics::QueryTimer,
+    output::{body, version_headers},
+    parameters::{Parameters, header},
+    write::Write,
+};
+
+const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
+@prefix formats: <http://www.w3.org/ns/formats/> .
+
+[] a sd:Service ;
+    sd:endpoint <> ;
+    sd:supportedLanguage sd:SPARQL11Query, sd:SPARQL11Update ;
+    sd:resultFormat formats:SPARQL_Results_JSON, formats:SPARQL_Results_XML, formats:SPARQL_Results_CSV,
+        formats:SPARQL_Results_TSV, formats:Turtle, formats:N-Triples, formats:RDF_XML ;
+    sd:defaultDataset [ a sd:Dataset ; sd:defaultGraph [ a sd:Graph ] ] .
+"#;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/sparql", get(endpoint).post(endpoint))
+        .route("/queries", get(list))
+        .route("/queries/{id}", delete(cancel))
+}
+
+async fn endpoint(
+    State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    head: Parts,
+    body: Body,
+) -> Result<Response, Problem> {
+    let mut parameters = Parameters::read(&head, body).await?;
+    if let Some(text) = parameters.update.take() {
+        return match head.method {
+            Method::POST => update(&node, &reads, &head, text, parameters).await,
+            _ => Err(Problem::bad_request("an update must be a POST")),
+        };
+    }
+    let Some(text) = &parameters.query else {
+        return match (&head.method, head.uri.query()) {
+            (&Method::POST, _) | (_, Some(_)) => {
+                Err(Problem::bad_request("the parameter `query` or `update` is missing"))
+            }
+            _ => Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response()),
+        };
+    };
+    let timer = QueryTimer::start(&node);
+    Ok(timer.until_sent(answer_when_confirmed(&node, &reads, &head, text, &parameters).await?))
+}
+
+async fn answer_when_confirmed(
+    node: &Node,
+    reads: &Reads,
+    head: &Parts,
+    text: &str,
+    parameters: &Parameters,
+) -> Result<Response, Problem> {
+    let answer = |reading| answer(node, reads, reading, head, text.to_owned(), parameters);
+    let mut confirmed = pin!(reads.versions.open(parameters.version));
+    // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
+    let local = node.consensus.is_ready().then(|| node.consensus.local());
+    let Some(guess) = local.and_then(|catalog| reads.versions.open_in(&catalog, parameters.version).ok())
+    else {
+        return answer(confirmed.await?).await;
+    };
+    let guessed = guess.version;
+    let (reading, early) = match select(&mut confirmed, Box::pin(answer(guess))).await {
+        Either::Left((reading, under_way)) => (reading?, Either::Left(under_way)),
+        Either::Right((early, confirmed)) => (confirmed.await?, Either::Right(async { early })),
+    };
+    if reading.version == guessed {
+        return early.await;
+    }
+    drop(early);
+    answer(reading).await
+}
+
+pub(crate) async fn answer(
+    node: &Node,
+    reads: &Reads,
+    reading: Reading,
+    head: &Parts,
+    text: String,
+    &Parameters { view, ref dataset, plan, time_limit, .. }: &Parameters,
+) -> Result<Response, Problem> {
+    let headers = version_headers(reading.version);
+    let [_, (_, tag), ..] = &headers;
+    let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
+    if is_known && head.method != Method::POST && !reads.queries.may_use_services(&text) {
+        return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
+    }
+    let (base_iri, dataset, accept) = (base_iri(node), dataset.clone(), header(head, ACCEPT).to_owned());
+    let request = QueryRequest { text, base_iri, view, dataset, plan, accept, time_limit };
+    let QueryOutput { media_type, output } =
+        reads.queries.answer(reading, request, Caller::of(head).principal()).await?;
+    let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
+    Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body(output, head.version)?)
+        .into_response())
+}
+
+async fn update(
+    node: &Node,
+    reads: &Reads,
+    head: &Parts,
+    text: String,
+    parameters: Parameters,
+) -> Result<Response, Problem> {
+    let Parameters { version, view, using: dataset, deletes_only_unnamed, plan, wait, time_limit, .. } =
+        parameters;
+    let write = Write::new(head, wait)?;
+    if version.is_some() || plan.is_some() {
+        return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
+    }
+    let request = Arc::new(UpdateRequest {
+        text,
+        base_iri: base_iri(node),
+        view,
+        dataset,
+        deletes_only_unnamed,
+        time_limit,
+    });
+    let reading = Arc::new(reads.versions.open(None).await?);
+    let _stop = reading.stop_on_drop();
+    let Outline { kind, graph, reads: has_where } =
+        reads.queries.outline(reading.clone(), request.clone()).await?;
+    let first_outcome = async || {
+        let catalog = node.catalog().await?;
+        Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
+    };
+    // A retry may find other solutions than the first try did, so their contents cannot be compared.
+    if has_where && let Some(batch) = first_outcome().await? {
+        drop(reading);
+        return write.respond(reads, batch, StatusCode::OK).await;
+    }
+
+    let new = write.batch(kind, graph);
+    let saved = if kind == BatchKind::Replace {
+        drop(reading);
+        write.uploads.save_chunks(new, std::iter::empty()).await
+    } else {
+        let (sender, scope) = (Caller::of(head).principal(), Scope::of_batch(&write.id));
+        write.uploads.save_chunks(new, reads.queries.changes(reading, request, sender, scope).await?).await
+    };
+    let batch = match saved {
+        Ok((_, batch)) => batch,
+        // The first try may have been under way all this while.
+        Err(error) if has_where => first_outcome().await?.ok_or(error)?,
+        Err(error) => return Err(error.into()),
+    };
+    write.respond(reads, batch, StatusCode::OK).await
+}
+
+/// What the relative IRIs of a query or an update are relative to.
+fn base_iri(node: &Node) -> String {
+    format!("http://{}/sparql", node.config.advertise)
+}
+
+async fn list(
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+) -> Result<Json<RunningQueries>, Problem> {
+    Ok(Json(reads.queries.running.list(caller.principal()).await?))
+}
+
+async fn cancel(
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(id): Path<String>,
+) -> Result<Json<RunningQuery>, Problem> {
+    Ok(Json(reads.queries.running.cancel(caller.principal(), &id).await?))
+}

@@ -1,0 +1,113 @@
+//! What the cluster says about itself: readiness, status and the records of versions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tessera_api::{Changes, NodeStatus, Status, Version};
+use tessera_catalog::{Catalog, Health, NodeId, Rules};
+use tessera_node::Node;
+use tessera_read::find_version;
+
+use crate::Problem;
+
+/// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The chunks that it came
+/// back without have been copied again too, so that an operator may go on to the next disk.
+pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
+    if !node.consensus.is_ready() {
+        let reason = node.consensus.status().waiting_for;
+        return Err(Problem::retry(format!("waiting for {}", reason.as_deref().unwrap_or("the cluster"))));
+    }
+    if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
+        return Err(Problem::retry(damage));
+    }
+    // A node that has just woken has not heard yet that it was taken for dead, or that there was a purge.
+    let catalog = node.catalog().await?;
+    let me = node.consensus.holder().filter(|me| catalog.is_up(me.node));
+    let me = me.ok_or_else(|| Problem::retry("waiting for the catalog to accept this node"))?;
+    match catalog.chunks_awaited(me.node) {
+        0 => Ok("ready\n"),
+        chunks => {
+            Err(Problem::retry(format!("waiting for copies of {chunks} chunks that its disk has lost")))
+        }
+    }
+}
+
+pub(crate) async fn cluster(State(node): State<Arc<Node>>) -> Result<Json<Status>, Problem> {
+    let catalog = node.catalog().await?;
+    Ok(Json(describe(&node, &catalog)))
+}
+
+pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
+    let (latest, consensus) = (catalog.latest(), node.consensus.status());
+    let mut stored_bytes = BTreeMap::<NodeId, u64>::new();
+    for file in catalog.files.values() {
+        file.holders.iter().for_each(|holder| *stored_bytes.entry(*holder).or_default() += file.bytes);
+    }
+    let nodes = catalog.nodes.iter().map(|(id, member)| NodeStatus {
+        id: id.0,
+        address: member.profile.address.clone(),
+        machine: member.profile.machine.clone(),
+        workers: member.profile.workers as usize,
+        speed_percent: member.speed_percent,
+        live: member.health == Health::Up,
+        gone: member.health == Health::Gone,
+        voter: consensus.voters.contains(id),
+        leader: consensus.leader == Some(*id),
+        draining: member.draining,
+        stored_bytes: stored_bytes.get(id).copied().unwrap_or(0),
+    });
+    let noted = catalog.reports.values().rev().find_map(|report| {
+        let changes: Changes = serde_json::from_str(report.changes.as_ref()?).ok()?;
+        Some((report.version, changes.contradictions))
+    });
+    let (contradictions_version, contradictions) = noted.unwrap_or_default();
+    let pending = || catalog.pending_batches().map(|(_, batch)| batch);
+    Status {
+        version: latest.version,
+        triples: latest.triples,
+        contradictions,
+        contradictions_version,
+        rules: names(&catalog.rules),
+        batches: catalog.batches.len() as u64,
+        pending_batches: pending().filter(|batch| batch.version > latest.version).count() as u64,
+        pending_withdrawals: pending().filter(|batch| batch.withdrawn.is_some()).count() as u64,
+        pending_rules: catalog.rules != *catalog.rules_of(latest),
+        unfinished_purge: catalog.is_purge_unfinished(),
+        run: catalog.run.as_ref().map(|run| run.id),
+        last_run: catalog.reports.get_max().map(|(run, _)| *run),
+        under_replicated: catalog.under_replicated() as u64,
+        batch_copies: catalog.copies.batch,
+        segment_copies: catalog.copies.segment,
+        versions_kept: catalog.versions_kept,
+        changes_kept_seconds: catalog.changes_kept_ms / 1000,
+        nodes: nodes.collect(),
+    }
+}
+
+pub(crate) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json<Version>, Problem> {
+    record(&*node.catalog().await?, None)
+}
+
+pub(crate) async fn version(
+    State(node): State<Arc<Node>>,
+    Path(number): Path<u64>,
+) -> Result<Json<Version>, Problem> {
+    record(&*node.catalog().await?, Some(number))
+}
+
+fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
+    let version = find_version(catalog, number)?;
+    Ok(Json(Version {
+        version: version.version,
+        batches: version.batches.clone(),
+        withdrawn: version.withdrawn.clone(),
+        rules: names(catalog.rules_of(version)),
+        triples: version.triples,
+    }))
+}
+
+fn names(rules: &Rules) -> Vec<String> {
+    rules.iter().map(|file| file.name.clone()).collect()
+}

@@ -1,0 +1,115 @@
+//! `/store`: the SPARQL 1.1 Graph Store HTTP Protocol, with graphs named by a parameter.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension,
+    body::Body,
+    extract::{Query, State},
+    http::{Method, StatusCode, header::IF_NONE_MATCH, request::Parts},
+    response::{IntoResponse, Response},
+};
+use futures::FutureExt;
+use serde::Deserialize;
+use tessera_api::BatchKind;
+use tessera_ingest::Condition;
+use tessera_node::{Error, Node};
+use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_read::Reads;
+
+use crate::{
+    Problem,
+    batches::save_body,
+    output::version_headers,
+    parameters::{Parameters, TIME_LIMIT_MAX, header},
+    sparql,
+    write::{Write, publish},
+};
+
+#[derive(Deserialize)]
+pub(crate) struct Target {
+    graph: Option<String>,
+    default: Option<String>,
+    version: Option<u64>,
+    wait: Option<bool>,
+}
+
+impl Target {
+    /// The graph's IRI, or `None` for the unnamed graph.
+    fn graph(&self) -> Result<Option<String>, Problem> {
+        match (&self.graph, &self.default) {
+            (Some(iri), None) if !iri.is_empty() => {
+                Ok(Some(iri.clone()).filter(|iri| !means_unnamed_graph(iri)))
+            }
+            (None, Some(_)) => Ok(None),
+            _ => Err(Problem::bad_request("name one graph, with either ?graph=IRI or ?default")),
+        }
+    }
+}
+
+pub(crate) async fn read(
+    State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Query(target): Query<Target>,
+    head: Parts,
+) -> Result<Response, Problem> {
+    let (graph, mut parameters) =
+        (target.graph()?, Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() });
+    parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
+    let reading = reads.versions.open(target.version).await?;
+    let version = reading.version;
+    if !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await? {
+        let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
+        return Ok((version_headers(version), absent).into_response());
+    }
+    sparql::answer(&node, &reads, reading, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
+}
+
+pub(crate) async fn write(
+    State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Query(target): Query<Target>,
+    head: Parts,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (graph, write) = (target.graph()?, Write::new(&head, target.wait.unwrap_or(true))?);
+    // A version that cannot be read must not keep a batch from being saved.
+    let existed = async || reads.versions.open(None).await?.has_graph(graph.clone()).await;
+    let must_create = head.headers.contains_key(IF_NONE_MATCH);
+    let creates =
+        head.method != Method::DELETE && (must_create || existed().await.is_ok_and(|existed| !existed));
+    let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
+    let mut new = write.batch(kind, graph.clone());
+    match header(&head, IF_NONE_MATCH) {
+        "" => {}
+        "*" if new.condition.is_none() => {
+            let reads = reads.clone();
+            let test = move || version_without(node.clone(), reads.clone(), graph.clone()).boxed();
+            new.condition = Some(Condition::Passes(Box::new(test)));
+        }
+        _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
+    }
+    let (_, batch) = match head.method {
+        Method::DELETE => write.uploads.save_chunks(new, std::iter::empty()).await?,
+        _ => save_body(&write.uploads, new, &head.headers, body).await?,
+    };
+    let status = if creates && batch.triples > 0 { StatusCode::CREATED } else { StatusCode::OK };
+    write.respond(&reads, batch, status).await
+}
+
+/// The latest version, unless `graph` exists in it. Changes that are only saved are published first.
+async fn version_without(node: Arc<Node>, reads: Arc<Reads>, graph: Option<String>) -> Result<u64, Error> {
+    let catalog = node.catalog().await?;
+    let latest = catalog.latest().version;
+    if !catalog.has_all_changes(latest) && !publish(&node, latest + 1).await.map_err(Error::unavailable)? {
+        return Err(Error::unavailable(
+            "whether the graph exists depends on batches that no run has published",
+        ));
+    }
+    let reading = reads.versions.open(None).await?;
+    let version = reading.version;
+    match reading.has_graph(graph).await? {
+        true => Err(Error::Unmet(format!("the graph exists in version {version}"))),
+        false => Ok(version),
+    }
+}

@@ -1,0 +1,167 @@
+//! The routes that read a version, other than by SPARQL: exports, changes, graphs, proofs and audits.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::{Path, Query},
+    http::{
+        self, HeaderMap,
+        header::{ACCEPT, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use futures::{FutureExt, StreamExt, stream};
+use serde::Deserialize;
+use tessera_api::{Graphs, Mentions, Verifying};
+use tessera_node::{Node, shortened};
+use tessera_query::Form;
+use tessera_read::{Explanation, Reads};
+use tokio::sync::watch;
+
+use crate::{
+    Problem,
+    output::{body, version_headers},
+    parameters::TIME_LIMIT_MAX,
+};
+
+const SAMPLE: usize = 1000;
+
+type WithReads = Extension<Arc<Reads>>;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/versions/{version}/triples", get(triples))
+        .route("/versions/{version}/changes", get(changes))
+        .route("/versions/{version}/verify", post(verify))
+        .route("/graphs", get(graphs))
+        .route("/explain", get(explain))
+        .route("/admin/mentions", post(mentions))
+}
+
+#[derive(Deserialize)]
+struct ExportOptions {
+    #[serde(default)]
+    form: Form,
+    since: Option<u64>,
+}
+
+async fn triples(
+    reads: WithReads,
+    Path(version): Path<String>,
+    Query(options): Query<ExportOptions>,
+    http: http::Version,
+) -> Result<Response, Problem> {
+    let (version, output) = reads.versions.export(number_of(&version)?, options.form).await?;
+    Ok((version_headers(version), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
+        .into_response())
+}
+
+async fn changes(
+    reads: WithReads,
+    Path(version): Path<String>,
+    Query(options): Query<ExportOptions>,
+    http: http::Version,
+) -> Result<Response, Problem> {
+    let (version, output) = reads.versions.changes(options.since, number_of(&version)?, options.form).await?;
+    Ok((version_headers(version), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
+        .into_response())
+}
+
+/// `None` is the latest.
+fn number_of(version: &str) -> Result<Option<u64>, Problem> {
+    let unknown = |_| Problem::not_found(format!("{version} is neither a version number nor `latest`"));
+    (version != "latest").then(|| version.parse()).transpose().map_err(unknown)
+}
+
+#[derive(Deserialize)]
+struct VerifyOptions {
+    /// About how many facts to prove.
+    sample: Option<usize>,
+    /// Check nothing but the number of triples.
+    #[serde(default, rename = "fingerprint-only")]
+    fingerprint_only: bool,
+    /// Answer with lines of [`Verifying`].
+    #[serde(default)]
+    progress: bool,
+}
+
+async fn verify(
+    reads: WithReads,
+    Path(version): Path<u64>,
+    Query(options): Query<VerifyOptions>,
+) -> Result<Response, Problem> {
+    let (progress, watched) = watch::channel(Verifying::Step { step: String::new(), done: 0, total: 0 });
+    let sample = (!options.fingerprint_only).then(|| options.sample.unwrap_or(SAMPLE));
+    let verification = reads.versions.clone().audit(version, sample, progress).await?;
+    if !options.progress {
+        return Ok(Json(verification.await?).into_response());
+    }
+    let steps = stream::unfold(watched, async |mut watched| {
+        watched.changed().await.ok()?;
+        let step = watched.borrow_and_update().clone();
+        Some((step, watched))
+    });
+    let end =
+        verification.map(|end| end.map_or_else(|error| Verifying::Failed(shortened(error)), Verifying::Done));
+    let line = |news| Ok::<_, Infallible>(serde_json::to_string(&news).expect("news is JSON") + "\n");
+    let lines = Body::from_stream(stream::select(steps, end.into_stream()).map(line));
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], lines).into_response())
+}
+
+#[derive(Deserialize)]
+struct GraphsOptions {
+    version: Option<u64>,
+    #[serde(default)]
+    from: u64,
+    limit: Option<usize>,
+}
+
+async fn graphs(reads: WithReads, Query(options): Query<GraphsOptions>) -> Result<Json<Graphs>, Problem> {
+    Ok(Json(reads.versions.graphs(options.version, options.from, options.limit).await?))
+}
+
+#[derive(Deserialize)]
+struct ExplainOptions {
+    s: String,
+    p: String,
+    o: String,
+    version: Option<u64>,
+}
+
+async fn explain(
+    reads: WithReads,
+    Query(question): Query<ExplainOptions>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
+    let line = fact.join(" ");
+    let reading = reads.versions.open(question.version).await?;
+    let version = reading.version;
+    let Some(Explanation { proof, origins }) = reads.queries.explain(reading, fact, TIME_LIMIT_MAX).await?
+    else {
+        let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
+        return Ok((version_headers(version), absent).into_response());
+    };
+    let (media_type, body) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
+        true => ("text/plain; charset=utf-8", proof.to_text(&origins)),
+        false => ("application/json", proof.to_json(&origins)),
+    };
+    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+/// The terms are in the body, which is never logged.
+async fn mentions(reads: WithReads, Json(terms): Json<Vec<String>>) -> Result<Json<Mentions>, Problem> {
+    let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
+    Ok(Json(reads.batches.mentions(terms).await?))
+}
+
+fn canonical(term: &str) -> Result<String, Problem> {
+    term.parse::<oxrdf::Term>().map(|term| term.to_string()).map_err(|error| {
+        Problem::bad_request(format!(
+            "{term} is not a term as N-Triples writes it, like <http://a.example/b>: {error}"
+        ))
+    })
+}

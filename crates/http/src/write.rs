@@ -1,0 +1,88 @@
+//! What SPARQL Update and the Graph Store Protocol have in common: a request becomes one batch, and is answered once
+//! a version holds it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tessera_api::{BATCH_HEADER, Batch, BatchKind, VERSION_HEADER, Written};
+use tessera_catalog::Catalog;
+use tessera_ingest::{Condition, NewBatch, Uploads, check_id};
+use tessera_node::Node;
+use tessera_read::Reads;
+use tessera_run::start_run;
+use tokio::time::timeout;
+
+use crate::batches::if_match;
+use crate::{Caller, Problem, Role};
+
+/// A node that has been cut off would wait for ever, so it asks the leader this often.
+const CHECK_EVERY: Duration = Duration::from_secs(5);
+
+/// A request that writes.
+pub(crate) struct Write {
+    pub uploads: Arc<Uploads>,
+    /// That of its batch.
+    pub id: String,
+    sender: String,
+    if_match: Option<u64>,
+    /// Whether it starts a run and waits for it.
+    wait: bool,
+}
+
+impl Write {
+    pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
+        let missing = || Problem::internal("the request has bypassed a layer");
+        let caller = Caller::of(head);
+        let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
+        let id = head
+            .headers
+            .get(BATCH_HEADER)
+            .map_or_else(|| format!("update-{}", oxrdf::BlankNode::default().as_str()), text);
+        check_id(&id)?;
+        caller.changes(format!("batch {id}"));
+        caller.role.require(Role::Write)?;
+        Ok(Self {
+            uploads: head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone(),
+            id,
+            sender: caller.sender(),
+            if_match: if_match(&head.headers)?,
+            wait,
+        })
+    }
+
+    pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
+        let (id, sender) = (self.id.clone(), self.sender.clone());
+        let condition = self.if_match.map(Condition::Unchanged);
+        NewBatch { id, kind, graph, sender, imports: Vec::new(), condition, is_patient: true }
+    }
+
+    /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.
+    pub async fn respond(self, reads: &Reads, batch: Batch, status: StatusCode) -> Result<Response, Problem> {
+        tracing::info!(batch = batch.batch, triples = batch.triples, "saved an update");
+        let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
+        let id = HeaderValue::from_bytes(self.id.as_bytes()).map_err(Problem::internal)?;
+        let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
+        let status = if is_published { status } else { StatusCode::ACCEPTED };
+        let effect = if is_published { reads.versions.effect(&batch).await } else { None };
+        Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
+    }
+}
+
+/// Has a run publish `version` unless one has, and says whether that succeeded.
+pub(crate) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
+    let is_published = |catalog: &Catalog| catalog.latest().version >= version;
+    if is_published(&node.consensus.local()) {
+        return Ok(true);
+    }
+    let (run, mut catalogs) = (start_run(node, false).await?, node.consensus.watch());
+    let is_over =
+        |catalog: &Arc<Catalog>| is_published(catalog) || catalog.run.as_ref().is_none_or(|it| it.id != run);
+    while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
+        node.catalog().await?;
+    }
+    Ok(is_published(&node.consensus.local()))
+}

@@ -1,0 +1,156 @@
+//! The cluster's side of backup and restore.
+//!
+//! A backup is one reading of the catalog, and the chunks that it names. Only a purge changes chunks, so nothing has to
+//! wait for a backup: the client checks at the end that no purge has published meanwhile. A restored batch is an upload
+//! like any other, which the catalog takes only if its triples have the hash that the backup recorded.
+
+use std::io;
+use std::io::{BufRead, BufReader, Read};
+use std::sync::Arc;
+
+use tessera_api as api;
+use tessera_catalog::{Batch, Command, History, Purpose, Rules, RulesId, Version};
+use tessera_node::{Error, Node};
+use tessera_rdf::{Chunk, Survivors};
+use tessera_rules::RuleFile;
+use tokio::task::spawn_blocking;
+
+use crate::Uploads;
+
+/// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
+pub const RECORDS_PER_PART: usize = 1_000;
+/// More than a piece of text takes, even if it does not compress.
+const CHUNK_BYTES_MAX: u32 = 128 << 20;
+
+/// The catalog's records as a backup has them.
+pub fn describe_history<'a>(
+    rules: &Rules,
+    versions: impl Iterator<Item = (&'a Version, &'a Rules)>,
+    batches: impl Iterator<Item = (&'a String, &'a Batch)>,
+) -> api::History {
+    let mut rules_before = None;
+    let versions = versions.map(|(record, rules)| {
+        let has_changed = rules_before.replace(record.rules) != Some(record.rules);
+        let rules = has_changed.then(|| rule_sets(rules));
+        api::PastVersion { version: record.version, rules, triples: record.triples }
+    });
+    let batches = batches.map(|(id, batch)| describe_batch(id, batch)).collect();
+    api::History { revision: 0, rules: rule_sets(rules), versions: versions.collect(), batches }
+}
+
+/// One of those records.
+pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
+    api::PastBatch {
+        batch: id.to_owned(),
+        content_hash: batch.content_hash,
+        chunks: batch.chunks.len(),
+        sequence: batch.sequence,
+        source: batch.source.clone(),
+        version: batch.version,
+        withdrawn: batch.withdrawn,
+        purged: batch.purged,
+    }
+}
+
+/// Gives the catalog the history of a backup, and returns the ids of the batches that it then awaits.
+pub async fn begin_restore(
+    node: &Node,
+    backup: String,
+    last_seen: u64,
+    mut history: History,
+    accept_loss: bool,
+) -> Result<Vec<String>, Error> {
+    let is_long = |history: &History| history.versions.len().max(history.batches.len()) > RECORDS_PER_PART;
+    let job =
+        if is_long(&history) { Some(node.consensus.open(Purpose::Restore(Vec::new())).await?) } else { None };
+    while let Some(job) = job.as_ref().filter(|_| is_long(&history)) {
+        let (versions, batches) = (last_part(&mut history.versions), last_part(&mut history.batches));
+        let part = Arc::new(History { versions, batches, ..History::default() });
+        node.propose(Command::RestorePart { job: job.id(), part }).await?;
+    }
+    let parts = job.as_ref().map(|job| job.id());
+    node.propose(Command::Restore { backup, last_seen, history, parts, accept_loss }).await?;
+    Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect())
+}
+
+fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
+    records.split_off(records.len().saturating_sub(RECORDS_PER_PART))
+}
+
+/// A backup's records as the catalog has them.
+pub fn records_of(history: api::History) -> Result<History, Error> {
+    let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
+    for past in history.versions {
+        if let Some(changed) = past.rules.or_else(|| versions.is_empty().then(Vec::new)).map(rule_files) {
+            rules = RulesId::of(&changed);
+            rule_sets.push(changed);
+        }
+        versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
+    }
+    let batches = history.batches.into_iter().map(
+        |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
+            super::check_id(&batch)?;
+            Ok((
+                batch,
+                Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn, purged },
+            ))
+        },
+    );
+    let batches = batches.collect::<Result<_, Error>>()?;
+    Ok(History { rules: rule_files(history.rules), rule_sets, versions, batches })
+}
+
+impl Uploads {
+    /// Saves a batch that a restore awaits. Each of its `chunks` comes after its length.
+    pub async fn restore_batch(
+        self: &Arc<Self>,
+        id: String,
+        chunks: impl Read + Send + 'static,
+    ) -> Result<api::Batch, Error> {
+        let catalog = self.node.catalog().await?;
+        let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
+        let record = awaited.or(catalog.batches.get(&id).map(Arc::as_ref)).cloned();
+        let record = record.ok_or_else(|| Error::NotFound(format!("no restore awaits the batch {id}")))?;
+        let survivors = match catalog.restore.as_ref().and_then(|restore| restore.left_here.get(&id)) {
+            Some(chunks) => Some(survivors_in(&self.node, chunks).await?),
+            None => None,
+        };
+        let mut body = BufReader::new(chunks);
+        let pieces = self.pieces_of(std::iter::from_fn(move || read_chunk(&mut body).transpose()));
+        Ok(self.upload_restored(id, record, survivors, pieces).await?.1)
+    }
+}
+
+/// They take the memory for reasoning, which is free during a restore.
+async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<Survivors, Error> {
+    let mut survivors = Survivors::new(fastrand::u64(..));
+    for chunk in chunks {
+        let bytes = node.read_file(chunk.file).await?;
+        let note = move || Chunk::decode(&bytes).map(|chunk| survivors.note(&chunk)).map(|()| survivors);
+        survivors = spawn_blocking(note).await.map_err(Error::internal)?.map_err(Error::internal)?;
+    }
+    Ok(survivors)
+}
+
+fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {
+    let broken = |error: io::Error| Error::unavailable(format!("the upload broke off: {error}"));
+    if body.fill_buf().map_err(broken)?.is_empty() {
+        return Ok(None);
+    }
+    let (mut length, mut bytes) = ([0; 4], Vec::new());
+    body.read_exact(&mut length).map_err(broken)?;
+    body.take(u32::from_be_bytes(length).min(CHUNK_BYTES_MAX).into())
+        .read_to_end(&mut bytes)
+        .map_err(broken)?;
+    Ok(Some(Chunk::decode(&bytes).map_err(Error::bad_input)?))
+}
+
+fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {
+    rules.iter().map(|file| api::RuleSet { name: file.name.clone(), text: Some(file.text.clone()) }).collect()
+}
+
+fn rule_files(sets: Vec<api::RuleSet>) -> Rules {
+    Arc::new(
+        sets.into_iter().map(|set| RuleFile { name: set.name, text: set.text.unwrap_or_default() }).collect(),
+    )
+}

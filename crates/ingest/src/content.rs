@@ -1,0 +1,95 @@
+//! What happens to the chunks of a batch between being parsed and being saved, by the kind of batch.
+//!
+//! A replacement begins with a chunk that clears its graph. Its triples with blank nodes are held back until all are
+//! known, and are then labelled by their structure. If they do not fit in memory they keep the labels of their batch,
+//! which is as right, but replaces every one of them.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_api::BatchKind;
+use tessera_node::Error;
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, label_by_component};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// What labelling takes for each term and for each triple, beside two copies of the text.
+const LABELLING_BYTES: usize = 96;
+
+pub(crate) struct Content {
+    pub kind: BatchKind,
+    /// The graph that the request named, as a term.
+    graph: Option<Vec<u8>>,
+    /// In KiB, and shared by all uploads.
+    memory: Arc<Semaphore>,
+    held: Mutex<Held>,
+    /// Of a restored batch that this cluster has purged too, what that left.
+    pub survivors: Option<Survivors>,
+}
+
+/// The triples of a replacement that have blank nodes.
+#[derive(Default)]
+pub(crate) struct Held {
+    pub chunks: Vec<Chunk>,
+    room: Vec<OwnedSemaphorePermit>,
+    is_incomplete: bool,
+}
+
+impl Content {
+    pub fn new(kind: BatchKind, graph: Option<&[u8]>, memory: Arc<Semaphore>) -> Self {
+        Self { kind, graph: graph.map(<[u8]>::to_vec), memory, held: Mutex::default(), survivors: None }
+    }
+
+    /// The chunks to save before those that were sent.
+    pub fn opening(&self) -> Vec<Chunk> {
+        let mut clearing = ChunkBuilder::default();
+        clearing.clear(self.graph.as_deref());
+        Vec::from_iter((self.kind == BatchKind::Replace).then(|| clearing.finish()))
+    }
+
+    /// Checks that a chunk that was sent suits its batch, and returns what is to be saved of it now.
+    pub fn admit(&self, chunk: Chunk) -> Result<Chunk, Error> {
+        for (action, graph, _) in chunk.changes() {
+            if self.kind != BatchKind::Patch && action != Action::Add {
+                return Err(Error::bad_input("only a patch may delete"));
+            }
+            if self.kind == BatchKind::Replace && chunk.graph(graph) != self.graph.as_deref() {
+                let other = chunk.graph(graph).map_or("the unnamed graph".into(), String::from_utf8_lossy);
+                return Err(Error::bad_input(format!(
+                    "a replacement is of one graph, but has a quad in {other}"
+                )));
+            }
+        }
+        Ok(if self.kind == BatchKind::Replace { self.hold_blank(chunk) } else { chunk })
+    }
+
+    /// What is to be saved of a chunk from a backup.
+    pub fn admit_restored(&self, chunk: Chunk) -> Result<Chunk, Error> {
+        Ok(self.survivors.as_ref().map(|survivors| survivors.among(&chunk)).unwrap_or(chunk))
+    }
+
+    fn hold_blank(&self, chunk: Chunk) -> Chunk {
+        let may_hold = !self.held.lock().is_incomplete;
+        let Some([plain, blank]) = may_hold.then(|| chunk.split_off_blank()).flatten() else { return chunk };
+        let bytes =
+            2 * blank.terms.text_bytes() + LABELLING_BYTES * (blank.terms.len() + blank.triples.len());
+        let mut held = self.held.lock();
+        let Ok(room) = self.memory.clone().try_acquire_many_owned(bytes.div_ceil(1024) as u32) else {
+            held.is_incomplete = true;
+            return chunk;
+        };
+        held.chunks.push(blank);
+        held.room.push(room);
+        plain
+    }
+
+    /// What was held back, to be saved once all that was sent has been admitted. This may take a while.
+    pub fn closing(&self) -> Held {
+        let mut held = std::mem::take(&mut *self.held.lock());
+        if held.is_incomplete {
+            tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
+        } else {
+            label_by_component(&mut held.chunks, self.graph.as_deref());
+        }
+        held
+    }
+}

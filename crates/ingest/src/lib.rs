@@ -1,0 +1,161 @@
+//! Takes batches in.
+//!
+//! An upload is cut into pieces as it arrives. Each is parsed into a chunk, which is synced on as many
+//! machines as a batch needs. Only then is the catalog asked to record the batch, and only its yes is
+//! an acknowledgement. Until then the chunks belong to the upload's job and are collected with it,
+//! so an upload that fails at any point leaves nothing behind.
+//!
+//! One core parses text faster than a network carries it, so that is done where the text arrives.
+//! The chunks are spread over the whole cluster, and with them all further work.
+
+pub mod backup;
+mod content;
+mod content_hash;
+mod copies;
+pub mod prefixes;
+mod purge;
+pub mod salvage;
+mod upload;
+
+use std::collections::HashMap;
+use std::io::Read;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tessera_api::{Batch, BatchKind};
+use tessera_catalog::NodeId;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
+use tokio::sync::Semaphore;
+
+const ID_BYTES_MAX: usize = 255;
+const GRAPH_BYTES_MAX: usize = 2048;
+
+/// The least in which uploads can work, whatever their share.
+const MEMORY_BYTES_MIN: usize = 32 << 20;
+/// One upload at a time for each such part of the node's memory, within these bounds. Further ones wait.
+const MEMORY_PER_UPLOAD_BYTES: usize = 32 << 20;
+const UPLOADS_MIN: usize = 4;
+const UPLOADS_MAX: usize = 64;
+
+/// What all uploads to this node share, which bounds their memory and their threads.
+pub struct Uploads {
+    /// The node that they arrive at.
+    pub node: Arc<Node>,
+    memory: Budget,
+    /// In KiB, for the blank nodes of replacements.
+    blank_memory: Arc<Semaphore>,
+    turns: Semaphore,
+    /// Pieces between being cut and having their copies.
+    pieces: Arc<Semaphore>,
+    /// Pieces being parsed.
+    cores: Arc<Semaphore>,
+    /// When each node last failed to take a copy in good time.
+    slow_nodes: Mutex<HashMap<NodeId, Instant>>,
+}
+
+/// What a request says about the batch that it brings.
+pub struct NewBatch {
+    /// The client chooses it.
+    pub id: String,
+    /// What it does to the graphs.
+    pub kind: BatchKind,
+    /// The IRI of the graph that is replaced, and that takes the triples that name none.
+    pub graph: Option<String>,
+    /// Who sent it, for the record.
+    pub sender: String,
+    /// The graphs that were replaced along with it.
+    pub imports: Vec<String>,
+    /// What must be so for it to be saved.
+    pub condition: Option<Condition>,
+    /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
+    pub is_patient: bool,
+}
+
+/// What must be so for a batch to be saved. The catalog decides it together with the change, so nothing can come between them.
+pub enum Condition {
+    /// No batch or withdrawal is on record that this version lacks.
+    Unchanged(u64),
+    /// A test of the data, which gives the version that passed it. It is made again if that has changed by the saving.
+    Passes(Box<dyn Fn() -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>),
+}
+
+impl NewBatch {
+    /// Checks the id and the graph.
+    fn scope(&self) -> Result<Scope, Error> {
+        check_id(&self.id)?;
+        if self.graph.as_ref().is_some_and(|graph| graph.len() > GRAPH_BYTES_MAX) {
+            return Err(Error::bad_input(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
+        }
+        Ok(Scope::of_batch(&self.id).in_graph(self.graph.as_deref())?)
+    }
+}
+
+impl Uploads {
+    /// Also starts this node's part in rewriting batches for a purge.
+    pub fn start(node: &Arc<Node>) -> Arc<Self> {
+        let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
+        let uploads = Arc::new(Self {
+            node: node.clone(),
+            memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
+            blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
+            turns: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
+            pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
+            cores: Arc::new(Semaphore::new(node.config.workers)),
+            slow_nodes: Mutex::default(),
+        });
+        node.spawn("purge", purge::keep_rewriting(uploads.clone()));
+        uploads
+    }
+
+    /// Saves `text` as a batch, and says whether that is new. An addition whose text is a patch is a patch.
+    pub async fn save_text(
+        self: &Arc<Self>,
+        mut new: NewBatch,
+        text: impl Read + Send + 'static,
+        format: Format,
+        compression: Compression,
+    ) -> Result<(bool, Batch), Error> {
+        let scope = new.scope()?;
+        if format == Format::Patch {
+            if new.kind == BatchKind::Replace {
+                return Err(Error::bad_input("a patch cannot replace a graph"));
+            }
+            new.kind = BatchKind::Patch;
+        }
+        let pieces = Pieces::new(text, format, compression, scope, &self.memory);
+        let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
+        self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await
+    }
+
+    /// The same for chunks, which are asked for on a thread that may block.
+    pub async fn save_chunks(
+        self: &Arc<Self>,
+        new: NewBatch,
+        chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        self.upload(new, Opening::default(), self.pieces_of(chunks)).await
+    }
+
+    fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Error>> + use<I>
+    where
+        I: Iterator<Item = Result<Chunk, Error>>,
+    {
+        let memory = self.memory.clone();
+        chunks.map(move |chunk| Ok(Piece::of_chunk(chunk?, &memory)?))
+    }
+}
+
+/// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
+pub fn check_id(id: &str) -> Result<(), Error> {
+    if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
+        let rule = format!(
+            "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
+        );
+        return Err(Error::bad_input(rule));
+    }
+    Ok(())
+}

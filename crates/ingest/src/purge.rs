@@ -1,0 +1,161 @@
+//! The first step of a purge: the leader rewrites the batches before it.
+//!
+//! A row stays if it adds a triple to a graph and no later row deletes it there or clears the graph. What stays is copied
+//! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
+//! or without any later batches. Chunks that lose nothing are not copied, and those after the last deletion are not even read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge, Purpose, Remaining};
+use tessera_failpoints::failpoint;
+use tessera_node::Error;
+use tessera_node::files::label_of;
+use tessera_node::priority::spawn_in_background;
+use tessera_rdf::{Chunk, Removals};
+
+use crate::Uploads;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const CHUNKS_AT_ONCE_MAX: usize = 8;
+
+/// What is due is read off the catalog, so a new leader simply starts again.
+pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
+    let consensus = &uploads.node.consensus;
+    let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
+    loop {
+        _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
+        _ = leadership.wait_for(Option::is_some).await;
+        let catalog = consensus.local();
+        let Some(purge) = catalog.purge_to_rewrite() else { continue };
+        let rewritten = tokio::select! {
+            rewritten = rewrite(&uploads, &catalog, purge) => rewritten,
+            () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
+            () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
+        };
+        if let Err(error) = rewritten {
+            tracing::warn!(run = purge.run, %error, "cannot rewrite the batches of a purge yet");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// A chunk of the batches that are being rewritten.
+struct OldChunk {
+    batch: String,
+    /// `None` once nothing is left of it.
+    chunk: Option<Remaining>,
+    /// Whether it may delete or clear.
+    may_remove: bool,
+}
+
+/// Makes new chunks under one job.
+struct Rewriter<'a> {
+    uploads: &'a Uploads,
+    job: JobId,
+    files_made: AtomicU64,
+}
+
+async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+    let job = uploads.node.consensus.open(Purpose::Write).await?;
+    let rewriter = Rewriter { uploads, job: job.id(), files_made: AtomicU64::new(0) };
+    let mut parts = parts(catalog, purge);
+    // Each pass carries out as many removals as fit in memory.
+    while parts.iter().any(|part| part.may_remove) {
+        let (removals, end) = rewriter.gather_removals(&parts).await?;
+        let removals = Arc::new(removals);
+        let passes = Vec::from_iter(
+            (0..).zip(&mut parts[..end]).map(|(at, part)| rewriter.apply(&removals, at, part)),
+        );
+        let at_once = uploads.node.config.workers.min(CHUNKS_AT_ONCE_MAX);
+        stream::iter(passes).buffer_unordered(at_once).try_collect::<()>().await?;
+    }
+
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    parts.into_iter().for_each(|part| batches.entry(part.batch).or_default().extend(part.chunk));
+    batches
+        .retain(|id, left| !catalog.batches[id].chunks.iter().copied().map(Remaining::Kept).eq(left.clone()));
+    let new = batches.values_mut().flatten().filter_map(|chunk| match chunk {
+        Remaining::Kept(_) => None,
+        Remaining::New(new) => Some(&mut new.file),
+    });
+    uploads.replace_lost_copies(new.collect()).await?;
+    failpoint("purge-before-rewrite");
+    let command = Command::RewriteBatches { job: job.id(), run: purge.run, through: purge.through, batches };
+    uploads.node.propose(command).await.map(drop)
+}
+
+/// The chunks of the live batches before a purge, in the order in which they take effect.
+fn parts(catalog: &Catalog, purge: &Purge) -> Vec<OldChunk> {
+    let before = catalog.live_batches().filter(|id| catalog.batches[*id].sequence <= purge.through);
+    let parts_of = |id: String| {
+        let batch = &catalog.batches[&id];
+        batch.chunks.iter().map(move |&chunk| OldChunk {
+            batch: id.clone(),
+            chunk: Some(Remaining::Kept(chunk)),
+            may_remove: batch.may_remove_in(chunk.file),
+        })
+    };
+    catalog.in_sequence(before).into_iter().flat_map(parts_of).collect()
+}
+
+impl Rewriter<'_> {
+    /// All the removals in the first few parts, and how many parts that is.
+    async fn gather_removals(&self, parts: &[OldChunk]) -> Result<(Removals, usize), Error> {
+        let (mut removals, mut end) = (Removals::new(fastrand::u64(..)), 0);
+        // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
+        let bytes_max = self.uploads.node.reasoning_bytes() / 2;
+        for (at, part) in parts.iter().enumerate() {
+            let Some(stored) = part.chunk.as_ref().filter(|_| part.may_remove) else { continue };
+            let note = move |chunk| {
+                removals.note(at as u32, &chunk);
+                removals
+            };
+            (removals, end) = (self.with_chunk(stored, note).await?, at + 1);
+            if removals.bytes() as u64 >= bytes_max {
+                break;
+            }
+        }
+        Ok((removals, end))
+    }
+
+    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut OldChunk) -> Result<(), Error> {
+        part.may_remove = false;
+        let Some(stored) = &part.chunk else { return Ok(()) };
+        let (removals, id) =
+            (removals.clone(), FileId { job: self.job, number: self.files_made.fetch_add(1, Relaxed) });
+        let encode = move |left: Chunk| {
+            let content = left.encode();
+            (left.triples.len() as u64, label_of(id, &content), content)
+        };
+        match self.with_chunk(stored, move |chunk| removals.apply(at, &chunk).map(encode)).await? {
+            None => {}
+            Some((0, ..)) => part.chunk = None,
+            Some((triples, label, content)) => {
+                let mut file = NewFile { label, holders: Vec::new() };
+                self.uploads.complete_copies(&mut file, content.into()).await?;
+                failpoint("purge-after-chunk");
+                part.chunk = Some(Remaining::New(NewChunk { file, triples }));
+            }
+        }
+        Ok(())
+    }
+
+    async fn with_chunk<T: Send + 'static>(
+        &self,
+        stored: &Remaining,
+        work: impl FnOnce(Chunk) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let node = &self.uploads.node;
+        let bytes = match stored {
+            Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
+            Remaining::New(new) => self.uploads.read_new(&new.file).await?,
+        };
+        let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
+        done.await.map_err(Error::internal)?.map_err(Error::internal)
+    }
+}

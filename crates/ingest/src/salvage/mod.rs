@@ -1,0 +1,180 @@
+//! Reads the batches out of data directories with no catalog, going by the nodes' history files. It writes nothing there.
+//!
+//! Only committed batches are in those files, so an upload that broke off is never taken for a batch. The files may be
+//! of different ages, damaged in places, or from both sides of a history that has forked; what any of them knows counts.
+
+mod chunks;
+mod gaps;
+
+use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use tessera_api as api;
+use tessera_catalog::{Batch, Label, RuleSets, Rules, RulesId, Version};
+use tessera_consensus::history;
+use tessera_consensus::history::Item;
+use tessera_consensus::recovery::{Epoch, Rank};
+
+pub use self::chunks::Copied;
+pub use self::gaps::Gap;
+use crate::backup::describe_history;
+
+/// What some data directories of one cluster know.
+#[derive(Default)]
+pub struct Disks {
+    directories: Vec<PathBuf>,
+    batches: BTreeMap<String, Found>,
+    /// `None` where two files disagree.
+    versions: BTreeMap<u64, Option<Arc<Version>>>,
+    /// The first such version.
+    forked_at: Option<u64>,
+    rules: BTreeMap<Rank, Rules>,
+    rule_sets: RuleSets,
+    /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
+    purges: BTreeMap<u64, BTreeSet<u64>>,
+    /// The records in files that know of a purge, by its version. They are not from before it, even if it has not rewritten them.
+    after_purge: BTreeSet<(u64, Rank)>,
+    /// The groups of voters that nodes with lost history have joined, and so those of the cluster that has gone on.
+    joined: BTreeSet<Epoch>,
+    /// What is damaged or missing in the history files. The chunks of a directory without one are still used.
+    pub gaps: Vec<Gap>,
+    /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
+    pub conflicts: BTreeMap<String, PathBuf>,
+}
+
+/// The records of one batch, the latest first, each with the labels of its chunks.
+type Found = BTreeMap<Reverse<Rank>, (Arc<Batch>, Vec<Label>)>;
+
+impl Disks {
+    /// Reads the history files. Of two contents under one id, that of the earlier directory is taken.
+    pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut disks = Self { directories: directories.to_vec(), ..Self::default() };
+        let (mut first, mut extents) = (None, Vec::new());
+        for directory in directories {
+            ensure!(directory.is_dir(), "{} is not a directory", directory.display());
+            let records = gaps::read(directory, &mut extents, &mut disks.gaps);
+            disks.note_groups(&records);
+            for history::Record { at, item } in records {
+                let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
+                let (this, other) = (directory.display(), other.display());
+                ensure!(cluster == at.0.cluster, "{this} and {other} belong to different clusters");
+                match item {
+                    Item::Batch(id, batch, labels) => {
+                        if let Some(version) = batch.purged_in() {
+                            disks.purges.entry(version).or_default().insert(batch.sequence);
+                        }
+                        let found = disks.batches.entry(id.clone()).or_default();
+                        if found.values().all(|(known, _)| known.content_hash == batch.content_hash) {
+                            found.insert(Reverse(at), (batch, labels));
+                        } else {
+                            disks.conflicts.insert(id, directory.clone());
+                        }
+                    }
+                    Item::Version(record) => match disks.versions.entry(record.version) {
+                        Entry::Vacant(entry) => drop(entry.insert(Some(record))),
+                        Entry::Occupied(mut entry) => drop(entry.get_mut().take_if(|known| *known != record)),
+                    },
+                    Item::Rules(rules) => drop(disks.rules.insert(at, rules)),
+                    Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
+                }
+            }
+        }
+        ensure!(first.is_some(), "none of these directories has a history file that can be read");
+        disks.gaps.extend(gaps::damaged_records(&extents));
+        disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
+        disks.hold_against_versions();
+        let records = disks.batches.values().flat_map(Found::values);
+        let named = records.flat_map(|(_, labels)| labels).map(|label| label.id).collect();
+        disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
+        Ok(disks)
+    }
+
+    /// A version's record names its batches and withdrawals. That is enough to repeat a withdrawal, but not to find a batch.
+    fn hold_against_versions(&mut self) {
+        for record in self.versions.values().flatten() {
+            let version = record.version;
+            for id in record.batches.iter().filter(|id| !self.batches.contains_key(*id)) {
+                let text = format!("batch {id} is in version {version}, but its record is missing");
+                self.gaps.push(Gap { text, may_lose: true });
+            }
+            for id in &record.withdrawn {
+                if let Some(found) = self.batches.get_mut(id)
+                    && latest(found).withdrawn.is_none()
+                {
+                    found.values_mut().for_each(|(batch, _)| Arc::make_mut(batch).withdrawn = Some(version));
+                    let text = format!("the withdrawal of {id} is known only from version {version}");
+                    self.gaps.push(Gap { text, may_lose: false });
+                }
+            }
+        }
+    }
+
+    /// The ids of all batches that were saved.
+    pub fn batches(&self) -> Vec<String> {
+        self.batches.keys().cloned().collect()
+    }
+
+    /// The highest version that these disks know to have been published.
+    pub fn last_version(&self) -> u64 {
+        let batches = self.batches.values().flat_map(Found::values);
+        let awaited = batches.map(|(batch, _)| batch.withdrawn.unwrap_or(batch.version).saturating_sub(1));
+        awaited.chain(self.versions.keys().copied()).max().unwrap_or(0)
+    }
+
+    /// What a backup knows that holds just the batches that were `copied`.
+    pub fn history<T>(&self, copied: &BTreeMap<String, Copied<T>>) -> anyhow::Result<api::History> {
+        let batches: BTreeMap<_, _> = copied.keys().map(|id| (id, latest(&self.batches[id]))).collect();
+        let of_versions = || self.rule_sets.get(&self.versions.values().flatten().next_back()?.rules);
+        let rules = self.rules.values().next_back().or_else(of_versions);
+        let rules = rules.context("no history file says what the rules were")?;
+        let empty = Version { rules: RulesId::of(rules), ..Version::default() };
+        let first = self.versions.get(&0).and_then(|record| self.with_rules(record.as_deref()?));
+        let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
+        let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
+        let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
+        for batch in &mut history.batches {
+            let Copied { chunks, triples, .. } = &copied[&batch.batch];
+            batch.chunks = chunks.len();
+            batch.purged = batch.purged.map(|purged| api::Purged { triples_left: *triples, ..purged });
+        }
+        Ok(history)
+    }
+
+    /// `None` if the record of its rules is damaged on every disk.
+    fn with_rules<'a>(&'a self, record: &'a Version) -> Option<(&'a Version, &'a Rules)> {
+        Some((record, self.rule_sets.get(&record.rules)?))
+    }
+
+    /// The records after version 0, for as long as they list exactly these batches. A restore puts the batches
+    /// of later versions into its first.
+    fn true_versions<'a>(
+        &'a self,
+        batches: &BTreeMap<&'a String, Batch>,
+    ) -> impl Iterator<Item = &'a Version> {
+        let mut listings = BTreeMap::<u64, [BTreeSet<&String>; 2]>::new();
+        for (id, batch) in batches {
+            listings.entry(batch.version).or_default()[0].insert(*id);
+            if let Some(version) = batch.withdrawn {
+                listings.entry(version).or_default()[1].insert(*id);
+            }
+        }
+        self.versions.range(1..).map_while(move |(version, record)| {
+            let (record, listed) = (record.as_deref()?, listings.remove(version).unwrap_or_default());
+            let is_next = listings.keys().next().is_none_or(|later| later > version);
+            let recorded = [&record.batches, &record.withdrawn].map(BTreeSet::from_iter);
+            (is_next && recorded == listed).then_some(record)
+        })
+    }
+}
+
+/// The latest record of a batch. A withdrawal or purge counts even if that record's side of a fork never heard of it.
+fn latest(found: &Found) -> Batch {
+    let mut records = found.values().map(|(batch, _)| batch);
+    let latest = Batch::clone(records.clone().next().expect("a batch has a record"));
+    let purged = records.clone().filter_map(|batch| batch.purged).max_by_key(|purged| purged.version);
+    Batch { withdrawn: records.find_map(|batch| batch.withdrawn), purged, ..latest }
+}

@@ -1,0 +1,309 @@
+//! One upload, from its first byte to its acknowledgement.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tessera_api::{Batch, BatchKind, Source};
+use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
+use tessera_consensus::{Error as ConsensusError, OpenJob};
+use tessera_failpoints::failpoint;
+use tessera_node::files::label_of;
+use tessera_node::{Error, now_ms};
+use tessera_rdf::{Chunk, Opening, Piece, Survivors};
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::content::Content;
+use crate::content_hash::ContentHash;
+use crate::copies::{counted, too_few_machines};
+use crate::{Condition, NewBatch, Uploads, prefixes};
+
+/// How long to wait for a turn among the uploads.
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
+/// How far the pieces may run ahead of one that is held up. Finished ones take next to no memory.
+const PIECES_AHEAD_MAX: usize = 1024;
+/// A batch that took long to send is not thrown away for a short election.
+const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
+/// How often a [`Condition::Passes`] is tested before the client is asked to come back.
+const TESTS_MAX: usize = 20;
+
+/// What the pieces of one upload share.
+struct UploadState {
+    content: Content,
+    /// `None` if the batch has been saved before, so that its content is only compared.
+    job: Option<JobId>,
+    files_made: AtomicU64,
+}
+
+/// Turns a parsed chunk into the one to save.
+type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
+
+const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
+
+impl Uploads {
+    /// Saves a batch, and says whether it is new.
+    pub(crate) async fn upload(
+        self: &Arc<Self>,
+        new: NewBatch,
+        opening: Opening,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        let (_turn, job, state) = self.begin(&new.id, content).await?;
+        let outcome = self.receive(new, opening, pieces, state).await;
+        // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
+        if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
+            job.close().await;
+        }
+        outcome
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        new: NewBatch,
+        opening: Opening,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: Arc<UploadState>,
+    ) -> Result<(bool, Batch), Error> {
+        let NewBatch { id, kind, graph, sender, imports, condition, is_patient } = new;
+        let source = Source { kind, graph, sender, imports, ..Source::default() };
+        if state.job.is_none() {
+            let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
+            return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
+        }
+        // The catalog would refuse it too, but only after all of it was sent.
+        if kind != BatchKind::Add && !is_patient && self.node.consensus.local().purge.is_some() {
+            return Err(Refusal::Purging.into());
+        }
+
+        let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
+        let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
+        chunks.extend(admitted);
+        let shared = state.clone();
+        let mut held =
+            tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Error::internal)?;
+        let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
+        chunks.extend(self.digest_all(closing, &state, AS_IT_IS).await?.1);
+        drop(held);
+
+        let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
+        let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let source = Source { saved_ms: now_ms(), prefixes, ..source };
+        let upload = Upload { content_hash, chunks, source, if_match: None };
+        let save =
+            |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);
+        let test = match condition {
+            None => return save(None).await,
+            Some(Condition::Unchanged(version)) => return save(Some(version)).await,
+            Some(Condition::Passes(test)) => test,
+        };
+        for _ in 0..TESTS_MAX {
+            let passed = test().await;
+            // An earlier try, saved meanwhile, may be just why it fails.
+            if self.node.consensus.local().batches.contains_key(&id) {
+                return self.repeat(&id, content_hash).await;
+            }
+            match save(Some(passed?)).await {
+                Err(Error::Refused(Refusal::Changed(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::unavailable("other changes keep coming between the condition and the saving"))
+    }
+
+    /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are
+    /// `survivors`, only those are saved.
+    pub(crate) async fn upload_restored(
+        self: &Arc<Self>,
+        id: String,
+        record: tessera_catalog::Batch,
+        survivors: Option<Survivors>,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
+        let mut content = Content::new(source.kind, None, self.blank_memory.clone());
+        content.survivors = survivors;
+        let (_turn, _job, state) = self.begin(&id, content).await?;
+        let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
+        // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
+        // size can be compared.
+        let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
+            // A repeat may have more than was saved of it.
+            Some(purged) if state.job.is_none() => sent.triples() >= purged.triples_left,
+            Some(purged) => sent.triples() == purged.triples_left,
+            None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
+        };
+        let content_hash =
+            if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
+        self.save(state.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
+    }
+
+    /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
+    async fn begin(
+        &self,
+        id: &str,
+        content: Content,
+    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<UploadState>), Error> {
+        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.turns.acquire()).await;
+        let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
+        let catalog = self.node.catalog().await?;
+        let job = if catalog.batches.contains_key(id) {
+            None
+        } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+            return Err(too_few_machines(&catalog, None));
+        } else {
+            Some(self.node.consensus.open(Purpose::Write).await?)
+        };
+        let state =
+            UploadState { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
+        Ok((turn.map_err(Error::internal)?, job, Arc::new(state)))
+    }
+
+    /// The outcome for a batch that was saved before.
+    async fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Error> {
+        let catalog = self.node.consensus.local();
+        let saved = catalog.batch(id)?;
+        if content_hash != saved.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()).into());
+        }
+        // The first try may have ended between the catalog's yes and this.
+        self.node.consensus.confirm_history(Some(id)).await?;
+        Ok((false, saved.acknowledgement(id)))
+    }
+
+    /// Parses and hashes all pieces, and saves their chunks if there is a job. Of several errors, the earliest in the
+    /// text wins.
+    async fn digest_all(
+        self: &Arc<Self>,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: &Arc<UploadState>,
+        admit: Admit,
+    ) -> Result<(ContentHash, Vec<NewChunk>), Error> {
+        let tasks = cut(pieces).then(|piece| {
+            let (uploads, state) = (self.clone(), state.clone());
+            let file = state.job.map(|job| FileId { job, number: state.files_made.fetch_add(1, Relaxed) });
+            // Both are taken before the next piece is read, as text is many times the size of its chunk.
+            let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
+            let turn = async { (place.await, core.await) };
+            turn.map(move |(place, core)| {
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    let _place = place;
+                    let admit = move |chunk| {
+                        Ok((ContentHash::of(&chunk, state.content.kind), admit(&state.content, chunk)?))
+                    };
+                    uploads.digest(piece?, core.map_err(Error::internal)?, admit, file).await
+                }))
+            })
+        });
+        let mut digested = std::pin::pin!(tasks.buffered(PIECES_AHEAD_MAX));
+        let (mut whole, mut chunks) = (ContentHash::new(&Source::default()), Vec::new());
+        while let Some(piece) = digested.next().await {
+            let (hash, chunk) = piece.map_err(Error::internal)??;
+            whole = whole.followed_by(hash);
+            chunks.extend(chunk);
+        }
+        Ok((whole, chunks))
+    }
+
+    /// Parses a piece. If a `file` is named and `admit` leaves anything of the chunk, saves that under this name.
+    async fn digest(
+        &self,
+        mut piece: Piece,
+        core: OwnedSemaphorePermit,
+        admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Error> + Send + 'static,
+        file: Option<FileId>,
+    ) -> Result<(ContentHash, Option<NewChunk>), Error> {
+        let parse = tokio::task::spawn_blocking(move || {
+            let (_core, room) = (core, piece.take_room());
+            let (hash, chunk) = admit(piece.parse()?)?;
+            let encoded = file.filter(|_| !chunk.is_empty()).map(|id| {
+                let content = chunk.encode();
+                (label_of(id, &content), content)
+            });
+            Ok::<_, Error>((hash, chunk.triples.len() as u64, encoded, room))
+        });
+        let (hash, triples, encoded, mut room) = parse.await.map_err(Error::internal)??;
+        self.node.counters.parsed_triples.add(triples);
+        let Some((label, content)) = encoded else { return Ok((hash, None)) };
+        // The chunk, and a message to each holder.
+        room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
+        let mut file = NewFile { label, holders: Vec::new() };
+        self.complete_copies(&mut file, content.into()).await?;
+        failpoint("upload-after-chunk");
+        Ok((hash, Some(NewChunk { file, triples })))
+    }
+
+    async fn save(
+        &self,
+        job: Option<JobId>,
+        id: String,
+        mut upload: Upload,
+        is_patient: bool,
+    ) -> Result<(bool, Batch), Error> {
+        let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
+        failpoint("upload-before-save");
+        let (started, mut may_be_saved) = (Instant::now(), false);
+        loop {
+            self.replace_lost_copies(upload.chunks.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
+            let save = Command::SaveBatch { job, batch: id.clone(), upload: upload.clone() };
+            match self.node.consensus.propose(save).await {
+                Ok(Outcome::Saved { created, triples, version, sequence }) => {
+                    failpoint("upload-after-save");
+                    let is_ours = |saved: &Arc<tessera_catalog::Batch>| {
+                        saved.chunks.iter().all(|it| it.file.job == job)
+                    };
+                    let created = created
+                        || (may_be_saved
+                            && self.node.consensus.local().batches.get(&id).is_some_and(is_ours));
+                    return Ok((created, Batch { batch: id, triples, version, sequence }));
+                }
+                Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
+                Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
+                Err(ConsensusError::Unavailable(_)) => may_be_saved = true,
+                Err(ConsensusError::Refused(Refusal::ShortOfCopies(_))) => {}
+                Err(ConsensusError::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging))
+                    if is_patient => {}
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Makes up for holders that have failed since the upload began.
+    pub(crate) async fn replace_lost_copies(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
+        let catalog = &self.node.consensus.local();
+        let short = files.into_iter().filter(|file| counted(catalog, file).len() < catalog.copies.batch);
+        let replacements: Vec<_> = short
+            .map(|file| async move {
+                let content = self.read_new(file).await?;
+                self.complete_copies(file, content).await
+            })
+            .collect();
+        futures::stream::iter(replacements).buffer_unordered(8).try_collect().await
+    }
+
+    /// The content of a file that is not on record yet.
+    pub(crate) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Error> {
+        let catalog = self.node.consensus.local();
+        let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
+        Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
+    }
+}
+
+/// Reads a piece whenever one is asked for, on a thread that may block.
+fn cut(
+    pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+) -> BoxStream<'static, Result<Piece, Error>> {
+    futures::stream::try_unfold(pieces, async |mut pieces| {
+        let read = tokio::task::spawn_blocking(move || (pieces.next(), pieces));
+        let (piece, pieces) = read.await.map_err(Error::internal)?;
+        Ok(piece.transpose()?.map(|piece| (piece, pieces)))
+    })
+    .boxed()
+}

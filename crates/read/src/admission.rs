@@ -1,0 +1,129 @@
+//! Keeps heavy reads from starving look-ups and the run.
+//!
+//! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
+//! not to be gives its place back and waits for one of a few heavy ones. Its requests then also queue apart at
+//! the owners, where they get at most half of the cores, and those at the priority of a run. Its tasks may have
+//! every core, at that priority too.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tessera_node::Node;
+use tessera_query::Error;
+use tessera_sandbox::Pool;
+use tokio::{
+    sync::{OwnedSemaphorePermit as Permit, Semaphore},
+    time::timeout,
+};
+
+/// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
+const LOOK_UPS_MAX: usize = 128;
+const LOOK_UP_BYTES: usize = 4 << 20;
+const HEAVY_QUERIES_WAITING_MAX: usize = 32;
+const EXPORTS_MAX: usize = 8;
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
+/// After this, a task goes back to its query, which may have another place for it.
+const TASK_QUEUE_TIME_MAX: Duration = Duration::from_millis(250);
+/// What a task usually takes at most.
+const TASK_BYTES: usize = 64 << 20;
+const QUERY_MEMORY_BYTES_MIN: usize = 32 << 20;
+
+/// How much some requests may cost, which decides what they yield to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Weight {
+    Light,
+    /// For many partitions at once, so not known to be light. They yield the cores, but wait for no heavy ones.
+    Wide,
+    Heavy,
+    /// Those of a heavy query's tasks, which leave their cores idle while they wait.
+    Task,
+    /// All nodes send these to each other, so they may have every core that is idle.
+    Audit,
+}
+
+pub(crate) struct Admission {
+    look_ups: Arc<Semaphore>,
+    pub heavy_queries: Arc<Semaphore>,
+    pub heavy_queue: Arc<Semaphore>,
+    tasks: Arc<Semaphore>,
+    exports: Arc<Semaphore>,
+    export_threads: Arc<Semaphore>,
+    audits: Arc<Semaphore>,
+    /// For answering as an owner: one for each [`Weight`].
+    turns: [Arc<Semaphore>; 5],
+    /// Together, the heavy queries get their share of the node's memory.
+    pub query_memory_bytes: usize,
+    /// For queries and updates. They hold all of these to that share, whatever they do.
+    pub sandboxes: Pool,
+}
+
+impl Admission {
+    pub fn new(Node { config, audits, .. }: &Node) -> Self {
+        let places = |count| Arc::new(Semaphore::new(count));
+        let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
+        let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
+        let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
+        Self {
+            look_ups: places((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
+            heavy_queries: places(heavy),
+            heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
+            tasks: places((share_bytes / TASK_BYTES).min(task_turns(config.workers))),
+            exports: places(EXPORTS_MAX),
+            export_threads: places(config.memory().export_threads() as usize),
+            audits: audits.clone(),
+            turns: [light, light, heavy_turns(config.workers), config.workers, config.workers].map(places),
+            query_memory_bytes,
+            // A query counts only its rows, and not what growing tables and the allocator add.
+            sandboxes: Pool::new(share_bytes, (2 * query_memory_bytes).min(share_bytes / 4 * 3)),
+        }
+    }
+
+    pub async fn owner_turn(&self, weight: Weight) -> Permit {
+        acquire(&self.turns[weight as usize]).await
+    }
+
+    pub async fn task_turn(&self) -> Option<Permit> {
+        timeout(TASK_QUEUE_TIME_MAX, acquire(&self.tasks)).await.ok()
+    }
+
+    pub async fn look_up(&self) -> Result<Permit, Error> {
+        queue_for(&self.look_ups, 1, "queries").await
+    }
+
+    pub async fn heavy_query(&self) -> Result<Permit, Error> {
+        queue_for(&self.heavy_queries, 1, "heavy queries").await
+    }
+
+    pub async fn export(&self) -> Result<Permit, Error> {
+        queue_for(&self.exports, 1, "exports").await
+    }
+
+    /// One permit for each thread that an export may have: at most `wanted`, and half of those that are free.
+    pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Error> {
+        let threads = (self.export_threads.available_permits() / 2).clamp(1, wanted);
+        queue_for(&self.export_threads, threads as u32, "exports").await
+    }
+
+    pub async fn audit(&self) -> Result<Permit, Error> {
+        queue_for(&self.audits, 1, "audits").await
+    }
+}
+
+async fn queue_for(places: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {
+    let permit = timeout(QUEUE_TIME_MAX, places.clone().acquire_many_owned(count)).await;
+    Ok(permit.map_err(|_| Error::Unavailable(format!("too many {what} at once")))?.expect("nobody closes it"))
+}
+
+/// How many heavy requests an owner works on at once.
+pub(crate) fn heavy_turns(workers: usize) -> usize {
+    workers.div_ceil(2)
+}
+
+/// How many tasks a node works on at once, if it has the memory. In a large cluster, each waits for other nodes half of the time.
+pub(crate) fn task_turns(workers: usize) -> usize {
+    2 * workers
+}
+
+pub(crate) async fn acquire(places: &Arc<Semaphore>) -> Permit {
+    places.clone().acquire_owned().await.expect("nobody closes the semaphore")
+}

@@ -1,0 +1,217 @@
+//! One node's part in an audit. It makes the checks that come down a channel, and lets the other auditors ask its
+//! tables. All of that goes when the channel closes. The tables have no copies, so losing a node ends the audit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::FileId;
+use tessera_node::Node;
+use tessera_node::priority::spawn_in_background;
+use tessera_peer::{Call, Channel, PeerError};
+use tessera_proof::audit::{Audit, Findings, Peers, Question, Tables};
+use tessera_query::Error;
+use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
+use tokio::runtime::Handle;
+
+use crate::admission::Weight;
+use crate::batches::{chunks, with_chunk};
+use crate::versions::{Reading, Versions};
+
+pub(super) const SERVICE: &str = "read.audit";
+const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// The first message. Each later one is a list of [`Check`]s, and each of those is answered with its findings.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AuditSpec {
+    pub id: u64,
+    pub version: u64,
+    /// For each partition.
+    pub sample: Option<usize>,
+    /// The address of each partition's auditor.
+    pub owners: Vec<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Check {
+    Terms(usize),
+    Triples(Vec<usize>),
+    Chunk(FileId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Consult {
+    audit: u64,
+    questions: Vec<(usize, Question)>,
+}
+
+impl Call for Consult {
+    const NAME: &'static str = "read.consult";
+    type Reply = Result<Vec<Bytes>, String>;
+}
+
+/// A node's parts in the audits under way.
+struct Audits {
+    versions: Arc<Versions>,
+    by_id: Mutex<HashMap<u64, Weak<Auditor>>>,
+}
+
+struct Auditor {
+    node: Arc<Node>,
+    spec: AuditSpec,
+    reading: Reading,
+    rules: RuleSet,
+    tables: Tables,
+    /// Where each chunk of the version comes among all.
+    positions: HashMap<FileId, usize>,
+    /// The chunks that may delete or clear, with their positions.
+    removing: Vec<(usize, FileId)>,
+    runtime: Handle,
+    _place: tokio::sync::OwnedSemaphorePermit,
+}
+
+pub(crate) fn start(versions: &Arc<Versions>) {
+    let audits = Arc::new(Audits { versions: versions.clone(), by_id: Mutex::default() });
+    let (node, consulted) = (&versions.node, audits.clone());
+    node.network.handle_channel(SERVICE, move |channel| {
+        let audits = audits.clone();
+        async move { drop(serve(&audits, channel).await) }
+    });
+    node.network.handle(move |question| consult(consulted.clone(), question));
+}
+
+async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -> Result<(), PeerError> {
+    let node = &audits.versions.node;
+    let auditor = Auditor::new(audits, receiver.receive().await?).await.map_err(|error| error.to_string());
+    let _stop = auditor.as_ref().map(|auditor| auditor.reading.stop_on_drop());
+    let mut checks: Vec<Check> = receiver.receive().await?;
+    loop {
+        let work = async {
+            let check = |check| {
+                let auditor = auditor.clone();
+                async move { auditor?.check(check).await.map_err(|error| error.to_string()) }
+            };
+            let affordable =
+                if is_reasoning(node) { 1 } else { node.config.memory().audit_checks() as usize };
+            let mut outcomes =
+                stream::iter(checks).map(check).buffer_unordered(affordable.min(node.config.workers));
+            while let Some(outcome) = outcomes.next().await {
+                sender.send(&outcome).await?;
+            }
+            std::future::pending().await
+        };
+        // More checks come only once these have been answered, so anything sooner is the channel closing.
+        checks = tokio::select! {
+            failed = work => return failed,
+            next = receiver.receive() => next?,
+        };
+    }
+}
+
+/// An attempt that is under way has lent nothing to an audit that begins now.
+fn is_reasoning(node: &Node) -> bool {
+    node.consensus.local().attempt().is_some()
+}
+
+async fn consult(audits: Arc<Audits>, Consult { audit, questions }: Consult) -> <Consult as Call>::Reply {
+    let auditor = audits.by_id.lock().get(&audit).and_then(Weak::upgrade).ok_or("it has left the audit")?;
+    let _turn = audits.versions.admission.owner_turn(Weight::Audit).await;
+    let work = spawn_in_background(move || auditor.tables.ask(questions));
+    let answers = work.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+    Ok(answers.into_iter().map(Bytes::from).collect())
+}
+
+impl Auditor {
+    async fn new(
+        Audits { versions, by_id }: &Audits,
+        spec: AuditSpec,
+    ) -> Result<Arc<Self>, tessera_node::Error> {
+        let (node, _place) = (&versions.node, versions.admission.audit().await?);
+        let reading = versions.open(Some(spec.version)).await?.without_hold();
+        reading.replicas.weigh(Weight::Audit);
+        let catalog = node.consensus.local();
+        let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
+            .map_err(tessera_node::Error::internal)?;
+        let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
+        let tables = Tables::new(spec.owners.len(), table_bytes, node.config.data.clone());
+        let catalog = node.consensus.local();
+        let chunks = chunks(&catalog, spec.version);
+        let removing =
+            chunks.iter().enumerate().filter(|(_, (id, file))| catalog.batches[*id].may_remove_in(*file));
+        let auditor = Arc::new(Self {
+            positions: chunks.iter().map(|(_, file)| *file).zip(0..).collect(),
+            removing: removing.map(|(position, (_, file))| (position, *file)).collect(),
+            node: node.clone(),
+            spec,
+            reading,
+            rules,
+            tables,
+            runtime: Handle::current(),
+            _place,
+        });
+        let mut audits = by_id.lock();
+        audits.retain(|_, earlier| earlier.strong_count() > 0);
+        audits.insert(auditor.spec.id, Arc::downgrade(&auditor));
+        Ok(auditor)
+    }
+
+    /// In a task of its own, so that reading starts no thread at this one's [priority](tessera_node::priority).
+    fn read_chunk(&self, file: FileId) -> Result<Chunk, String> {
+        let node = self.node.clone();
+        let read = self.runtime.spawn(async move { with_chunk(&node, file, |chunk| chunk).await });
+        self.runtime.block_on(read).map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+    }
+
+    async fn check(self: Arc<Self>, check: Check) -> Result<Findings, tessera_node::Error> {
+        let work = move || {
+            let Self { reading, rules, tables, spec, .. } = &*self;
+            let audit =
+                Audit { closure: &reading.closure, rules, sample: spec.sample, tables, peers: &*self };
+            Ok(match check {
+                Check::Terms(partition) => audit.hash_terms(partition)?,
+                Check::Triples(partitions) => audit.check_partitions(&partitions)?,
+                Check::Chunk(file) => {
+                    let read = |file| self.read_chunk(file).map_err(Error::Unavailable);
+                    let later =
+                        self.removing.iter().filter(|(position, _)| *position > self.positions[&file]);
+                    audit.check_chunk(&read(file)?, later.map(|(_, file)| read(*file)))?
+                }
+            })
+        };
+        spawn_in_background(work).await.map_err(tessera_node::Error::internal)?
+    }
+}
+
+impl Peers for Auditor {
+    fn ask(&self, questions: Vec<(usize, Question)>) -> Result<Vec<Vec<u8>>, Error> {
+        let mut answers = vec![Vec::new(); questions.len()];
+        let mut shares = BTreeMap::<&str, (Vec<usize>, Vec<_>)>::new();
+        for (position, question) in questions.into_iter().enumerate() {
+            let (positions, share) = shares.entry(&self.spec.owners[question.0]).or_default();
+            positions.push(position);
+            share.push(question);
+        }
+        let calls = shares.into_iter().map(async |(address, (positions, questions))| {
+            let consult = Consult { audit: self.spec.id, questions };
+            let reply = self.node.network.call(address, &consult, CONSULT_TIME_MAX).await;
+            let reply = reply.unwrap_or_else(|error| Err(error.to_string()));
+            Ok::<_, Error>(
+                positions
+                    .into_iter()
+                    .zip(reply.map_err(|why| Error::Unavailable(format!("{address}: {why}")))?),
+            )
+        });
+        let replies =
+            self.runtime.block_on(self.reading.replicas.cancelled.run_until_cancelled(try_join_all(calls)));
+        for (position, answer) in replies.ok_or(Error::Cancelled)??.into_iter().flatten() {
+            answers[position] = answer.into();
+        }
+        Ok(answers)
+    }
+}

@@ -1,0 +1,267 @@
+//! Conducts an audit: shares its checks out among the nodes, and adds up what they find.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tessera_api::{Contradictions, Verification, Verifying};
+use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
+use tessera_node::files::FileError;
+use tessera_node::{Error, Node, shortened};
+use tessera_peer::Channel;
+use tessera_proof::audit::Findings;
+use tokio::sync::watch;
+
+use super::auditor;
+use super::auditor::{AuditSpec, Check};
+use crate::batches::{chunks, earliest_batches, holders_up};
+use crate::versions::Versions;
+
+/// Of segments.
+const CHECKED_TOGETHER_BYTES: u64 = 1 << 20;
+
+pub(super) struct AuditCoordinator {
+    pub node: Arc<Node>,
+    pub catalog: Arc<Catalog>,
+    pub closure: Arc<ClosureFiles>,
+    pub version: u64,
+    pub progress: watch::Sender<Verifying>,
+    pub findings: Mutex<Findings>,
+}
+
+type Auditors = BTreeMap<NodeId, Channel>;
+
+impl AuditCoordinator {
+    pub async fn run(self, versions: &Arc<Versions>, sample: Option<usize>) -> Result<Verification, Error> {
+        if sample.is_some() {
+            self.check_catalog().await;
+        }
+        let copies = if sample.is_some() { self.check_files().await? } else { 0 };
+        match self.check_contents(sample).await {
+            Ok(()) => {}
+            Err(error) if self.findings.lock().problems.is_empty() => return Err(error),
+            // Asking again would lose what has been found, since damaged files get repaired.
+            Err(error) => {
+                self.report(format!("the remaining checks could not be made: {}", shortened(error)))
+            }
+        }
+        let Findings { problems, asserted, proved, undecided, fingerprint, .. } = self.findings.into_inner();
+        let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
+        let mut contradictions = Vec::new();
+        if sample.is_some() && problems.is_empty() {
+            let reading = versions.open(Some(version)).await?;
+            contradictions =
+                reading.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
+        }
+        Ok(Verification {
+            version,
+            problems,
+            copies,
+            asserted,
+            proved,
+            undecided,
+            triples,
+            fingerprint,
+            contradictions,
+        })
+    }
+
+    /// Has every node that is up read its files of the catalog.
+    async fn check_catalog(&self) {
+        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
+        let checks = up.map(async |node| {
+            let address = self.address(node);
+            // As with the other files, a node that does not answer has no copy that counts.
+            if let Ok(Ok(found)) = self.node.while_up(node, self.node.consensus.scrub(address)).await {
+                found.iter().for_each(|damage| self.report(format!("on {address}, {damage}")));
+            }
+        });
+        join_all(checks).await;
+    }
+
+    /// Has every copy of every file read whole. Returns the number of good ones.
+    async fn check_files(&self) -> Result<u64, Error> {
+        let mut files = self.closure.partitions.concat();
+        files.extend(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
+        let copies: Vec<_> = files
+            .iter()
+            .flat_map(|&file| holders_up(&self.catalog, file).map(move |holder| (file, holder)))
+            .collect();
+        self.begin("reading every copy of its files", copies.len());
+        let read = stream::iter(copies).map(|(file, holder)| async move {
+            let verify = self.node.files.verify(self.address(holder), file);
+            (file, holder, self.node.while_up(holder, verify).await.flatten())
+        });
+        let outcomes: Vec<_> =
+            read.buffer_unordered(self.workers()).inspect(|_| self.advance()).collect().await;
+
+        let (mut good, mut machines) = (0, HashMap::<FileId, BTreeSet<&String>>::new());
+        for (file, holder, outcome) in outcomes {
+            match outcome {
+                Ok(_) => {
+                    good += 1;
+                    machines.entry(file).or_default().insert(&self.catalog.nodes[&holder].profile.machine);
+                }
+                Err(FileError::Missing(_) | FileError::Peer(_)) => {}
+                Err(error) => self.report(format!("on {}, {error}", self.address(holder))),
+            }
+        }
+        let now = self.node.catalog().await?;
+        for id in files {
+            // A file that was merged away meanwhile has not been lost, and a copy that was made meanwhile counts.
+            let (file, Some(later)) = (&self.catalog.files[&id], now.files.get(&id)) else { continue };
+            let mut found = machines.remove(&id).unwrap_or_default();
+            let new = later.holders.iter().filter(|holder| !file.holders.contains(holder));
+            found.extend(new.map(|holder| &now.nodes[holder].profile.machine));
+            let (found, needed) = (found.len(), self.catalog.copies_needed(file));
+            if found < needed {
+                self.report(format!("file {id} has {found} of its {needed} copies"));
+            }
+        }
+        Ok(good)
+    }
+
+    async fn check_contents(&self, sample: Option<usize>) -> Result<(), Error> {
+        let mut auditors = self.gather_auditors().await?;
+        let partitions = self.closure.partitions.len();
+        let servers = (0..partitions).map(|index| self.catalog.servers(&self.closure, index as u32));
+        let owners = share_out(&auditors, servers, |_, position| position);
+        let spec = AuditSpec {
+            id: fastrand::u64(..),
+            version: self.version,
+            sample: sample.map(|sample| sample.div_ceil(partitions.max(1))),
+            owners: owners.iter().map(|&owner| self.address(owner).to_owned()).collect(),
+        };
+        for channel in auditors.values_mut() {
+            channel.sender.send(&spec).await.map_err(Error::unavailable)?;
+        }
+        let checks = owners.iter().copied().zip((0..).map(Check::Terms)).collect();
+        self.step("hashing its terms", checks, &mut auditors).await?;
+        self.step("going through its triples", self.checks_of_triples(&owners), &mut auditors).await?;
+        if sample.is_some() {
+            let files = Vec::from_iter(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
+            let holders = files.iter().map(|&file| holders_up(&self.catalog, file).collect());
+            let readers = share_out(&auditors, holders, |load, _| load);
+            let checks = readers.into_iter().zip(files.into_iter().map(Check::Chunk)).collect();
+            self.step("looking for the triples of its batches", checks, &mut auditors).await?;
+        }
+        drop(auditors);
+
+        let (lines, leaves) = {
+            let mut findings = self.findings.lock();
+            findings.check_orders_agree();
+            (findings.fingerprint.lines(), std::mem::take(&mut findings.leaves))
+        };
+        let recorded = self.catalog.versions[&self.version].triples;
+        if lines != recorded {
+            self.report(format!("it has {lines} triples, but was published with {recorded}"));
+        }
+        let batches = earliest_batches(&self.node, self.version, leaves.iter().cloned().collect()).await?;
+        for leaf in leaves.iter().filter(|leaf| !batches.contains_key(*leaf)) {
+            self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));
+        }
+        Ok(())
+    }
+
+    /// Small partitions are checked together, since each check takes thousands of round trips however little it covers.
+    fn checks_of_triples(&self, owners: &[NodeId]) -> Vec<(NodeId, Check)> {
+        let files = self.closure.partitions.iter().flatten();
+        let bytes: u64 = files.map(|id| self.catalog.files[id].bytes).sum();
+        let together = (CHECKED_TOGETHER_BYTES * owners.len() as u64 / bytes.max(1)).max(1) as usize;
+        let mut partitions = Vec::from_iter(0..owners.len());
+        partitions.sort_by_key(|&partition| owners[partition]);
+        let by_owner = partitions.chunk_by(|&one, &other| owners[one] == owners[other]);
+        let groups = by_owner.flat_map(|own| own.chunks(together));
+        groups.map(|group| (owners[group[0]], Check::Triples(group.to_vec()))).collect()
+    }
+
+    /// A channel to each node that is up and answers.
+    async fn gather_auditors(&self) -> Result<Auditors, Error> {
+        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
+        let channels = up.map(async |node| {
+            Some((node, self.node.network.open(self.address(node), auditor::SERVICE).await.ok()?))
+        });
+        let auditors: Auditors = join_all(channels).await.into_iter().flatten().collect();
+        if auditors.is_empty() { Err(Error::unavailable("no node answers")) } else { Ok(auditors) }
+    }
+
+    /// Has each of `checks` made by the node that it names.
+    async fn step(
+        &self,
+        name: &str,
+        checks: Vec<(NodeId, Check)>,
+        auditors: &mut Auditors,
+    ) -> Result<(), Error> {
+        self.begin(name, checks.len());
+        let conversations = auditors.iter_mut().map(async |(&auditor, channel)| {
+            let share = Vec::from_iter(
+                checks.iter().filter(|(node, _)| *node == auditor).map(|(_, check)| check.clone()),
+            );
+            let conversation = async {
+                channel.sender.send(&share).await.map_err(|error| error.to_string())?;
+                for _ in &share {
+                    let found: Result<Findings, String> =
+                        channel.receiver.receive().await.map_err(|error| error.to_string())?;
+                    self.findings.lock().merge(found?);
+                    self.advance();
+                }
+                Ok(())
+            };
+            let outcome =
+                self.node.while_up(auditor, conversation).await.unwrap_or_else(|down| Err(down.to_string()));
+            outcome.map_err(|why| {
+                Error::unavailable(format!("{} failed while {name}: {why}", self.address(auditor)))
+            })
+        });
+        try_join_all(conversations).await.map(drop)
+    }
+
+    fn begin(&self, step: &str, total: usize) {
+        self.progress.send_replace(Verifying::Step { step: step.to_owned(), done: 0, total });
+    }
+
+    fn advance(&self) {
+        self.progress.send_modify(|news| {
+            if let Verifying::Step { done, .. } = news {
+                *done += 1;
+            }
+        });
+    }
+
+    fn report(&self, problem: String) {
+        self.findings.lock().report(problem);
+    }
+
+    fn address(&self, node: NodeId) -> &str {
+        &self.catalog.nodes[&node].profile.address
+    }
+
+    /// How many checks to have under way.
+    fn workers(&self) -> usize {
+        self.catalog.nodes.values().map(|node| node.profile.workers as usize).sum::<usize>().max(1)
+    }
+}
+
+/// For each list of holders, the auditor among them that is least by `rank` of its load so far and its place in the
+/// list. If there is none, any will do, by reading from afar.
+fn share_out(
+    auditors: &Auditors,
+    holders: impl Iterator<Item = Vec<NodeId>>,
+    rank: fn(usize, usize) -> usize,
+) -> Vec<NodeId> {
+    let mut loads: BTreeMap<NodeId, usize> = auditors.keys().map(|&auditor| (auditor, 0)).collect();
+    let choose = |holders: Vec<NodeId>| {
+        let place = |node: NodeId| holders.iter().position(|&holder| holder == node);
+        let (&chosen, load) = loads
+            .iter_mut()
+            .min_by_key(|(node, load)| {
+                place(**node).map_or((true, **load), |place| (false, rank(**load, place)))
+            })
+            .expect("an auditor");
+        *load += 1;
+        chosen
+    };
+    holders.map(choose).collect()
+}

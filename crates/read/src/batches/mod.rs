@@ -1,0 +1,11 @@
+//! Reads that go to the batches themselves, since a version does not say who sent what.
+
+mod chunks;
+mod content;
+mod mentions;
+mod origins;
+mod undone;
+
+pub(crate) use self::chunks::{batches_in, check_kept, chunks, holders_up, with_chunk};
+pub use self::origins::Batches;
+pub(crate) use self::origins::earliest_batches;

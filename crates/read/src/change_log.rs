@@ -1,0 +1,177 @@
+//! Records the changes from each version to the next in the catalog, and adds them up for a client that was away.
+//!
+//! What is due is read off the catalog, which keeps the closures until then. So a new leader carries on, and no run waits.
+
+use std::{
+    collections::HashMap,
+    io::{self, Write},
+    sync::Arc,
+    time::Duration,
+};
+
+use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows};
+use tessera_node::{Error, now_ms};
+use tessera_query::{Closure, Comparison, Error as QueryError, Form};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::{
+    admission::Weight,
+    versions::{Reading, Versions},
+};
+
+/// A step is large if it has more rows or text in one form, or takes more in the catalog.
+const ROWS_MAX: u64 = 20_000;
+const TEXT_BYTES_MAX: usize = 4 << 20;
+const PACKED_BYTES_MAX: usize = 256 << 10;
+/// Across a rebuild, even a small step takes reading both closures.
+const REBUILT_TRIPLES_MAX: u64 = 50_000;
+const NAMES_BYTES_MAX: usize = 2 << 20;
+const THREADS: usize = 2;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) async fn keep_recording(versions: Arc<Versions>) {
+    let node = &versions.node;
+    let (mut catalogs, mut leadership) = (node.consensus.watch(), node.consensus.leadership());
+    loop {
+        _ = catalogs.wait_for(|catalog| catalog.next_step().is_some()).await;
+        _ = leadership.wait_for(Option::is_some).await;
+        if let Err(error) = record(&versions, &node.consensus.local()).await {
+            tracing::debug!(%error, "cannot yet record what changed between two versions");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error> {
+    let Some((since, version)) = catalog.next_step() else { return Ok(()) };
+    let [before, after] = [since, version].map(|it| catalog.version(it).map_or(0, |record| record.triples));
+    let same_ids = catalog.have_same_ids(since, version);
+    let is_large =
+        before.abs_diff(after) > ROWS_MAX || (!same_ids && before.max(after) > REBUILT_TRIPLES_MAX);
+    let is_lost = |it| catalog.closure(it).is_some_and(|closure| catalog.is_lost(&closure));
+    let rows = if is_large || is_lost(since) || is_lost(version) {
+        None
+    } else {
+        let [earlier, later] = [since, version].map(|it| versions.open_in(catalog, Some(it)));
+        let [earlier, later] = [earlier?, later?].map(Reading::without_hold);
+        [&earlier, &later].into_iter().for_each(|reading| reading.replicas.weigh(Weight::Heavy));
+        let compare = move |later: &Closure| {
+            let [earlier, later] = [&earlier.closure, later].map(|it| it.naming_within(NAMES_BYTES_MAX));
+            pack(Comparison { from: (since, &earlier), to: (version, &later), same_ids })
+        };
+        later.run(compare).await?
+    };
+    let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows });
+    versions.node.propose(Command::RecordStep { step }).await.map(drop)
+}
+
+/// The patches in both forms, unless they are large.
+fn pack(comparison: Comparison) -> Result<Option<PackedRows>, QueryError> {
+    let (mut count, mut patches) = (0, Vec::new());
+    for form in [Form::Expanded, Form::Canonical] {
+        let mut text = Bounded(Some(Vec::new()));
+        match (comparison.patch(form, THREADS, &mut text), text.0) {
+            (_, None) | (Err(QueryError::OverLimit(_)), _) => return Ok(None),
+            (Ok(rows), _) if rows > ROWS_MAX => return Ok(None),
+            (rows, Some(text)) => {
+                count += rows?;
+                patches.push(text);
+            }
+        }
+    }
+    // No row is empty, so an empty line parts them.
+    let bytes = zstd::encode_all(&patches.join(&b'\n')[..], 3)?;
+    Ok((bytes.len() <= PACKED_BYTES_MAX).then(|| PackedRows { count, bytes: bytes.into() }))
+}
+
+/// Gives up its text, and fails, once that is too long.
+struct Bounded(Option<Vec<u8>>);
+
+impl Write for Bounded {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.take_if(|text| text.len() + bytes.len() > TEXT_BYTES_MAX);
+        self.0.as_mut().ok_or(io::ErrorKind::FileTooLarge)?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Adds up some small steps and a patch of any size that is written to it, leaving out the rows that cancel.
+pub(crate) struct Sum<'a, W> {
+    steps: &'a [Arc<ChangeStep>],
+    form: Form,
+    seed: u64,
+    /// For the hash of each triple of the steps, how often it has been added, less how often deleted.
+    net: HashMap<[u64; 2], i8>,
+    /// What has been written of the patch's current row.
+    row: Vec<u8>,
+    out: W,
+}
+
+impl<'a, W: Write> Sum<'a, W> {
+    /// With `is_reversed`, the steps are taken backwards.
+    pub fn new(steps: &'a [Arc<ChangeStep>], form: Form, is_reversed: bool, out: W) -> io::Result<Self> {
+        let (net, row, seed) = (HashMap::new(), Vec::new(), fastrand::u64(..));
+        let mut sum = Self { steps, form, seed, net, row, out };
+        sum.for_each_row(|sum, row| {
+            let net = sum.net.entry(hash(row, seed)).or_default();
+            *net += if is_reversed { -sign(row) } else { sign(row) };
+            Ok(())
+        })?;
+        Ok(sum)
+    }
+
+    /// Writes what is left of the steps' rows.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.for_each_row(|sum, row| match sum.net.remove(&hash(row, sum.seed)) {
+            None | Some(0) => Ok(()),
+            Some(net) => sum.out.write_all(&[if net > 0 { b"A" } else { b"D" }, &row[1..]].concat()),
+        })
+    }
+
+    fn for_each_row(&mut self, mut take: impl FnMut(&mut Self, &[u8]) -> io::Result<()>) -> io::Result<()> {
+        for packed in self.steps.iter().flat_map(|step| &step.rows) {
+            let text = zstd::decode_all(&packed.bytes[..])?;
+            let rows = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
+            let patch = rows.split(|row| *row == b"\n").nth(usize::from(self.form == Form::Canonical));
+            patch.into_iter().flatten().try_for_each(|row| take(self, row))?;
+        }
+        Ok(())
+    }
+}
+
+impl<W: Write> Write for Sum<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.net.is_empty() {
+            return self.out.write(bytes);
+        }
+        let mut passed = Vec::new();
+        for part in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.row.extend_from_slice(part);
+            if part.ends_with(b"\n") {
+                match self.net.get_mut(&hash(&self.row, self.seed)) {
+                    Some(net) => *net += sign(&self.row),
+                    None => passed.extend_from_slice(&self.row),
+                }
+                self.row.clear();
+            }
+        }
+        self.out.write_all(&passed).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+fn sign(row: &[u8]) -> i8 {
+    if row[0] == b'A' { 1 } else { -1 }
+}
+
+/// That of the row's triple, in halves so that a map's entries need no padding.
+fn hash(row: &[u8], seed: u64) -> [u64; 2] {
+    let whole = xxh3_128_with_seed(&row[1..], seed);
+    [whole as u64, (whole >> 64) as u64]
+}

@@ -1,0 +1,117 @@
+//! A whole version as N-Triples, and the difference between two as an RDF Patch.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+    thread,
+};
+
+use tessera_catalog::{ChangeRoute, Refusal};
+use tessera_failpoints::failpoint;
+use tessera_node::{Error, now_ms, priority::in_background};
+use tessera_peer::Throttle;
+use tessera_query::{Closure, Comparison, Error as QueryError, Form};
+
+use crate::{
+    change_log::Sum,
+    stream::{Output, output},
+    versions::{Reading, Versions, find_version},
+};
+
+/// Each mostly waits for the owners.
+const EXPORT_THREADS: usize = 4;
+
+/// Small, so that a run gets most of the link: all nodes wait for the slowest.
+const TURN_BYTES_MAX: usize = 32 << 10;
+
+impl Versions {
+    /// The triples of `version` or the latest, and the number of that.
+    pub async fn export(self: &Arc<Self>, version: Option<u64>, form: Form) -> Result<(u64, Output), Error> {
+        let reading = self.open(version).await?;
+        let version = reading.version;
+        let output = self.stream(vec![reading], move |closures, threads, mut out| {
+            closures[0].export(form, threads, &mut out).map(drop)
+        });
+        Ok((version, output.await?))
+    }
+
+    /// The patch that leads to version `number` or the latest, by default from the one before it. Also gives its number.
+    pub async fn changes(
+        self: &Arc<Self>,
+        since: Option<u64>,
+        number: Option<u64>,
+        form: Form,
+    ) -> Result<(u64, Output), Error> {
+        let catalog = self.node.catalog().await?;
+        let version = find_version(&catalog, number)?.version;
+        let before = || catalog.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+        let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
+        let gone =
+            || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));
+        let ChangeRoute { steps, compared } =
+            catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
+        failpoint("changes-before-hold");
+        let is_reversed = since > version;
+        let ends =
+            compared.map(|(earlier, later)| if is_reversed { [later, earlier] } else { [earlier, later] });
+        let readings = ends.into_iter().flatten().map(|end| self.open_in(&catalog, Some(end)));
+        let readings = readings.collect::<Result<_, _>>()?;
+        let same_ids = ends.is_some_and(|[from, to]| catalog.have_same_ids(from, to));
+        // Adding up many steps takes as much memory as a heavy query.
+        let place = if steps.is_empty() { None } else { Some(self.admission.heavy_query().await?) };
+        let output = self.stream(readings, move |closures, threads, out| {
+            let (mut sum, _until_done) = (Sum::new(&steps, form, is_reversed, out)?, place);
+            if let Some([from, to]) = ends {
+                Comparison { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }
+                    .patch(form, threads, &mut sum)?;
+            }
+            Ok(sum.finish()?)
+        });
+        output.await.map(|output| (version, output)).map_err(|error| match error {
+            // A version may have been dropped since the route was chosen, and its changes still be kept.
+            Error::Refused(Refusal::VersionDropped(_)) => Error::unavailable(error),
+            other => other,
+        })
+    }
+
+    /// What `write` makes of `readings` on so many threads.
+    async fn stream(
+        &self,
+        readings: Vec<Reading>,
+        write: impl FnOnce(&[Closure], usize, &mut (dyn Write + Send)) -> Result<(), QueryError> + Send + 'static,
+    ) -> Result<Output, Error> {
+        let node = self.node.clone();
+        let permit = self.admission.export().await?;
+        let threads = self.admission.export_threads(EXPORT_THREADS).await?;
+        let mut keep_versions = Vec::new();
+        for reading in &readings {
+            keep_versions.push(reading.hold_now().await?);
+            reading.mark_heavy();
+        }
+        let cancelled =
+            readings.last().map_or_else(|| node.stopped.child_token(), |it| it.replicas.cancelled.clone());
+        output(cancelled, move |out| {
+            let _until_done = (permit, keep_versions);
+            let names_bytes = node.config.memory().export_names() as usize;
+            let closures = Vec::from_iter(readings.iter().map(|it| it.closure.naming_within(names_bytes)));
+            Ok(in_background(|| {
+                write(&closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
+            })?)
+        })
+        .await
+    }
+}
+
+struct Throttled<'a, W>(&'a Throttle, W);
+
+impl<W: Write> Write for Throttled<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (allowed, pause) = self.0.take_turn(bytes.len().min(TURN_BYTES_MAX));
+        thread::sleep(pause);
+        self.1.write(&bytes[..allowed])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
+}

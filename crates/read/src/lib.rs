@@ -1,0 +1,85 @@
+//! Reads published versions on a cluster: queries, exports, proofs and audits. Knows nothing of HTTP.
+//!
+//! A read learns its version once, by a linearizable read of the catalog, and names it in every request.
+//! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
+//! says so. Nothing here can turn a missing reply into an empty one.
+
+mod admission;
+mod audit;
+mod batches;
+mod change_log;
+mod explain;
+mod export;
+mod graphs;
+mod queries;
+mod reports;
+mod stream;
+mod versions;
+
+use std::{sync::Arc, time::Duration};
+
+use tessera_node::{Node, files::Readers};
+use tessera_sandbox::{Entry, entry};
+
+pub use self::{
+    batches::Batches,
+    explain::Explanation,
+    queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest},
+    stream::Output,
+    versions::{Reading, Versions, find_version},
+};
+
+const RELEASE_EVERY: Duration = Duration::from_secs(1);
+
+/// All that can be read on one node.
+pub struct Reads {
+    /// Exports, changes, graphs and audits.
+    pub versions: Arc<Versions>,
+    /// Queries, updates and proofs.
+    pub queries: Arc<Queries>,
+    /// What the batches contain.
+    pub batches: Arc<Batches>,
+}
+
+impl Reads {
+    /// Starts the background tasks, and answers other nodes' reads from now on.
+    pub fn start(node: &Arc<Node>) -> Arc<Self> {
+        let versions = versions::start(node);
+        audit::start(&versions);
+        node.spawn("noting changes", reports::keep_noting(versions.clone()));
+        node.spawn("recording steps", change_log::keep_recording(versions.clone()));
+        let reads = Arc::new(Self {
+            queries: queries::start(&versions),
+            batches: Batches::start(&versions),
+            versions,
+        });
+        node.spawn("closing segments", reads.clone().keep_releasing());
+        reads
+    }
+
+    async fn keep_releasing(self: Arc<Self>) {
+        let mut changes = self.versions.node.consensus.watch();
+        while changes.changed().await.is_ok() {
+            tokio::time::sleep(RELEASE_EVERY).await;
+            changes.mark_unchanged();
+            self.release_dropped();
+        }
+    }
+}
+
+impl Readers for Reads {
+    fn stop_before(&self, version: u64) {
+        self.queries.running.stop_before(version);
+    }
+
+    fn release_dropped(&self) -> bool {
+        self.versions.release_dropped();
+        self.batches.release_dropped();
+        self.queries.leases.has_spilled_from_dropped()
+    }
+}
+
+/// What sandboxes do for reads.
+pub fn sandbox_entries() -> impl Iterator<Item = Entry> {
+    queries::sandbox_entries().into_iter().chain([entry::<explain::Proving>()])
+}

@@ -1,0 +1,151 @@
+//! Answers a query. Its sandbox writes the answer, and the node passes that on.
+
+use std::{
+    cell::Cell,
+    io::{self, Write},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_query::{
+    Error, View,
+    sparql::{Dataset, PlanDetail, Query, Shape},
+};
+use tessera_sandbox::{Parent, Task};
+
+use super::{
+    negotiate::negotiate,
+    running::Principal,
+    sandboxed::{Access, Call},
+    shared::Queries,
+    supervisor::Supervisor,
+};
+use crate::{
+    stream::{self, Output},
+    versions::Reading,
+};
+
+/// A query, and how it is to be answered.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`Query` has the same fields")]
+pub struct QueryRequest {
+    pub text: String,
+    pub base_iri: String,
+    pub view: View,
+    pub dataset: Dataset,
+    /// If its plan is wanted, and not its answer.
+    pub plan: Option<PlanDetail>,
+    /// The media types that will do, as `Accept` lists them.
+    pub accept: String,
+    pub time_limit: Duration,
+}
+
+/// The answer to a query.
+pub struct QueryOutput {
+    /// The one that was chosen.
+    pub media_type: String,
+    /// Its text.
+    pub output: Output,
+}
+
+impl Queries {
+    /// Answers a query from the version of `reading`.
+    pub async fn answer(
+        self: &Arc<Self>,
+        reading: Reading,
+        request: QueryRequest,
+        sender: Principal,
+    ) -> Result<QueryOutput, tessera_node::Error> {
+        self.versions.node.network.throttle.note_query();
+        let permit = self.versions.admission.look_up().await?;
+        let (listed, media_type) =
+            (self.running.add(sender, &reading, &request.text), Arc::new(OnceLock::new()));
+        let (queries, chosen) = (self.clone(), media_type.clone());
+        let output = stream::output(reading.replicas.cancelled.clone(), move |out| {
+            let supervisor = Supervisor::new(&queries, &reading, permit, request.time_limit)?;
+            let mut out = supervisor.watch(out);
+            let mut write = |AnswerPart { media_type, bytes }| {
+                chosen.get_or_init(|| media_type);
+                Ok(out.write_all(&bytes)?)
+            };
+            let last = supervisor.run(&Evaluation(request, supervisor.access()), &mut write);
+            Ok(write(last.map_err(|error| listed.explain(error))?)?)
+        });
+        let output = output.await?;
+        let media_type = media_type.get().expect("the format is chosen before anything is written").clone();
+        Ok(QueryOutput { media_type, output })
+    }
+}
+
+/// The task of answering a query.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Evaluation(QueryRequest, Access);
+
+/// Some of an answer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AnswerPart {
+    media_type: String,
+    bytes: Bytes,
+}
+
+impl Task for Evaluation {
+    const NAME: &'static str = "query";
+    type Call = Call<AnswerPart>;
+    /// The last piece.
+    type Outcome = Result<AnswerPart, Error>;
+
+    fn run(self, parent: Parent) -> Self::Outcome {
+        let Self(QueryRequest { text, base_iri, view, dataset, plan, accept, .. }, access) = self;
+        let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
+        let media_type = Cell::new("text/plain");
+        let choose = |shape: Shape| {
+            let Some(&(name, format)) = negotiate(&accept, shape.formats()) else {
+                let names: Vec<_> = shape.formats().iter().map(|(name, _)| *name).collect();
+                return Err(Error::Unwritable(format!(
+                    "the answer to this query comes as {}",
+                    names.join(", ")
+                )));
+            };
+            media_type.set(name);
+            Ok(format)
+        };
+        let mut out = AnswerWriter { parent, media_type: &media_type, unsent: Vec::new() };
+        access.read(parent, |closure, limits| match plan {
+            Some(detail) => Ok(out.write_all(query.plan(closure, limits, detail)?.as_bytes())?),
+            None => query.answer(closure, limits, choose, &mut out),
+        })?;
+        Ok(out.cut())
+    }
+}
+
+/// Sends an answer to the node, but for its end.
+struct AnswerWriter<'a> {
+    parent: Parent,
+    media_type: &'a Cell<&'static str>,
+    unsent: Vec<u8>,
+}
+
+impl AnswerWriter<'_> {
+    fn cut(&mut self) -> AnswerPart {
+        AnswerPart {
+            media_type: self.media_type.get().to_owned(),
+            bytes: std::mem::take(&mut self.unsent).into(),
+        }
+    }
+}
+
+impl Write for AnswerWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsent.len() == stream::PIECE_BYTES {
+            let piece = self.cut();
+            self.parent.call::<()>(&Call::Part(piece));
+        }
+        self.unsent.write(&bytes[..bytes.len().min(stream::PIECE_BYTES - self.unsent.len())])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

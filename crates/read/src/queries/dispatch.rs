@@ -1,0 +1,331 @@
+//! Deals out the tasks of a query's stages, from the node that was asked.
+//!
+//! A task is in one place at a time, either waiting or awaited from one node, so its output is taken once however often it is run.
+//! Nodes take tasks as they have turns: first those of their own partitions, then those whose copy they hold. So a slow node gets
+//! fewer. The query also has one turn of its own, for what other nodes have been too busy for.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_bytes::ByteBuf;
+use tessera_catalog::{Health, NodeId};
+use tessera_query::{
+    Error,
+    sparql::{Cluster, Extent, Stage},
+};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::{
+    leases::{Leases, QueryInfo, Renew},
+    shared::Queries,
+    spill::{self, SpillError},
+    tasks::{RunTask, TaskFailure, run},
+};
+use crate::{admission::task_turns, versions::Replicas};
+
+const RENEW_EVERY: Duration = Duration::from_millis(500);
+/// A node that takes longer to renew a lease loses its tasks.
+const RENEW_TIME_MAX: Duration = Duration::from_secs(2);
+const TRIES_MAX: usize = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// With so many outputs untaken, no more tasks are begun.
+const OUTPUTS_QUEUED_MAX: usize = 16;
+
+/// One query's way to the cluster, or that of one of its tasks.
+pub(super) struct Dispatch<'a> {
+    queries: &'a Arc<Queries>,
+    replicas: &'a Replicas,
+    clock: Clock,
+    /// `None` for a task, since its query sees to the leases.
+    workers: Option<RefCell<BTreeMap<NodeId, LeasedNode>>>,
+    stage: RefCell<Option<RunningStage>>,
+}
+
+/// What was known of a query at some time.
+#[derive(Clone, Copy)]
+struct Clock(QueryInfo, Instant);
+
+impl Clock {
+    fn now(self) -> QueryInfo {
+        QueryInfo { elapsed: self.0.elapsed + self.1.elapsed(), ..self.0 }
+    }
+}
+
+/// A node on which the query has a lease.
+struct LeasedNode {
+    /// Cancelled if it fails to answer. It then gets no more of this query's tasks.
+    lost: CancellationToken,
+    _ends_lease: DropGuard,
+}
+
+struct RunningStage {
+    outputs: mpsc::Receiver<Result<Bytes, Error>>,
+    _turns: JoinSet<()>,
+}
+
+impl<'a> Dispatch<'a> {
+    pub fn of_query(queries: &'a Arc<Queries>, replicas: &'a Replicas, time_limit: Duration) -> Self {
+        let (id, version) = (fastrand::u64(..), replicas.version.number);
+        let query = QueryInfo { id, version, time_limit, elapsed: Duration::ZERO };
+        Self { workers: Some(RefCell::default()), ..Self::of_task(queries, replicas, query) }
+    }
+
+    pub fn of_task(queries: &'a Arc<Queries>, replicas: &'a Replicas, query: QueryInfo) -> Self {
+        Self {
+            queries,
+            replicas,
+            clock: Clock(query, Instant::now()),
+            workers: None,
+            stage: RefCell::default(),
+        }
+    }
+
+    /// Since the query began.
+    pub fn elapsed(&self) -> Duration {
+        self.clock.now().elapsed
+    }
+
+    /// Fails if the query's time is up.
+    pub fn check_time(&self) -> Result<(), Error> {
+        if self.elapsed() > self.time_limit() { Err(self.too_late()) } else { Ok(()) }
+    }
+
+    pub fn time_limit(&self) -> Duration {
+        self.clock.0.time_limit
+    }
+
+    fn too_late(&self) -> Error {
+        Error::OverLimit(format!(
+            "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
+            self.time_limit()
+        ))
+    }
+
+    fn wait_for<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let in_time = timeout(self.time_limit().saturating_sub(self.elapsed()), work);
+        let outcome = Handle::current().block_on(self.replicas.cancelled.run_until_cancelled(in_time));
+        outcome.ok_or(Error::Cancelled)?.map_err(|_| self.too_late())?
+    }
+
+    /// Keeps up a lease on `worker` from now on. Returns [`LeasedNode::lost`].
+    fn engage(&self, worker: NodeId, address: &str) -> CancellationToken {
+        let engage = || {
+            let (lost, over) = (CancellationToken::new(), self.replicas.cancelled.child_token());
+            let (leases, query) = (self.queries.leases.clone(), self.clock.0.id);
+            tokio::spawn(keep_lease(leases, address.to_owned(), query, lost.clone(), over.clone()));
+            LeasedNode { lost, _ends_lease: over.drop_guard() }
+        };
+        let workers = self.workers.as_ref().expect("a task starts no stage");
+        workers.borrow_mut().entry(worker).or_insert_with(engage).lost.clone()
+    }
+
+    fn me(&self) -> Result<NodeId, Error> {
+        let holder = self.queries.versions.node.consensus.holder();
+        Ok(holder.ok_or_else(|| Error::Unavailable("the node is catching up".to_owned()))?.node)
+    }
+}
+
+impl Cluster for Dispatch<'_> {
+    fn start(&self, Stage { plan, tasks }: Stage) -> Result<(), Error> {
+        let (routes, me) = (self.replicas.routes()?, self.me()?);
+        let holders = |partition| routes.servers(self.clock.0.version, partition).to_vec();
+        let waiting = tasks.into_iter().map(|task| WaitingTask {
+            holders: task.partition.map(holders).unwrap_or_default(),
+            share: task.share.into_vec().into(),
+            is_overdue: false,
+            tries: 0,
+        });
+        let (sender, outputs) = mpsc::channel(OUTPUTS_QUEUED_MAX);
+        let queue = Arc::new(TaskQueue {
+            queries: self.queries.clone(),
+            clock: self.clock,
+            plan: plan.into_vec().into(),
+            waiting: Mutex::new(waiting.collect()),
+            has_changed: Notify::new(),
+            outputs: sender,
+        });
+
+        let workers = BTreeSet::from_iter((0..routes.partitions()).flat_map(holders).chain([me]));
+        let mut turns = Vec::new();
+        for worker in workers {
+            let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
+            let (address, lost) = (profile.address.clone(), self.engage(worker, &profile.address));
+            let slot = TaskSlot { worker, address, lost, is_own: false };
+            turns.extend((0..task_turns(profile.workers as usize)).map(|position| (position, slot.clone())));
+            turns.extend((worker == me).then_some((0, TaskSlot { is_own: true, ..slot })));
+        }
+        // So that a few tasks go to as many nodes.
+        turns.sort_by_key(|(position, _)| *position);
+        let turns = JoinSet::from_iter(turns.into_iter().map(|(_, slot)| queue.clone().serve(slot)));
+        self.stage.replace(Some(RunningStage { outputs, _turns: turns }));
+        Ok(())
+    }
+
+    fn next(&self) -> Result<ByteBuf, Error> {
+        let mut stage = self.stage.borrow_mut();
+        let outputs = &mut stage.as_mut().expect("a stage that has been started").outputs;
+        let output = self.wait_for(async { outputs.recv().await.unwrap_or(Err(Error::Cancelled)) })?;
+        Ok(Vec::from(output).into())
+    }
+
+    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+        let (node, leases) = (&self.queries.versions.node, &self.queries.leases);
+        if self.workers.is_some() {
+            self.engage(self.me()?, &node.config.advertise);
+            leases.begin(self.clock.0);
+        }
+        let refusal = match spill::write(leases, self.clock.0.id, &bytes) {
+            Ok(extent) => return Ok(extent),
+            Err(refusal) => refusal,
+        };
+        // If this node is catching up, the task is run again on another.
+        let (routes, me) = (self.replicas.routes()?, self.me().map_err(|_| Error::Cancelled)?);
+        let servers =
+            (0..routes.partitions()).flat_map(|it| routes.servers(self.clock.0.version, it).to_vec());
+        let with_address = |other| Some((other, routes.catalog.nodes.get(&other)?.profile.address.clone()));
+        let others = BTreeSet::from_iter(servers.filter(|&server| server != me));
+        let mut others = Vec::from_iter(others.into_iter().filter_map(with_address));
+        fastrand::shuffle(&mut others);
+        let down = routes.catalog.nodes.iter().filter(|(_, other)| other.health == Health::Down);
+        let mut absent = Vec::from_iter(down.map(|(&other, _)| other));
+        // The query of a task has engaged them already.
+        if self.workers.is_some() {
+            let lost = others.extract_if(.., |(other, address)| self.engage(*other, address).is_cancelled());
+            absent.extend(lost.map(|(other, _)| other));
+        }
+        // A node that cannot be asked may have room when it is back, so the query is not to blame.
+        let refused = match absent.first() {
+            Some(&other) if refusal == SpillError::OverShare => {
+                (other, SpillError::Unable("it does not answer".into()))
+            }
+            _ => (me, refusal),
+        };
+        self.wait_for(spill::write_elsewhere(node, refused, others, self.clock.0, bytes.into_vec().into()))
+    }
+
+    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+        self.wait_for(spill::fetch(&self.queries.leases, extents))
+    }
+}
+
+async fn keep_lease(
+    leases: Arc<Leases>,
+    address: String,
+    query: u64,
+    lost: CancellationToken,
+    over: CancellationToken,
+) {
+    loop {
+        let is_over = over.run_until_cancelled(sleep(RENEW_EVERY)).await.is_none();
+        let renewal = Renew { query, is_over };
+        if address == leases.node.config.advertise {
+            leases.renew(renewal);
+        } else if leases.node.network.call(&address, &renewal, RENEW_TIME_MAX).await.is_err() {
+            lost.cancel();
+        }
+        if is_over {
+            return;
+        }
+    }
+}
+
+/// The tasks of one stage.
+struct TaskQueue {
+    queries: Arc<Queries>,
+    clock: Clock,
+    plan: Bytes,
+    waiting: Mutex<Vec<WaitingTask>>,
+    has_changed: Notify,
+    outputs: mpsc::Sender<Result<Bytes, Error>>,
+}
+
+struct WaitingTask {
+    share: Bytes,
+    /// The nodes that have its partition. If there are none, any node will do.
+    holders: Vec<NodeId>,
+    /// Whether a node has sent it back.
+    is_overdue: bool,
+    tries: usize,
+}
+
+/// The right to have one task at a time on a node.
+#[derive(Clone)]
+struct TaskSlot {
+    worker: NodeId,
+    address: String,
+    lost: CancellationToken,
+    /// Whether it is the query's own, for which it need not queue.
+    is_own: bool,
+}
+
+impl TaskQueue {
+    async fn serve(self: Arc<Self>, slot: TaskSlot) {
+        while let Some(mut task) = slot.lost.run_until_cancelled(self.take(&slot)).await {
+            let outcome = match slot.lost.run_until_cancelled(self.run(&slot, &task)).await.flatten() {
+                Some(Ok(output)) => Ok(output),
+                Some(Err(TaskFailure::Final(error))) => Err(error),
+                Some(Err(TaskFailure::Interrupted(why))) if task.tries + 1 == TRIES_MAX => {
+                    Err(Error::Unavailable(why))
+                }
+                not_done => {
+                    let has_failed = matches!(not_done, Some(Err(TaskFailure::Interrupted(_))));
+                    (task.is_overdue, task.tries) = (true, task.tries + usize::from(has_failed));
+                    self.waiting.lock().push(task);
+                    self.has_changed.notify_waiters();
+                    sleep(if has_failed { RETRY_AFTER } else { Duration::ZERO }).await;
+                    continue;
+                }
+            };
+            drop(self.outputs.send(outcome).await);
+        }
+        self.waiting.lock().iter_mut().for_each(|task| task.holders.retain(|&holder| holder != slot.worker));
+        self.has_changed.notify_waiters();
+    }
+
+    /// Waits for a task that suits `slot`.
+    async fn take(&self, slot: &TaskSlot) -> WaitingTask {
+        let rank = |task: &WaitingTask| match task.holders.iter().position(|&holder| holder == slot.worker) {
+            position if slot.is_own => task.is_overdue.then_some(position.unwrap_or(usize::MAX)),
+            position => position.or(task.holders.is_empty().then_some(usize::MAX)),
+        };
+        loop {
+            let change = pin!(self.has_changed.notified());
+            {
+                let mut waiting = self.waiting.lock();
+                if let Some((_, best)) =
+                    (0..waiting.len()).filter_map(|at| Some((rank(&waiting[at])?, at))).min()
+                {
+                    return waiting.remove(best);
+                }
+            }
+            change.await;
+        }
+    }
+
+    /// `None` if the node is lost.
+    async fn run(&self, slot: &TaskSlot, task: &WaitingTask) -> Option<Result<Bytes, TaskFailure>> {
+        let (node, query) = (&self.queries.versions.node, self.clock.now());
+        let call = RunTask { query, plan: self.plan.clone(), share: task.share.clone() };
+        if slot.address == node.config.advertise {
+            return Some(run(self.queries.clone(), call, !slot.is_own).await);
+        }
+        node.network
+            .call(&slot.address, &call, query.time_limit)
+            .await
+            .inspect_err(|_| slot.lost.cancel())
+            .ok()
+    }
+}

@@ -1,0 +1,48 @@
+//! Evaluates queries and updates, each in a sandbox, and does the tasks of the heavy ones for any node.
+
+mod answer;
+mod dispatch;
+mod leases;
+mod negotiate;
+mod running;
+mod sandboxed;
+mod service;
+mod shared;
+mod spill;
+mod supervisor;
+mod tasks;
+mod update;
+
+use std::sync::Arc;
+
+use tessera_sandbox::{Entry, entry};
+
+pub use self::{
+    answer::{QueryOutput, QueryRequest},
+    running::{Principal, Running},
+    shared::Queries,
+    update::UpdateRequest,
+};
+pub(crate) use self::{
+    sandboxed::{Access, Call},
+    supervisor::Supervisor,
+};
+use crate::versions::Versions;
+
+pub(crate) fn start(versions: &Arc<Versions>) -> Arc<Queries> {
+    let queries = Arc::new(Queries::new(versions));
+    let worker = queries.clone();
+    versions.node.network.handle(move |task| tasks::run(worker.clone(), task, true));
+    spill::start(&queries.leases);
+    queries
+}
+
+/// What sandboxes do for them.
+pub(crate) fn sandbox_entries() -> [Entry; 4] {
+    [
+        entry::<answer::Evaluation>(),
+        entry::<tasks::TaskEvaluation>(),
+        entry::<update::Outlining>(),
+        entry::<update::Changing>(),
+    ]
+}

@@ -1,0 +1,174 @@
+//! How a query or an update, which is evaluated in a sandbox, reads its version through the node.
+//!
+//! The sandbox has no sockets and no files. It keeps its own caches of the last few versions, and asks the node for
+//! what is too costly for each sandbox to find out anew.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessera_query::sparql::{Cluster, Extent, Limits, ServiceCall, Stage, Thresholds};
+use tessera_query::{CliqueCache, Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
+use tessera_sandbox::Parent;
+use tessera_store::{Id, Layout};
+
+const VERSIONS_KEPT: usize = 3;
+
+/// What a sandbox says to the node. `P` is a part of its result.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call<P = ()> {
+    Layout,
+    HubSizes,
+    NamedGraphs,
+    Estimates(View, Vec<[Option<Id>; 3]>),
+    Ask(Vec<(usize, Request)>),
+    Start(Stage),
+    Next,
+    Spill(ByteBuf),
+    Fetch(Vec<Extent>),
+    Service(ServiceCall),
+    Part(P),
+}
+
+/// The reply to the [`Call`] of the same name, which is sent without its name.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer<'a> {
+    Layout(&'a Layout),
+    HubSizes(&'a BTreeMap<Id, u64>),
+    NamedGraphs(&'a [Id]),
+    Estimates(Vec<Estimate>),
+    Ask(Vec<Reply>),
+    Start(()),
+    Next(ByteBuf),
+    Spill(Extent),
+    Fetch(Vec<ByteBuf>),
+    Service(Result<Vec<u8>, Error>),
+    Part(()),
+}
+
+impl<P> Call<P> {
+    /// In the node.
+    pub fn answer<'a>(
+        self,
+        closure: &'a Closure,
+        cluster: &dyn Cluster,
+        take: impl FnOnce(P) -> Result<(), Error>,
+    ) -> Result<Answer<'a>, Error> {
+        Ok(match self {
+            Self::Layout => Answer::Layout(closure.layout()),
+            Self::HubSizes => Answer::HubSizes(closure.warm()?),
+            Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
+            Self::Estimates(view, patterns) => Answer::Estimates(closure.measure(view, &patterns)?),
+            Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
+            Self::Start(stage) => Answer::Start(cluster.start(stage)?),
+            Self::Next => Answer::Next(cluster.next()?),
+            Self::Spill(bytes) => Answer::Spill(cluster.spill(bytes)?),
+            Self::Fetch(extents) => Answer::Fetch(cluster.fetch(extents)?),
+            Self::Service(_) => Answer::Service(Err(Error::BadQuery("SERVICE cannot be used here".into()))),
+            Self::Part(part) => Answer::Part(take(part)?),
+        })
+    }
+}
+
+/// What a sandbox is to read, and with how much memory for its rows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Access {
+    /// The version's serial number.
+    pub version: u64,
+    pub memory_bytes: usize,
+}
+
+impl Access {
+    /// In the sandbox. `work` need not ask whether to proceed, since the node can stop it at any time.
+    pub fn read<T>(
+        self,
+        parent: Parent,
+        work: impl FnOnce(&Closure, Limits) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let limits = Limits { memory_bytes: self.memory_bytes, proceed: &|| Ok(()) };
+        work(&self.closure(parent), limits).map_err(|error| match error {
+            Error::Store(_) | Error::Output(_) => Error::Unavailable(error.to_string()),
+            can_be_sent => can_be_sent,
+        })
+    }
+
+    fn closure(self, parent: Parent) -> Closure {
+        static CLIQUES: OnceLock<CliqueCache> = OnceLock::new();
+        thread_local!(static KEPT: RefCell<VecDeque<(u64, Closure)>> = RefCell::default());
+        KEPT.with_borrow_mut(|kept| {
+            if let Some((_, closure)) = kept.iter().find(|(version, _)| *version == self.version) {
+                return closure.clone();
+            }
+            let cliques = CLIQUES.get_or_init(|| CliqueCache::new(self.memory_bytes as u64 / 4));
+            let closure = Closure::sharing(parent.call(&<Call>::Layout), Arc::new(Through(parent)), cliques);
+            kept.truncate(VERSIONS_KEPT - 1);
+            kept.push_front((self.version, closure.clone()));
+            closure
+        })
+    }
+}
+
+/// If the node cannot answer, it ends the sandbox.
+struct Through(Parent);
+
+impl Shards for Through {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        Ok(self.0.call(&<Call>::Ask(requests)))
+    }
+
+    fn upstream(&self) -> Option<&dyn Upstream> {
+        Some(self)
+    }
+
+    fn cluster(&self) -> Option<&dyn Cluster> {
+        Some(self)
+    }
+}
+
+impl Cluster for Through {
+    fn start(&self, stage: Stage) -> Result<(), Error> {
+        self.0.call::<()>(&<Call>::Start(stage));
+        Ok(())
+    }
+
+    fn next(&self) -> Result<ByteBuf, Error> {
+        Ok(self.0.call(&<Call>::Next))
+    }
+
+    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+        Ok(self.0.call(&<Call>::Spill(bytes)))
+    }
+
+    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+        Ok(self.0.call(&<Call>::Fetch(extents)))
+    }
+
+    fn thresholds(&self) -> Thresholds {
+        if tessera_failpoints::is_armed("spread-every-query") {
+            Thresholds::LOWEST
+        } else {
+            Thresholds::USUAL
+        }
+    }
+}
+
+impl Upstream for Through {
+    fn warm(&self) -> BTreeMap<Id, u64> {
+        self.0.call(&<Call>::HubSizes)
+    }
+
+    fn named_graphs(&self) -> Vec<Id> {
+        self.0.call(&<Call>::NamedGraphs)
+    }
+
+    fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
+        self.0.call(&<Call>::Estimates(view, patterns))
+    }
+
+    fn service(&self, call: ServiceCall) -> Result<Vec<u8>, Error> {
+        self.0.call(&<Call>::Service(call))
+    }
+}

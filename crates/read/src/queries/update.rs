@@ -1,0 +1,113 @@
+//! Evaluates an update. A `WHERE` is a query like any other, and its changes are passed on as it finds them.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tessera_node::Error as NodeError;
+use tessera_query::{
+    Error, View,
+    sparql::{Dataset, Outline, Update},
+};
+use tessera_rdf::{Chunk, Scope};
+use tessera_sandbox::{Parent, Task};
+use tokio::{sync::mpsc, task::spawn_blocking};
+
+use super::{
+    running::Principal,
+    sandboxed::{Access, Call},
+    shared::Queries,
+    supervisor::Supervisor,
+};
+use crate::versions::Reading;
+
+/// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.
+const CHUNKS_QUEUED_MAX: usize = 2;
+
+/// An update, and how it is to be evaluated.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`Update` has the same fields")]
+pub struct UpdateRequest {
+    pub text: String,
+    pub base_iri: String,
+    pub view: View,
+    pub dataset: Dataset,
+    pub deletes_only_unnamed: bool,
+    pub time_limit: Duration,
+}
+
+impl UpdateRequest {
+    fn update(&self) -> Update<'_> {
+        let &Self { ref text, ref base_iri, view, ref dataset, deletes_only_unnamed, .. } = self;
+        Update { text, base_iri: Some(base_iri), view, dataset, deletes_only_unnamed }
+    }
+}
+
+/// The task of finding an update's [`Outline`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outlining(Arc<UpdateRequest>);
+
+impl Task for Outlining {
+    const NAME: &'static str = "outline";
+    type Call = Call;
+    type Outcome = Result<Outline, Error>;
+
+    fn run(self, _: Parent) -> Self::Outcome {
+        self.0.update().outline()
+    }
+}
+
+/// The task of finding its changes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Changing(Arc<UpdateRequest>, Access, Scope);
+
+impl Task for Changing {
+    const NAME: &'static str = "update";
+    type Call = Call<Chunk>;
+    type Outcome = Result<(), Error>;
+
+    fn run(self, parent: Parent) -> Self::Outcome {
+        let Self(request, access, scope) = self;
+        let send = &mut |chunk| {
+            parent.call::<()>(&Call::Part(chunk));
+            Ok(())
+        };
+        access.read(parent, |closure, limits| request.update().changes(closure, limits, &scope, send))
+    }
+}
+
+impl Queries {
+    /// What can be told of an update without any data.
+    pub async fn outline(
+        self: &Arc<Self>,
+        reading: Arc<Reading>,
+        request: Arc<UpdateRequest>,
+    ) -> Result<Outline, NodeError> {
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
+        let outline = spawn_blocking(move || {
+            Supervisor::new(&queries, &reading, permit, request.time_limit)?.run(&Outlining(request), Ok)
+        });
+        outline.await.map_err(NodeError::internal)?
+    }
+
+    /// The chunks of its batch, whose blank nodes are in `scope`, for a thread that may block. They end without an error only
+    /// if they are all.
+    pub async fn changes(
+        self: &Arc<Self>,
+        reading: Arc<Reading>,
+        request: Arc<UpdateRequest>,
+        sender: Principal,
+        scope: Scope,
+    ) -> Result<impl Iterator<Item = Result<Chunk, NodeError>> + use<>, NodeError> {
+        let listed = self.running.add(sender, &reading, &request.text);
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
+        let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
+        spawn_blocking(move || {
+            let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
+            let outcome = Supervisor::new(&queries, &reading, permit, request.time_limit)
+                .and_then(|supervisor| supervisor.run(&Changing(request, supervisor.access(), scope), send));
+            drop(chunks.blocking_send(outcome.err().map(|error| Err(listed.explain(error)))));
+        });
+        let stopped = || Some(Err(NodeError::internal("the update stopped without a reason")));
+        Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())
+    }
+}

@@ -1,0 +1,102 @@
+//! Adds to the report of each published run what it changed.
+//!
+//! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
+//! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
+//! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use tessera_api::{Changes, Contradictions};
+use tessera_catalog::{Catalog, Command};
+use tessera_node::Error;
+use tessera_query::{Closure, Comparison};
+use tessera_rules::RuleSet;
+
+use crate::versions::{Reading, Versions};
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Also limits how many changed cliques are followed up before what was removed is estimated instead.
+const NAMES_BYTES_MAX: u64 = 2 << 20;
+
+pub(crate) async fn keep_noting(versions: Arc<Versions>) {
+    let node = &versions.node;
+    let mut catalogs = node.consensus.watch();
+    while catalogs.changed().await.is_ok() {
+        let catalog = catalogs.borrow_and_update().clone();
+        if node.consensus.leader_address().as_ref() == Some(&node.config.advertise)
+            && let Some((run, version)) = unnoted(&catalog)
+            && let Err(problem) = note(&versions, &catalog, run, version).await
+        {
+            tracing::debug!(run, %problem, "cannot yet say what a run changed");
+            tokio::time::sleep(RETRY_AFTER).await;
+            catalogs.mark_changed();
+        }
+    }
+}
+
+/// The latest run that lacks its changes though its version can still be read, and that version.
+fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
+    let published = catalog.reports.iter().rev().filter(|(_, report)| report.has_made_version());
+    let mut kept = published.filter(|(_, report)| catalog.is_readable(report.version));
+    kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
+}
+
+async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
+    let node = &versions.node;
+    let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let open = |version| versions.open_in(catalog, Some(version)).map(Reading::without_hold);
+    let (earlier, later) = (open(since)?, open(version)?);
+    for reading in [&earlier, &later] {
+        reading.mark_heavy();
+        reading.replicas.yields_to_runs.store(true, Relaxed);
+    }
+    let same_ids = catalog.have_same_ids(since, version);
+    let _stop = earlier.stop_on_drop();
+    let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
+    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Error::internal)?;
+    let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
+    let compare = move |later: &Closure| {
+        let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
+        let mut changes =
+            Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+        later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
+        let layers = tessera_proof::layer_notes(&later, &rules)?;
+        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
+    };
+    let mut changes = later.run(compare).await?;
+    // Any other name came from the data, and must not outlast a purge. Those are counted together.
+    let key = |it: &Contradictions| labels.get(&it.rule).cloned().unwrap_or_default();
+    let mut contradictions = BTreeMap::new();
+    changes.contradictions.iter().for_each(|it| *contradictions.entry(key(it)).or_default() += it.count);
+    // A purge drops the version before, of which only the counts are left.
+    if since == 0
+        && let Some(counts) =
+            catalog.reports.range(..run).rev().find_map(|(_, it)| it.contradictions.as_ref())
+    {
+        discount(&mut changes.contradictions, counts.clone(), key);
+    }
+    let changes = serde_json::to_string(&changes).expect("changes are JSON");
+    node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+}
+
+/// Takes as many contradictions for old as the version before had, given only its `counts`.
+fn discount(
+    contradictions: &mut [Contradictions],
+    mut counts: BTreeMap<String, u64>,
+    key: impl Fn(&Contradictions) -> String,
+) {
+    for it in contradictions.iter_mut() {
+        let before = counts.entry(key(it)).or_default();
+        let old = it.count.min(*before);
+        *before -= old;
+        it.new = it.count - old;
+        if old > 0 {
+            it.examples.clear();
+        }
+    }
+    contradictions.sort_by_key(|it| std::cmp::Reverse(it.new));
+}

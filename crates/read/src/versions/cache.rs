@@ -1,0 +1,136 @@
+//! What all the reads on one node share: what it has learnt of the versions, and of the nodes that hold them.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::{Mutex, RwLock};
+use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
+use tessera_consensus::OpenJob;
+use tessera_node::Node;
+use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply, Shards};
+use tessera_store::{Layout, Partition, Segment};
+use tokio::time::Instant;
+
+use crate::admission::Admission;
+
+/// A node's way to the published versions.
+pub struct Versions {
+    pub(crate) node: Arc<Node>,
+    pub(crate) admission: Admission,
+    known: Mutex<BTreeMap<u64, Arc<Version>>>,
+    cliques: CliqueCache,
+    /// Those that are open.
+    pub(super) segments: RwLock<HashMap<FileId, Arc<Segment>>>,
+    /// The nodes that have lately failed or been slow, and until when to avoid them.
+    pub(super) avoided: Mutex<HashMap<NodeId, Instant>>,
+    /// For each node, a token of which every call to it holds a clone.
+    pub(super) pending_calls: Mutex<HashMap<NodeId, Arc<()>>>,
+}
+
+impl Versions {
+    pub(super) fn new(node: &Arc<Node>) -> Self {
+        let (known, segments, avoided, pending_calls) = Default::default();
+        let (admission, cliques) = (Admission::new(node), CliqueCache::new(node.config.memory().cliques()));
+        Self { node: node.clone(), admission, known, cliques, segments, avoided, pending_calls }
+    }
+
+    /// `None` unless `catalog` still keeps it.
+    pub(super) fn get(&self, catalog: &Catalog, number: u64) -> Option<Arc<Version>> {
+        let files = catalog.closure(number)?;
+        Some(
+            self.known
+                .lock()
+                .entry(number)
+                .or_insert_with(|| Version::new(number, &files, &self.cliques))
+                .clone(),
+        )
+    }
+
+    /// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
+    pub(crate) fn release_dropped(&self) {
+        let catalog = self.node.consensus.local();
+        self.segments.write().retain(held_by(&self.node));
+        self.known.lock().retain(|&number, _| catalog.closure(number).is_some());
+    }
+}
+
+/// A test for `retain`: whether the catalog has `node` as a holder of a file.
+pub(crate) fn held_by<T>(node: &Node) -> impl Fn(&FileId, &mut T) -> bool {
+    let (catalog, me) = (node.consensus.local(), node.consensus.holder());
+    move |id, _| catalog.files.get(id).zip(me).is_some_and(|(file, me)| file.holders.contains(&me.node))
+}
+
+/// What a node has learnt of one version.
+pub(crate) struct Version {
+    pub number: u64,
+    /// Unlike its number, which a restore may give again, this never names other contents in this process.
+    pub serial: u64,
+    /// Holds the caches. Each read gives it shards of its own.
+    pub closure: Closure,
+    pub routes: Mutex<Arc<Routes>>,
+    /// The job by which this node holds it, while it does.
+    pub job: tokio::sync::Mutex<Weak<OpenJob>>,
+    /// For each partition, what every node asks it at once when the version appears.
+    pub hub_aliases: Vec<Mutex<Option<Reply>>>,
+    pub alias_counts: Vec<AliasCounts>,
+}
+
+impl Version {
+    fn new(number: u64, files: &ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
+        let layout = match number {
+            0 => Layout::new(1),
+            _ => {
+                postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header").layout
+            }
+        };
+        let empty = (0..layout.partitions).map(|index| Partition::new(index, Vec::new())).collect();
+        let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
+        let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
+        Arc::new(Self {
+            number,
+            serial: SERIAL.fetch_add(1, Relaxed),
+            closure: Closure::sharing(
+                layout.clone(),
+                Arc::new(LocalShards { layout, partitions: empty }),
+                cliques,
+            ),
+            routes: Mutex::default(),
+            job: Default::default(),
+            hub_aliases,
+            alias_counts,
+        })
+    }
+
+    pub fn read_through(&self, replicas: Arc<dyn Shards>) -> Closure {
+        if self.number == 0 { self.closure.clone() } else { self.closure.through(replicas) }
+    }
+}
+
+/// Which nodes serve each partition, by one state of the catalog.
+#[derive(Default)]
+pub(crate) struct Routes {
+    pub catalog: Arc<Catalog>,
+    servers: Vec<OnceLock<Vec<NodeId>>>,
+}
+
+impl Routes {
+    pub fn new(catalog: Arc<Catalog>, partitions: usize) -> Self {
+        Self { catalog, servers: vec![OnceLock::new(); partitions] }
+    }
+
+    /// None in version 0.
+    pub fn partitions(&self) -> usize {
+        self.servers.len()
+    }
+
+    pub fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
+        self.servers[partition]
+            .get_or_init(|| self.catalog.servers(&self.catalog.closures[&version], partition as u32))
+    }
+}

@@ -1,0 +1,83 @@
+//! Keeps a version from being dropped while it is read.
+//!
+//! That takes a job in the catalog, which a look-up is not worth. So a read opens one only once a later version appears,
+//! at least one publication before its own would be dropped, or once it has lasted a second. A node's reads of one version
+//! share their job. A purge closes all such jobs, and so does a node whose disk needs the room.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use tessera_catalog::{Catalog, Command, FileId, NodeId, Purpose};
+use tessera_consensus::OpenJob;
+use tessera_node::{Error, Node};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::cache::Version;
+
+/// A look-up is over by then.
+const WATCH_AFTER: Duration = Duration::from_millis(10);
+/// A node that is paused or cut off does not see later versions appear, so a long read does not wait for them.
+const HOLD_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
+
+/// Holds `version` from now on, for as long as the result lives.
+pub(super) async fn hold_now(node: &Node, version: &Version) -> Result<Arc<OpenJob>, Error> {
+    let mut shared = version.job.lock().await;
+    if let Some(job) = shared.upgrade().filter(|job| !node.consensus.local().is_closed(job.id())) {
+        return Ok(job);
+    }
+    let job = Arc::new(node.consensus.open(Purpose::Read(version.number)).await?);
+    *shared = Arc::downgrade(&job);
+    Ok(job)
+}
+
+/// The same, from when it is needed.
+pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<Version>) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        sleep(WATCH_AFTER).await;
+        let mut catalogs = node.consensus.watch();
+        drop(timeout(HOLD_AFTER, catalogs.wait_for(|it| latest(it) > version.number)).await);
+        while node.consensus.local().closures.contains_key(&version.number) {
+            if let Ok(_job) = hold_now(&node, &version).await {
+                return std::future::pending().await;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }))
+}
+
+/// Has old versions dropped, whatever keeps them, if they take more of this node's disk than is left.
+pub(super) async fn keep_room(node: Arc<Node>) {
+    loop {
+        sleep(LOOK_AT_DISK_EVERY).await;
+        let (me, catalog) = (node.consensus.ready().await.node, node.consensus.local());
+        let held_bytes = bytes_only_before(&catalog, catalog.oldest_kept(), me);
+        if held_bytes == 0 {
+            continue;
+        }
+        if node.files.on_disk(|store| Ok(store.room_bytes()?)).await.is_ok_and(|room| room < held_bytes) {
+            tracing::warn!(
+                held_bytes,
+                "giving up old versions, their readers and their changes, as the disk is nearly full"
+            );
+            drop(node.propose(Command::FreeOldVersions).await);
+        }
+    }
+}
+
+pub(super) fn latest(catalog: &Catalog) -> u64 {
+    catalog.closures.keys().next_back().copied().unwrap_or(0)
+}
+
+/// The size of the segments on a node that only the versions before `version` have.
+fn bytes_only_before(catalog: &Catalog, version: u64, holder: NodeId) -> u64 {
+    let segments =
+        |versions| catalog.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
+    let mut old = BTreeSet::<&FileId>::from_iter(segments(0..version));
+    if !old.is_empty() {
+        segments(version..u64::MAX).for_each(|id| _ = old.remove(id));
+    }
+    let files = old.into_iter().filter_map(|id| catalog.files.get(id));
+    files.filter(|file| file.holders.contains(&holder)).map(|file| file.bytes).sum()
+}

@@ -1,0 +1,47 @@
+//! Reads a version through the nodes that hold its partitions, and answers for the partitions that are here.
+
+mod cache;
+mod holds;
+mod owner;
+mod reading;
+mod replicas;
+
+use std::{sync::Arc, time::Duration};
+
+use tessera_node::Node;
+
+pub use self::{
+    cache::Versions,
+    reading::{Reading, find_version},
+};
+pub(crate) use self::{cache::held_by, owner::catch_up, reading::dropped, replicas::Replicas};
+
+const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
+    let versions = Arc::new(Versions::new(node));
+    let owner = versions.clone();
+    let encode = |replies| postcard::to_stdvec(&replies).expect("replies are plain data").into();
+    node.network.handle(move |ask| replicas::answer(owner.clone(), ask, encode));
+    node.spawn("opening segments", owner::open_published(versions.clone()));
+    node.spawn("keeping room", holds::keep_room(node.clone()));
+    node.spawn("warming versions", keep_warm(versions.clone()));
+    versions
+}
+
+/// Learns of each new version what would cost its first queries a request to every partition. That also
+/// connects this node to all others.
+async fn keep_warm(versions: Arc<Versions>) {
+    let consensus = &versions.node.consensus;
+    let (mut catalogs, mut warm) = (consensus.watch(), 0);
+    while catalogs.wait_for(|it| holds::latest(it) != warm).await.is_ok() {
+        consensus.ready().await;
+        let catalog = consensus.local();
+        let latest = holds::latest(&catalog);
+        let reading = versions.open_in(&catalog, Some(latest));
+        match async { reading?.without_hold().run(|it| it.warm().map(drop)).await }.await {
+            Ok(()) => warm = latest,
+            Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Answers other nodes' requests from the segments on this node.
+//!
+//! A reader names a version and a partition, never files, because merging replaces a version's files by others
+//! with the same contents. A segment that is open stays readable after its file has been collected.
+
+use std::{sync::Arc, time::Duration};
+
+use tessera_catalog::{Catalog, FileId};
+use tessera_node::{Node, files::FileError};
+use tessera_query::{Reply, Request};
+use tessera_store::{Partition, Segment};
+
+use super::cache::{Version, Versions};
+
+/// How long to wait for this node's catalog to learn of a version that a reader already knows.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Gives this node a moment to learn of a version that another knows. Fails if it may not answer at all.
+pub(crate) async fn catch_up(node: &Node, version: u64) -> Result<(), String> {
+    if !node.consensus.is_ready() {
+        return Err("the node is catching up".to_owned());
+    }
+    let mut changes = node.consensus.watch();
+    let known = changes.wait_for(|catalog| catalog.version(version).is_some());
+    drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
+    Ok(())
+}
+
+pub(super) fn answer_one(
+    versions: &Versions,
+    catalog: &Catalog,
+    version: &Version,
+    request: &(usize, Request),
+) -> Result<Reply, FileError> {
+    let (index, Request::HubAliases) = request else { return work_out(versions, catalog, version, request) };
+    match &mut *version.hub_aliases[*index].lock() {
+        Some(known) => Ok(known.clone()),
+        unknown => Ok(unknown.insert(work_out(versions, catalog, version, request)?).clone()),
+    }
+}
+
+fn work_out(
+    versions: &Versions,
+    catalog: &Catalog,
+    version: &Version,
+    (index, request): &(usize, Request),
+) -> Result<Reply, FileError> {
+    let files_of = |number: u64| {
+        let dropped = || FileError::Io(format!("the node does not have version {number}"));
+        catalog.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
+    };
+    let partition = |files: &Vec<FileId>| {
+        let segments =
+            files.iter().map(|&id| open_segment(versions, catalog, id)).collect::<Result<_, FileError>>()?;
+        Ok::<_, FileError>(Partition::new(*index, segments))
+    };
+    let own = files_of(version.number)?;
+    let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };
+    let (here, there) = (partition(own)?, other.map(partition).transpose()?);
+    let aliases = &version.alias_counts[*index];
+    tessera_query::answer(version.closure.layout(), &here, there.as_ref(), aliases, request).map_err(
+        |error| {
+            let files = Vec::from_iter(own.iter().chain(other.into_iter().flatten()));
+            // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
+            files.iter().for_each(|&id| drop(versions.segments.write().remove(id)));
+            let (tessera_store::Error::Corrupt { path, .. }
+            | tessera_store::Error::Io { path, .. }
+            | tessera_store::Error::Format { path, .. }) = &error;
+            let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
+            failed
+                .and_then(|&id| versions.node.files.store.verify(catalog.label(id)?).err())
+                .unwrap_or(FileError::Io(error.to_string()))
+        },
+    )
+}
+
+fn open_segment(versions: &Versions, catalog: &Catalog, id: FileId) -> Result<Arc<Segment>, FileError> {
+    if let Some(segment) = versions.segments.read().get(&id) {
+        return Ok(segment.clone());
+    }
+    let segment = versions.node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?;
+    versions.segments.write().insert(id, segment.clone());
+    Ok(segment)
+}
+
+/// Opens this node's segments of the latest version as they appear, so that no query has to wait for that.
+pub(super) async fn open_published(versions: Arc<Versions>) {
+    let node = &versions.node;
+    let (mut changes, mut opened) = (node.consensus.watch(), None);
+    loop {
+        let me = node.consensus.ready().await.node;
+        let catalog = changes.borrow_and_update().clone();
+        let latest = catalog.closures.values().next_back().cloned();
+        if latest.as_ref().map(Arc::as_ptr) != opened.as_ref().map(Arc::as_ptr) {
+            let is_held = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me));
+            // Every merge anywhere comes by here, so other nodes' partitions must cost nothing.
+            let partitions =
+                latest.iter().flat_map(|it| it.partitions.iter().zip(&catalog.layouts[&it.layout].homes));
+            let files = partitions.filter(|(_, homes)| homes.contains(&me)).flat_map(|(files, _)| files);
+            let (held, versions) = (Vec::from_iter(files.copied().filter(is_held)), versions.clone());
+            // One that fails now fails again for the first reader, who turns to another copy.
+            let open_all =
+                move || held.into_iter().for_each(|id| drop(open_segment(&versions, &catalog, id)));
+            drop(tokio::task::spawn_blocking(open_all).await);
+            opened = latest;
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Opens a version for one read.
+
+use std::sync::Arc;
+
+use tessera_catalog::{Catalog, Refusal};
+use tessera_consensus::OpenJob;
+use tessera_node::{Error, priority::spawn_in_background};
+use tessera_query::Closure;
+use tokio_util::sync::DropGuard;
+
+use super::{cache::Versions, holds, replicas::Replicas};
+use crate::admission::Weight;
+
+/// One version, open for reading. It is not dropped for as long as this or a clone of its closure lives.
+pub struct Reading {
+    /// Its number.
+    pub version: u64,
+    /// Its contents. Every method blocks, so async code must use it within `spawn_blocking`.
+    pub(crate) closure: Closure,
+    pub(crate) replicas: Arc<Replicas>,
+}
+
+impl Versions {
+    /// Opens `version`, or the latest that any client can have seen.
+    pub async fn open(self: &Arc<Self>, version: Option<u64>) -> Result<Reading, Error> {
+        let catalog = match version {
+            Some(_) => self.node.consensus.read().await?,
+            None => self.node.consensus.read_latest_version().await?,
+        };
+        catalog.check_serving()?;
+        match find_version(&catalog, version)?.version {
+            number if catalog.is_readable(number) => self.open_in(&catalog, version),
+            number => Err(dropped(number)),
+        }
+    }
+
+    /// Opens `version`, or the latest in `catalog`, without asking the leader.
+    pub fn open_in(self: &Arc<Self>, catalog: &Catalog, version: Option<u64>) -> Result<Reading, Error> {
+        let number = find_version(catalog, version)?.version;
+        let version = self.get(catalog, number).ok_or_else(|| dropped(number))?;
+        let replicas = Arc::new(Replicas::new(self.clone(), version.clone()));
+        *replicas.hold.lock() = Some(holds::hold_in_time(self.node.clone(), version.clone()));
+        Ok(Reading { version: number, closure: version.read_through(replicas.clone()), replicas })
+    }
+}
+
+pub(crate) fn dropped(version: u64) -> Error {
+    Error::Gone(format!("version {version} has been dropped"))
+}
+
+/// The record of the version that a client asks for, by default the latest.
+pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_catalog::Version, Error> {
+    let Some(number) = number else {
+        return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
+    };
+    catalog.version(number).ok_or_else(|| match &catalog.restore {
+        Some(restore) if number <= restore.last_seen => {
+            Error::Gone(format!("version {number} is not in the backup that this cluster was restored from"))
+        }
+        _ => Error::NotFound(format!("version {number} has not been published")),
+    })
+}
+
+impl Reading {
+    /// For work that no client waits for, or whose version another node holds.
+    pub(crate) fn without_hold(self) -> Self {
+        *self.replicas.hold.lock() = None;
+        self
+    }
+
+    /// Stops all work on it when the result is dropped.
+    pub fn stop_on_drop(&self) -> DropGuard {
+        self.replicas.cancelled.clone().drop_guard()
+    }
+
+    /// For a read that is known to be long, and had better fail before it begins.
+    pub(crate) async fn hold_now(&self) -> Result<Arc<OpenJob>, Error> {
+        holds::hold_now(&self.replicas.versions.node, &self.replicas.version).await
+    }
+
+    /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
+    pub(crate) fn mark_heavy(&self) {
+        self.replicas.weigh(Weight::Heavy);
+    }
+
+    /// Runs blocking `work` on the contents, yielding to look-ups. Dropping the future stops it at its next look-up.
+    pub(crate) async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Closure) -> Result<T, tessera_query::Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let _stop = self.stop_on_drop();
+        self.replicas.weigh(Weight::Wide);
+        Ok(spawn_in_background(move || work(&self.closure)).await.map_err(Error::internal)??)
+    }
+}

@@ -1,0 +1,354 @@
+//! Sends a read's requests to the nodes that hold their partitions, one call to each node.
+//!
+//! A node that fails is passed over at once. One that is slow gets a competitor, and the first reply counts.
+//! Either is avoided for a while, so few reads pay for finding out. Of the others, the copy that owes this node the
+//! fewest replies is asked, which takes work off a machine that is merely slower. Only if no copy of a partition
+//! answers for some time does the read fail.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::NodeId;
+use tessera_node::priority::spawn_in_background;
+use tessera_peer::Call;
+use tessera_query::{Error, Reply, Request, Shards};
+use tessera_store::Span;
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::{
+    cache::{Routes, Version, Versions},
+    owner::{answer_one, catch_up},
+};
+use crate::admission::{Weight, heavy_turns};
+
+struct Timeouts {
+    /// After this, a second copy is asked as well.
+    slow: Duration,
+    /// After this, the read fails.
+    limit: Duration,
+}
+
+impl Timeouts {
+    /// A client can retry a look-up at no cost, but would lose much by restarting an export.
+    fn with(weight: Weight) -> Self {
+        let (slow_ms, limit_s) = match weight {
+            Weight::Light => (20, 10),
+            Weight::Wide => (250, 10),
+            Weight::Heavy | Weight::Task => (1000, 30),
+            Weight::Audit => (10_000, 120),
+        };
+        Self { slow: Duration::from_millis(slow_ms), limit: Duration::from_secs(limit_s) }
+    }
+}
+
+/// More requests than this at once are [`Weight::Wide`].
+const LIGHT_REQUESTS_MAX: usize = 32;
+const LONG_IS_SLOW_AFTER: Duration = Duration::from_secs(3);
+const AVOID_FOR: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How often a look-up goes through all copies of a partition that refuse it, before it gives up early.
+const LOOK_UP_TRIES_MAX: usize = 10;
+/// How long each step of a read that yields to runs waits for one to end. So it ends even if they never do.
+const YIELD_FOR: Duration = Duration::from_secs(2);
+
+/// What any request costs, in the units of [`Reply::work`].
+const REQUEST_WORK: usize = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ask {
+    version: u64,
+    weight: Weight,
+    requests: Vec<Arc<(usize, Request)>>,
+}
+
+impl Call for Ask {
+    const NAME: &'static str = "read.ask";
+    /// [`Replies`], encoded by the thread that made them: a large one would hold up the tasks that serve look-ups.
+    type Reply = Result<Bytes, String>;
+}
+
+/// One for each request.
+type Replies = Vec<Result<Reply, String>>;
+
+/// The way from one read to the copies of its version.
+pub(crate) struct Replicas {
+    pub versions: Arc<Versions>,
+    pub version: Arc<Version>,
+    /// The task that keeps the version from being dropped, if the read has one.
+    pub hold: Mutex<Option<AbortOnDropHandle<()>>>,
+    runtime: Handle,
+    weight: Mutex<Weight>,
+    /// Whether the read all but stops while an attempt is under way.
+    pub yields_to_runs: AtomicBool,
+    /// What the read has cost the owners so far, in the units of [`Reply::work`].
+    pub work: AtomicUsize,
+    pub cancelled: CancellationToken,
+}
+
+/// One request on its way.
+struct Pending {
+    sent: Arc<(usize, Request)>,
+    reply: Option<Reply>,
+    asked: Vec<NodeId>,
+    /// How many of those have yet to answer.
+    awaited: usize,
+}
+
+impl Shards for Replicas {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let gather = async {
+            if self.yields_to_runs.load(Relaxed) {
+                let mut catalogs = self.versions.node.consensus.watch();
+                drop(timeout(YIELD_FOR, catalogs.wait_for(|catalog| catalog.attempt().is_none())).await);
+            }
+            self.gather(requests).await
+        };
+        let replies =
+            self.runtime.block_on(self.cancelled.run_until_cancelled(gather)).ok_or(Error::Cancelled)??;
+        self.work.fetch_add(replies.iter().map(|reply| REQUEST_WORK + reply.work()).sum(), Relaxed);
+        Ok(replies)
+    }
+}
+
+impl Replicas {
+    pub fn new(versions: Arc<Versions>, version: Arc<Version>) -> Self {
+        let (weight, work, cancelled) = (Weight::Light.into(), 0.into(), versions.node.stopped.child_token());
+        Self {
+            versions,
+            version,
+            hold: Mutex::default(),
+            runtime: Handle::current(),
+            weight,
+            yields_to_runs: false.into(),
+            work,
+            cancelled,
+        }
+    }
+
+    /// The least weight of its requests from now on.
+    pub fn weigh(&self, weight: Weight) {
+        let mut least = self.weight.lock();
+        *least = weight.max(*least);
+    }
+
+    async fn gather(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let are_long = requests.iter().any(|(_, request)| request.is_long());
+        let by_kind = match requests.len() {
+            _ if are_long => Weight::Heavy,
+            ..=LIGHT_REQUESTS_MAX => Weight::Light,
+            _ => Weight::Wide,
+        };
+        let weight = by_kind.max(*self.weight.lock());
+        let mut timeouts = Timeouts::with(weight);
+        if are_long {
+            timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
+        }
+        let unsent = |request| Pending {
+            reply: self.known_reply(&request),
+            sent: Arc::new(request),
+            asked: Vec::new(),
+            awaited: 0,
+        };
+        let mut pending: Vec<Pending> = requests.into_iter().map(unsent).collect();
+        let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
+        let (mut overdue_at, mut awaited_max, mut tries) = (started + timeouts.slow, 0, 0);
+        let mut trouble = "no node that is up holds it".to_owned();
+        while let Some(open) = pending.iter().find(|request| request.reply.is_none()) {
+            let (routes, partition, version) = (self.routes()?, open.sent.0, self.version.number);
+            let is_lost =
+                || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
+            let is_hopeless = (!matches!(weight, Weight::Heavy | Weight::Task) && tries == LOOK_UP_TRIES_MAX)
+                || (tries > 0 && is_lost());
+            if started.elapsed() > timeouts.limit || is_hopeless {
+                return Err(Error::Unavailable(format!(
+                    "cannot read partition {partition} of version {version}: {trouble}"
+                )));
+            }
+            for ((server, _), positions) in self.assign(&routes, &mut pending, awaited_max) {
+                let requests = positions.iter().map(|&position| pending[position].sent.clone()).collect();
+                let ask = Ask { version: self.version.number, weight, requests };
+                let address = routes.catalog.nodes[&server].profile.address.clone();
+                let replies = call(self.versions.clone(), address, ask, timeouts.limit);
+                let token = self.versions.pending_calls.lock().entry(server).or_default().clone();
+                calls.push(async move {
+                    let _until_answered = token;
+                    (server, positions, replies.await)
+                });
+            }
+            awaited_max = 0;
+            if calls.is_empty() {
+                sleep(RETRY_AFTER).await;
+                pending.iter_mut().for_each(|request| request.asked.clear());
+                tries += 1;
+                continue;
+            }
+            tokio::select! {
+                Some((server, positions, replies)) = calls.next() => {
+                    if let Err(why) = deliver(&mut pending, &positions, replies) {
+                        self.avoid([server]);
+                        trouble = format!("{}: {why}", routes.catalog.name(server));
+                    }
+                }
+                () = sleep_until(overdue_at) => {
+                    let open = pending.iter().filter(|request| request.reply.is_none());
+                    self.avoid(open.filter_map(|request| request.asked.first().copied()));
+                    (overdue_at, awaited_max) = (Instant::now() + timeouts.slow * 4, usize::MAX);
+                    pending.iter_mut().filter(|request| request.awaited == 0).for_each(|request| request.asked.clear());
+                }
+            }
+        }
+        // A call that is dropped takes its connection with it, and the next read would have to dial.
+        if weight == Weight::Light && !calls.is_empty() {
+            self.runtime.spawn(calls.count());
+        }
+        Ok(pending.into_iter().filter_map(|request| request.reply).collect())
+    }
+
+    /// An edit leaves most partitions with the same segments, and then nobody need compare them.
+    fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
+        let &Request::Compare(other, span) = request else { return None };
+        let catalog = self.versions.node.consensus.local();
+        let segments = |version| catalog.closures.get(&version)?.partitions.get(*partition);
+        (segments(self.version.number)? == segments(other)?)
+            .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))
+    }
+
+    /// Picks one more server for each open request that awaits no more than `awaited_max` replies. Returns the requests of
+    /// each call. Long ones are dealt out to as many calls as a server has threads for, and this node is not preferred for them.
+    fn assign(
+        &self,
+        routes: &Routes,
+        pending: &mut [Pending],
+        awaited_max: usize,
+    ) -> BTreeMap<(NodeId, usize), Vec<usize>> {
+        let (mut assigned, mut dealt) = (BTreeMap::<_, Vec<usize>>::new(), HashMap::<NodeId, usize>::new());
+        let (me, now) = (self.versions.node.consensus.holder().map(|holder| holder.node), Instant::now());
+        let avoided = self.versions.avoided.lock().clone();
+        // A slow node gains nothing by asking others for what it has.
+        let mut slow = self.versions.node.consensus.slow_nodes();
+        slow.retain(|node| Some(*node) != me);
+        let is_avoided =
+            |server| slow.contains(&server) || avoided.get(&server).is_some_and(|&until| until > now);
+        let awaited = |(&server, token): (&NodeId, &Arc<()>)| (server, Arc::strong_count(token) - 1);
+        let awaited: HashMap<_, _> = self.versions.pending_calls.lock().iter().map(awaited).collect();
+        let nearness = |server| (Some(server) != me, awaited.get(&server).copied().unwrap_or(0));
+        for (position, request) in pending.iter_mut().enumerate() {
+            if request.reply.is_none() && request.awaited <= awaited_max {
+                let is_long = request.sent.1.is_long();
+                let rank = |&server: &NodeId| (is_avoided(server), (!is_long).then(|| nearness(server)));
+                let servers = routes.servers(self.version.number, request.sent.0).iter().copied();
+                if let Some(server) =
+                    servers.filter(|server| !request.asked.contains(server)).min_by_key(rank)
+                {
+                    request.asked.push(server);
+                    request.awaited += 1;
+                    let dealt = dealt.entry(server).or_default();
+                    *dealt += usize::from(is_long);
+                    let threads = heavy_turns(routes.catalog.nodes[&server].profile.workers as usize);
+                    assigned.entry((server, *dealt % threads)).or_default().push(position);
+                }
+            }
+        }
+        assigned
+    }
+
+    fn avoid(&self, servers: impl IntoIterator<Item = NodeId>) {
+        let until = Instant::now() + AVOID_FOR;
+        self.versions.avoided.lock().extend(servers.into_iter().map(|server| (server, until)));
+    }
+
+    pub fn routes(&self) -> Result<Arc<Routes>, Error> {
+        let (catalog, number) = (self.versions.node.consensus.local(), self.version.number);
+        let dropped = || Error::Unavailable(format!("version {number} was dropped while it was being read"));
+        let partitions = catalog.closure(number).ok_or_else(dropped)?.partitions.len();
+        let mut routes = self.version.routes.lock();
+        if routes.catalog.revision < catalog.revision {
+            *routes = Arc::new(Routes::new(catalog, partitions));
+        }
+        Ok(routes.clone())
+    }
+}
+
+async fn call(
+    versions: Arc<Versions>,
+    address: String,
+    ask: Ask,
+    time_limit: Duration,
+) -> Result<Replies, String> {
+    if address == versions.node.config.advertise {
+        return answer(versions, ask, |replies| replies).await;
+    }
+    let encoded =
+        versions.node.network.call(&address, &ask, time_limit).await.map_err(|error| error.to_string())??;
+    postcard::from_bytes(&encoded).map_err(|error| error.to_string())
+}
+
+/// Answers from the partitions on this node.
+pub(super) async fn answer<T: Send + 'static>(
+    versions: Arc<Versions>,
+    ask: Ask,
+    pack: fn(Replies) -> T,
+) -> Result<T, String> {
+    catch_up(&versions.node, ask.version).await?;
+    let weight = ask.weight;
+    if weight == Weight::Light {
+        versions.node.network.throttle.note_query();
+    }
+    let turn = versions.admission.owner_turn(weight).await;
+    let runtime = tokio::runtime::Handle::current();
+    let work = move || {
+        let catalog = versions.node.consensus.local();
+        let version = versions.get(&catalog, ask.version).ok_or("the node does not have the version")?;
+        let reply = |request: &Arc<_>| answer_one(&versions, &catalog, &version, request);
+        let mut replies: Replies =
+            ask.requests.iter().map(|it| reply(it).map_err(|error| error.to_string())).collect();
+        if replies.iter().flatten().any(Reply::awaits_sizes) {
+            // Nodes that kept their turns while they asked each other could wait for ever.
+            drop(turn);
+            let _within = runtime.enter();
+            let replicas = Replicas::new(versions.clone(), version.clone());
+            replicas.weigh(Weight::Wide);
+            let closure = version.read_through(Arc::new(replicas));
+            replies
+                .iter_mut()
+                .flatten()
+                .try_for_each(|it| closure.fold_ends(it))
+                .map_err(|it| it.to_string())?;
+        }
+        Ok(pack(replies))
+    };
+    let done =
+        if weight == Weight::Light { tokio::task::spawn_blocking(work) } else { spawn_in_background(work) };
+    done.await.map_err(|error| error.to_string())?
+}
+
+/// Files the replies of one call. Fails if any is missing.
+fn deliver(
+    pending: &mut [Pending],
+    positions: &[usize],
+    replies: Result<Replies, String>,
+) -> Result<(), String> {
+    positions.iter().for_each(|&position| pending[position].awaited -= 1);
+    let mut outcome = Ok(());
+    for (&position, reply) in positions.iter().zip(replies?) {
+        match reply {
+            Ok(reply) => pending[position].reply = Some(reply),
+            Err(why) => outcome = Err(why),
+        }
+    }
+    outcome
+}

@@ -1,0 +1,159 @@
+//! The engine's [`Host`] on a cluster.
+//!
+//! Invariant: no worker begins a round unless at most [`UNSAVED_ROUNDS_MAX`] rounds, that one included,
+//! lack a checkpoint. So no crash makes the run redo more than that many.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::thread::ScopedJoinHandle;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tessera_catalog::Label;
+use tessera_engine::{Changeset, Host, HostError, RoundEnd};
+use tessera_failpoints::failpoint;
+use tessera_node::files::{FileError, FileStore};
+use tessera_rdf::Chunk;
+use tessera_store::{CacheRoom, Entry, Id, Segment};
+
+use super::growth::Meter;
+use super::parent::Parent;
+use super::writer::{Unwritten, Writer};
+use crate::calls::{Fault, fault_of_files};
+use crate::pipe::{AttemptSpec, Event};
+
+const UNSAVED_ROUNDS_MAX: u32 = 3;
+const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
+
+pub struct ClusterHost {
+    parent: Parent,
+    start: Vec<Vec<Arc<Segment>>>,
+    input: Mutex<Input>,
+    meter: Arc<Meter>,
+    /// For each worker of this process.
+    workers: Vec<Mutex<Worker>>,
+}
+
+#[derive(Default)]
+struct Input {
+    changesets_taken: u32,
+    chunks_left: usize,
+    /// The latest round that a worker has finished, and how many changesets had been taken then.
+    latest: Option<(u32, u32)>,
+}
+
+struct Worker {
+    writer: Sender<Unwritten>,
+    held_seconds: f64,
+}
+
+impl ClusterHost {
+    /// Opens the segments to start with, and starts a writer for each worker.
+    pub fn new(spec: &AttemptSpec, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
+        let start = open_segments(spec, store).map_err(|error| fault_of_files(spec.member(), &error))?;
+        let worker = |worker| {
+            let writer = Writer::new(spec, worker, &start, store.clone()).spawn(parent.clone());
+            Mutex::new(Worker { writer, held_seconds: 0.0 })
+        };
+        let workers = (0..spec.workers).map(worker).collect();
+        let meter = Meter::start(spec.member(), parent.clone(), store.clone());
+        Ok(Self { parent: parent.clone(), start, input: Mutex::default(), meter, workers })
+    }
+
+    /// A worker has so many bytes to deal with at once.
+    fn note_bytes(&self, bytes: u64) {
+        if bytes >= HUGE_PAGES_FROM_BYTES {
+            tessera_node::allow_huge_pages(true);
+        }
+    }
+
+    /// The first worker out of a round decides, as it may open another changeset before the last is out.
+    fn changesets_in(&self, round: u32) -> u32 {
+        let mut input = self.input.lock();
+        match input.latest {
+            Some((latest, changesets)) if latest == round => changesets,
+            latest => {
+                assert!(latest.is_none_or(|(latest, _)| latest < round), "a worker is a whole round behind");
+                assert_eq!(input.chunks_left, 0, "a round has ended with part of its changeset unread");
+                input.latest = Some((round, input.changesets_taken));
+                input.changesets_taken
+            }
+        }
+    }
+}
+
+/// Each partition's segments. Their tables of contents take long enough to read that all cores should.
+fn open_segments(spec: &AttemptSpec, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
+    let room = CacheRoom::new(spec.cache_bytes());
+    let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_in(&room));
+    let open = |labels: &[Label]| labels.iter().map(cached).collect();
+    std::thread::scope(|scope| {
+        let threads =
+            spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
+        let threads: Vec<_> = threads.collect();
+        let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
+        threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()
+    })
+}
+
+impl Host for ClusterHost {
+    /// The threads that carry messages keep their priority, since all workers everywhere may be waiting for them.
+    fn worker_started(&self) {
+        tessera_node::priority::lower();
+    }
+
+    fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
+        Ok(self.start[partition].clone())
+    }
+
+    fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
+        let mut input = self.input.lock();
+        let Some((opened, chunks)) = self.parent.changeset(changeset) else { return Ok(None) };
+        (input.changesets_taken, input.chunks_left) = (changeset + 1, chunks);
+        if let Some((round, _)) = input.latest {
+            self.parent.tell(&Event::Reached(round + 1));
+        }
+        Ok(Some(opened))
+    }
+
+    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+        let mut input = self.input.lock();
+        let Some(left) = input.chunks_left.checked_sub(1) else { return Ok(None) };
+        input.chunks_left = left;
+        drop(input);
+        let (position, bytes) = self.parent.chunk();
+        self.note_bytes(bytes.len() as u64);
+        Ok(Some(Chunk { position, ..Chunk::decode(&bytes)? }))
+    }
+
+    fn derived(&self, rule: usize, predicate: Id, triples: u64) {
+        self.meter.add_derived(rule, predicate, triples);
+    }
+
+    fn named(&self, predicate: Id, text: &[u8]) {
+        self.meter.add_name(predicate, text);
+    }
+
+    fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
+        let (next_round, fixpoint) = (end.round + 1, end.header.fixpoint);
+        failpoint("worker-after-round");
+        let changesets_taken = self.changesets_in(end.round);
+        self.note_bytes(end.statistics.work * size_of::<Entry>() as u64);
+        self.meter.set_segment_bytes(end.partitions.iter().map(|partition| {
+            let kept = partition.segments.iter().zip(&self.start[partition.index]);
+            let made = partition.segments.iter().skip(kept.take_while(|(a, b)| Arc::ptr_eq(a, b)).count());
+            (partition.index, made.map(|segment| segment.bytes()).sum())
+        }));
+        let mut worker = self.workers[end.worker % self.workers.len()].lock();
+        let unwritten = Unwritten { end, changesets_taken, held_seconds: worker.held_seconds };
+        worker.writer.send(unwritten).map_err(|_| "segments can no longer be written")?;
+
+        let held_since = Instant::now();
+        self.parent.wait_for_checkpoints_before((next_round + 1).saturating_sub(UNSAVED_ROUNDS_MAX));
+        worker.held_seconds = held_since.elapsed().as_secs_f64();
+        if !fixpoint {
+            self.parent.tell(&Event::Reached(next_round));
+        }
+        Ok(())
+    }
+}

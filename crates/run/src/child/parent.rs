@@ -1,0 +1,133 @@
+//! The reasoning process's end of the pipes to its node. When they break, the process exits.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::{io, process, thread};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tessera_engine::Changeset;
+use tessera_store::disk;
+
+use crate::calls::Fault;
+use crate::pipe;
+use crate::pipe::{AttemptSpec, Event, Order};
+
+/// The node, as any thread may talk to it.
+#[derive(Clone)]
+pub struct Parent(Arc<Shared>);
+
+struct Shared {
+    events: Mutex<File>,
+    heard: Mutex<ReceivedOrders>,
+    news: Condvar,
+    /// What is left of the dataflow's turn to send.
+    turn_bytes: Mutex<usize>,
+}
+
+/// What the node has said so far.
+#[derive(Default)]
+struct ReceivedOrders {
+    begin: bool,
+    changesets: VecDeque<Option<(Changeset, usize)>>,
+    chunks: VecDeque<(u32, Bytes)>,
+    next_turn: Option<usize>,
+    first_unsaved_round: u32,
+}
+
+impl Parent {
+    /// Reads the spec, and starts listening and showing signs of life, for as long as the disk does.
+    pub fn connect() -> io::Result<(AttemptSpec, Self)> {
+        let spec: AttemptSpec = pipe::read(&mut io::stdin())?;
+        let parent = Self(Arc::new(Shared {
+            // The standard library's stdout would cut messages at every newline byte.
+            events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
+            heard: Mutex::new(ReceivedOrders {
+                first_unsaved_round: spec.first_round,
+                ..ReceivedOrders::default()
+            }),
+            news: Condvar::new(),
+            turn_bytes: Mutex::new(0),
+        }));
+        let (listener, beater) = (parent.clone(), parent.clone());
+        thread::spawn(move || listener.listen());
+        let member = spec.member();
+        thread::spawn(move || {
+            while !disk::hangs() {
+                beater.tell(&Event::Alive);
+                thread::sleep(disk::LOOK_EVERY);
+            }
+            beater.tell(&Event::Failed(Fault::Disk(member, "it hangs".into())));
+        });
+        parent.tell(&Event::TurnWanted);
+        Ok((spec, parent))
+    }
+
+    pub fn tell(&self, event: &Event) {
+        if pipe::write(&mut *self.0.events.lock(), event).is_err() {
+            process::exit(1);
+        }
+    }
+
+    /// Waits until the segments to start with are on the disk.
+    pub fn wait_to_begin(&self) {
+        self.wait(|heard| heard.begin.then_some(()));
+    }
+
+    /// A changeset and how many of its chunks this process has to load, if there is one.
+    pub fn changeset(&self, changeset: u32) -> Option<(Changeset, usize)> {
+        self.tell(&Event::ChangesetWanted(changeset));
+        self.wait(|heard| heard.changesets.pop_front())
+    }
+
+    /// One more chunk of the changeset, with its position.
+    pub fn chunk(&self) -> (u32, Bytes) {
+        self.tell(&Event::ChunkWanted);
+        self.wait(|heard| heard.chunks.pop_front())
+    }
+
+    /// Waits until the node's throttle lets the dataflow send some of `bytes`, and returns how many.
+    pub fn leave_to_send(&self, bytes: usize) -> usize {
+        let mut left = self.0.turn_bytes.lock();
+        if *left == 0 {
+            *left = self.wait(|heard| heard.next_turn.take());
+            // Asking ahead hides the way there and back.
+            self.tell(&Event::TurnWanted);
+        }
+        let taken = bytes.min(*left);
+        *left -= taken;
+        taken
+    }
+
+    /// Waits until every round before `round` is checkpointed.
+    pub fn wait_for_checkpoints_before(&self, round: u32) {
+        self.wait(|heard| (heard.first_unsaved_round >= round).then_some(()));
+    }
+
+    fn wait<T>(&self, mut take: impl FnMut(&mut ReceivedOrders) -> Option<T>) -> T {
+        let mut heard = self.0.heard.lock();
+        loop {
+            match take(&mut heard) {
+                Some(taken) => return taken,
+                None => self.0.news.wait(&mut heard),
+            }
+        }
+    }
+
+    fn listen(&self) {
+        while let Ok(order) = pipe::read(&mut io::stdin()) {
+            let mut heard = self.0.heard.lock();
+            match order {
+                Order::Begin => heard.begin = true,
+                Order::Changeset(chunks) => heard.changesets.push_back(chunks),
+                Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),
+                Order::Turn(bytes) => heard.next_turn = Some(bytes),
+                Order::Checkpointed(round) => heard.first_unsaved_round = round + 1,
+            }
+            self.0.news.notify_all();
+        }
+        process::exit(1);
+    }
+}

@@ -1,0 +1,173 @@
+//! The dataflow's sockets: one between each two neighbours among the processes of an attempt.
+//!
+//! Both ends name their attempt and their process before any data flows, so a process left over from
+//! another attempt can never take part in this one.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream, ToSocketAddrs};
+use std::sync::mpsc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use socket2::{SockRef, TcpKeepalive};
+use tessera_engine::{Grid, Hop, Neighbour, Peers};
+use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
+
+use super::parent::Parent;
+use crate::calls::Fault;
+use crate::pipe::AttemptSpec;
+
+pub const PORT_OFFSET: u16 = 2;
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
+const REDIAL_AFTER: Duration = Duration::from_millis(3);
+/// The kernel would repeat a lost first packet only after a second. So a dial is given this long, or as long as all before it.
+const DIAL_TIME_MIN: Duration = Duration::from_millis(50);
+
+/// The member notices a cut of this port much sooner. This is for the loss of a single connection.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// A socket to another process of the attempt.
+pub struct Link(BlockingStream, Parent);
+
+/// The attempt and the process at one end of a link.
+type Name = (u64, usize);
+
+/// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
+fn grid(spec: &AttemptSpec) -> Grid {
+    let processes = spec.members.len();
+    let is_worth_it = processes >= spec.config.grid_from && spec.start.generation > 0;
+    if is_worth_it { Grid::square(processes) } else { Grid::one_column(processes) }
+}
+
+/// A link to every neighbour. Each process dials those before it.
+pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
+    let (process, grid) = (spec.process, grid(spec));
+    let (me, deadline) = ((spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
+    let (found, arrivals) = mpsc::channel();
+    if process + 1 < spec.members.len() {
+        let listener = retry(deadline, |_| listen(&spec.config.listen))
+            .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
+        let (network, found) = (network.clone(), found.clone());
+        thread::spawn(move || accept(&listener, &network, me, &found));
+    }
+    let neighbours = Vec::from_iter(grid.neighbours(process));
+    for &neighbour in neighbours.iter().filter(|(_, other)| *other < process) {
+        let (network, found, address) = (network.clone(), found.clone(), spec.members[neighbour.1].1.clone());
+        thread::spawn(move || {
+            let link =
+                retry(deadline, |waited| dial(&address, &network, me, neighbour, DIAL_TIME_MIN.max(waited)));
+            link.map(|link| found.send((neighbour, link)).is_ok())
+        });
+    }
+
+    let mut sockets = BTreeMap::new();
+    while let Some((_, missing)) = neighbours.iter().find(|it| !sockets.contains_key(*it)) {
+        let arrival = arrivals.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        let (neighbour, link) = arrival.map_err(|_| Fault::Unreachable(spec.members[*missing].0))?;
+        sockets.insert(neighbour, Link(link, parent.clone()));
+    }
+    Ok(Peers { process, grid, sockets })
+}
+
+fn listen(address: &str) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(offset_port(address, PORT_OFFSET)?)?;
+    // All the others dial at once, and would take a full queue for a cut.
+    SockRef::from(&listener).listen(4096)?;
+    Ok(listener)
+}
+
+fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(Neighbour, BlockingStream)>) {
+    let unauthenticated = Unauthenticated::default();
+    for socket in listener.incoming().flatten() {
+        let (Ok(from), Ok(handle)) = (socket.peer_addr(), socket.try_clone()) else { continue };
+        let pending = unauthenticated.enter(from.ip(), move || drop(handle.shutdown(Shutdown::Both)));
+        let (network, found) = (network.clone(), found.clone());
+        thread::spawn(move || {
+            let greeted = greet(network.accepted_stream(socket).ok()?, me, Hop::Column).ok()?;
+            drop(pending);
+            found.send(greeted).ok()
+        });
+    }
+}
+
+fn dial(
+    address: &str,
+    network: &Network,
+    me: Name,
+    (hop, process): Neighbour,
+    limit: Duration,
+) -> io::Result<BlockingStream> {
+    let mut addresses = offset_port(address, PORT_OFFSET)?.to_socket_addrs()?;
+    let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, limit).ok());
+    let stream = network.dialled_stream(socket.ok_or(io::ErrorKind::ConnectionRefused)?);
+    let ((_, answered), link) = greet(stream.map_err(io::Error::other)?, me, hop)?;
+    if answered == process { Ok(link) } else { Err(io::Error::other("another process answered")) }
+}
+
+/// Exchanges names, and returns the other end if it belongs to this attempt. Only the end that dials knows the `hop`.
+fn greet(
+    mut stream: BlockingStream,
+    (attempt, process): Name,
+    hop: Hop,
+) -> io::Result<(Neighbour, BlockingStream)> {
+    stream.write_all([attempt, process as u64, hop as u64].map(u64::to_be_bytes).as_flattened())?;
+    let mut theirs = [[0; 8]; 3];
+    stream.socket().set_read_timeout(Some(CONNECT_TIME_MAX))?;
+    stream.read_exact(theirs.as_flattened_mut())?;
+    stream.socket().set_read_timeout(None)?;
+    let [their_attempt, their_process, their_hop] = theirs.map(u64::from_be_bytes);
+    if their_attempt != attempt {
+        return Err(io::Error::other("a process of another attempt answered"));
+    }
+    let socket = SockRef::from(stream.socket());
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
+    let their_hop = if their_hop == Hop::Row as u64 { Hop::Row } else { Hop::Column };
+    Ok(((their_hop, their_process as usize), stream))
+}
+
+/// `try_once` is told the time waited. The pause grows with that, so a process that starts a moment late costs only that moment.
+fn retry<T>(deadline: Instant, mut try_once: impl FnMut(Duration) -> io::Result<T>) -> io::Result<T> {
+    let started = Instant::now();
+    loop {
+        match try_once(started.elapsed()) {
+            Err(_) if Instant::now() < deadline => thread::sleep(REDIAL_AFTER.max(started.elapsed() / 8)),
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Read for Link {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Write for Link {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let allowed = self.1.leave_to_send(bytes.len());
+        self.0.write_all(&bytes[..allowed]).map(|()| allowed)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl tessera_engine::Stream for Link {
+    fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self(self.0.clone(), self.1.clone()))
+    }
+
+    fn set_nonblocking(&self, nonblocking: bool) -> io::Result<()> {
+        self.0.socket().set_nonblocking(nonblocking)
+    }
+
+    fn shutdown(&self, how: Shutdown) -> io::Result<()> {
+        self.0.socket().shutdown(how)
+    }
+}

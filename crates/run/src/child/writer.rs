@@ -1,0 +1,163 @@
+//! Writes one worker's new segments while that worker goes on to the next round.
+//!
+//! A segment is written once, however many checkpoints it is part of.
+
+use std::collections::HashMap;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Weak, mpsc};
+use std::thread;
+use std::time::Instant;
+
+use tessera_catalog::{Change, FileId, Label, NodeId, Patch};
+use tessera_engine::RoundEnd;
+use tessera_node::files::{FileError, FileStore};
+use tessera_rdf::Kind;
+use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
+
+use super::parent::Parent;
+use crate::calls::{RoundState, fault_of_files};
+use crate::pipe::{AttemptSpec, Event, Written};
+use crate::{file_error, stage};
+
+/// A worker's state after a round, on its way to the disk.
+pub struct Unwritten {
+    pub end: RoundEnd,
+    pub changesets_taken: u32,
+    pub held_seconds: f64,
+}
+
+pub struct Writer {
+    member: NodeId,
+    worker: usize,
+    store: FileStore,
+    /// Workers number their files in turn, so no two of an attempt use the same number.
+    next_file: FileId,
+    all_workers: u64,
+    /// The header of the round before, if that was in this attempt.
+    header: Vec<u8>,
+    /// Each of the worker's partitions as of the round before.
+    partitions: HashMap<usize, Vec<WrittenSegment>>,
+}
+
+#[derive(Clone)]
+struct WrittenSegment {
+    /// Keeps the address from being used again, but not the content from being freed.
+    segment: Weak<Segment>,
+    label: Label,
+}
+
+impl WrittenSegment {
+    fn is(&self, segment: &Arc<Segment>) -> bool {
+        self.segment.as_ptr() == Arc::as_ptr(segment)
+    }
+}
+
+impl Writer {
+    /// For this process's `worker`, whose partitions begin as in `start`.
+    pub fn new(spec: &AttemptSpec, worker: usize, start: &[Vec<Arc<Segment>>], store: FileStore) -> Self {
+        let owner = spec.process * spec.workers + worker;
+        let filed = |partition: usize| {
+            let files = start[partition].iter().zip(&spec.segments[partition]);
+            files
+                .map(|(segment, &label)| WrittenSegment { segment: Arc::downgrade(segment), label })
+                .collect()
+        };
+        let owned = (0..spec.owners.len()).filter(|partition| spec.owners[*partition] == owner);
+        Self {
+            member: spec.member(),
+            worker,
+            store,
+            next_file: FileId { job: spec.attempt, number: owner as u64 },
+            all_workers: (spec.members.len() * spec.workers) as u64,
+            header: Vec::new(),
+            partitions: owned.map(|partition| (partition, filed(partition))).collect(),
+        }
+    }
+
+    /// Writes the rounds that it is sent, in order, and tells the node of each.
+    pub fn spawn(mut self, parent: Parent) -> Sender<Unwritten> {
+        let (sender, rounds) = mpsc::channel();
+        thread::spawn(move || {
+            for round in rounds {
+                match self.write_round(round) {
+                    Ok(written) => parent.tell(&Event::Written(Box::new(written))),
+                    Err(error) => return parent.tell(&Event::Failed(fault_of_files(self.member, &error))),
+                }
+            }
+        });
+        sender
+    }
+
+    fn write_round(
+        &mut self,
+        Unwritten { end, changesets_taken, held_seconds }: Unwritten,
+    ) -> Result<Written, FileError> {
+        assert_eq!(
+            end.partitions.len(),
+            self.partitions.len(),
+            "a round ends in all of a worker's partitions"
+        );
+        let started = Instant::now();
+        let (mut changes, mut new) = (Vec::new(), Vec::new());
+        for partition in &end.partitions {
+            changes.extend(self.write_partition(partition, &mut new)?);
+        }
+        let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
+        let header = postcard::to_stdvec(&end.header).expect("a vector takes any header");
+        let patch = Patch::between(&self.header, &header);
+        self.header = header;
+        Ok(Written {
+            worker: self.worker,
+            round: end.round,
+            lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
+            state: RoundState { header: patch, fixpoint: end.header.fixpoint, changesets_taken },
+            changes,
+            new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
+            statistics: end.statistics,
+            held_seconds,
+            write_seconds: started.elapsed().as_secs_f64(),
+            peak_memory_bytes: tessera_node::peak_memory_bytes(),
+        })
+    }
+
+    fn write_partition(
+        &mut self,
+        partition: &Partition,
+        new: &mut Vec<(u32, WrittenSegment)>,
+    ) -> Result<Option<Change>, FileError> {
+        let mut files = self.partitions.remove(&partition.index).expect("a partition of this worker");
+        let keep = files.iter().zip(&partition.segments).take_while(|(file, it)| file.is(it)).count();
+        let replaced = files.split_off(keep);
+        for segment in &partition.segments[keep..] {
+            files.push(match replaced.iter().find(|file| file.is(segment)) {
+                Some(moved) => moved.clone(),
+                None => {
+                    let file = self.write_segment(segment)?;
+                    new.push((partition.index as u32, file.clone()));
+                    file
+                }
+            });
+        }
+        let change = (keep < files.len() || !replaced.is_empty()).then(|| Change {
+            partition: partition.index as u32,
+            keep: keep as u32,
+            segments: files[keep..].iter().map(|file| file.label).collect(),
+            holders: Vec::new(),
+        });
+        self.partitions.insert(partition.index, files);
+        Ok(change)
+    }
+
+    fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<WrittenSegment, FileError> {
+        let id = self.next_file;
+        self.next_file.number += self.all_workers;
+        Ok(WrittenSegment { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
+    }
+}
+
+/// The partition's live facts whose predicate is an IRI, and a line for each of its aliases.
+fn canonical_lines(partition: &Partition) -> u64 {
+    let first_blank = Entry::new(Id::new(Kind::Blank, 0, 0), Id::MIN, Id::MIN);
+    let mut reader = partition.reader(Order::BySubject);
+    reader.count(Span { end: first_blank, ..Span::FACTS }) + reader.count(Span::predicate(Id::ALIAS_OF))
+}

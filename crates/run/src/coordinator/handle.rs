@@ -1,0 +1,175 @@
+//! Holds the coordinator while this node leads, and passes the members' calls on to it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessera_catalog::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, policy};
+use tessera_node::{Node, now_ms};
+use tessera_peer::Call;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use super::statistics::AttemptStatistics;
+use crate::calls::{Derived, Failed, Growth, Names, NextShare, Progress, SavedRound};
+use crate::most_derived;
+
+/// A member may hear of an attempt a moment before its coordinator does.
+const EARLY_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct CoordinatorHandle {
+    /// The statistics are those of the attempt being tracked.
+    current: Mutex<Option<(Coordinator, Option<AttemptStatistics>)>>,
+    tracked: watch::Sender<Option<JobId>>,
+    /// Of all the members that want a changeset, one at a time asks the catalog.
+    asking: tokio::sync::Mutex<()>,
+    /// A member has reported.
+    pub news: Notify,
+}
+
+impl CoordinatorHandle {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        let handle = Arc::new(Self::default());
+        handle.answer(node, async |handle, _, SavedRound { attempt, saved, costs }| {
+            let report = handle.with(attempt, |tracker, statistics| {
+                statistics.add(saved.round, saved.member, costs);
+                tracker.saved(saved);
+            });
+            report.await.inspect(|()| handle.news.notify_one())
+        });
+        handle.answer(node, async |handle, _, Failed { attempt, member, fault }| {
+            let report = handle.with(attempt, |tracker, _| tracker.failed(member, fault));
+            report.await.inspect(|()| handle.news.notify_one())
+        });
+        handle.answer(node, async |handle, _, Growth { attempt, member, disk, derived, names }| {
+            let report = handle.with(attempt, |tracker, statistics| {
+                statistics.derived.insert(member, derived);
+                statistics.names.extend(names);
+                tracker.measured(member, disk);
+            });
+            report.await.inspect(|()| handle.news.notify_one())
+        });
+        handle.answer(node, async |handle, node, wanted: NextShare| handle.share(&node, wanted).await);
+        handle.answer(node, async |handle, node, Progress(attempt)| {
+            handle.with(attempt, |_, statistics| statistics.details(&node.consensus.local())).await
+        });
+        handle
+    }
+
+    pub fn set(&self, coordinator: Option<Coordinator>) {
+        *self.current.lock() = coordinator.map(|coordinator| (coordinator, None));
+        self.tracked.send_replace(None);
+    }
+
+    /// The coordinator's next step, with the statistics for the run's report filled in.
+    pub fn next(&self, node: &Node, catalog: &Catalog) -> Step {
+        let mut current = self.current.lock();
+        let (coordinator, statistics) = current.as_mut().expect("this node leads");
+        let tracked = *self.tracked.borrow();
+        let is_current = tracked.is_some_and(|attempt| !catalog.is_closed(attempt));
+        let straggler =
+            statistics.as_ref().filter(|_| is_current).and_then(|statistics| statistics.straggler);
+        let observed = Observation {
+            now: Instant::now(),
+            at_ms: now_ms(),
+            slow: node.consensus.slow_nodes(),
+            straggler,
+        };
+        let mut step = coordinator.next(catalog, &observed);
+
+        let attempt = coordinator.tracker().map(|tracker| tracker.attempt());
+        if attempt != tracked {
+            *statistics = attempt.map(|_| AttemptStatistics::new(catalog));
+            self.tracked.send_replace(attempt);
+        }
+        match (&mut step, statistics) {
+            (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(statistics)) => {
+                statistics.fill_in(checkpoint)
+            }
+            (Step::Propose(Command::Publish { details, .. }), Some(statistics)) => {
+                *details = statistics.details(catalog)
+            }
+            _ => {}
+        }
+        step
+    }
+
+    /// Summed over the members of the attempt being tracked.
+    pub fn most_derived(&self) -> Derived {
+        let (current, mut sums) = (self.current.lock(), HashMap::new());
+        let statistics = current.iter().flat_map(|(_, statistics)| statistics);
+        for (cause, triples) in statistics.flat_map(|statistics| statistics.derived.values().flatten()) {
+            *sums.entry(*cause).or_default() += triples;
+        }
+        most_derived(&sums)
+    }
+
+    /// The predicates that those members have named.
+    pub fn names(&self) -> Names {
+        let current = self.current.lock();
+        current
+            .iter()
+            .flat_map(|(_, statistics)| statistics)
+            .flat_map(|statistics| statistics.names.clone())
+            .collect()
+    }
+
+    /// The command that records how quick those members have been, if that can be told.
+    pub fn speeds(&self, catalog: &Catalog) -> Option<Command> {
+        policy::note_speeds(catalog, &self.current.lock().as_ref()?.1.as_ref()?.efforts)
+    }
+
+    pub fn answering(&self, nodes: BTreeSet<NodeId>) {
+        self.current.lock().as_mut().expect("this node leads").0.answering(nodes);
+    }
+
+    pub fn refused(&self, refusal: &Refusal) {
+        if let Some(tracker) = self.current.lock().as_mut().expect("this node leads").0.tracker() {
+            tracker.refused(refusal);
+        }
+    }
+
+    async fn share(&self, node: &Node, NextShare { attempt, member, changeset }: NextShare) -> Option<Share> {
+        let share =
+            || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, changeset));
+        if let Some(share) = share().await? {
+            return Some(share);
+        }
+        let _turn = self.asking.lock().await;
+        if share().await?.is_none() {
+            node.consensus.propose(Command::NextChangeset { attempt, changeset }).await.ok()?;
+        }
+        share().await?
+    }
+
+    /// `None` unless this node tracks the attempt.
+    async fn with<T>(
+        &self,
+        attempt: JobId,
+        work: impl FnOnce(&mut AttemptTracker, &mut AttemptStatistics) -> T,
+    ) -> Option<T> {
+        let mut tracked = self.tracked.subscribe();
+        _ = timeout(EARLY_MAX, tracked.wait_for(|tracked| *tracked >= Some(attempt))).await;
+        let mut current = self.current.lock();
+        let (coordinator, statistics) = current.as_mut()?;
+        Some(work(
+            coordinator.tracker().filter(|tracker| tracker.attempt() == attempt)?,
+            statistics.as_mut()?,
+        ))
+    }
+
+    fn answer<C, F>(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        answer: impl Fn(Arc<Self>, Arc<Node>, C) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let (handle, owner) = (self.clone(), node.clone());
+        node.network.handle(move |call| answer(handle.clone(), owner.clone(), call));
+    }
+}

@@ -1,0 +1,124 @@
+//! Carries out the decisions of the catalog's [`Coordinator`] whenever this node leads.
+
+mod causes;
+mod handle;
+mod statistics;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tessera_catalog::coordinator::{Coordinator, Step};
+use tessera_catalog::{Command, NodeId, Outcome};
+use tessera_consensus::Error;
+use tessera_failpoints::failpoint;
+use tessera_node::Node;
+use tokio::time::{sleep, sleep_until};
+
+use self::handle::CoordinatorHandle;
+use super::calls::Ping;
+
+/// A node that takes longer than this to answer is left out of the attempt that is about to start.
+const PING_TIME_MAX: Duration = Duration::from_millis(1_500);
+
+const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// Answers members from now on. The future coordinates whenever this node leads.
+pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
+    let (node, handle) = (node.clone(), CoordinatorHandle::new(node));
+    causes::answer_calls(&node);
+    async move {
+        let mut leadership = node.consensus.leadership();
+        while let Ok(Some(term)) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
+            let catalog = node.consensus.local();
+            handle.set(Some(Coordinator::new(term, node.config.run_every, &catalog, Instant::now())));
+            tokio::select! {
+                () = coordinate(&node, &handle) => {}
+                () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
+            }
+            handle.set(None);
+        }
+    }
+}
+
+async fn coordinate(node: &Node, handle: &CoordinatorHandle) {
+    let (mut catalogs, mut pings) = (node.consensus.watch(), 0);
+    loop {
+        let catalog = catalogs.borrow_and_update().clone();
+        match handle.next(node, &catalog) {
+            Step::Propose(command) => {
+                pings = 0;
+                propose(node, handle, command).await;
+            }
+            Step::PingNodes => {
+                pings += 1;
+                if pings == 3 {
+                    tracing::warn!("the run waits for enough machines, or for those that hold its files");
+                }
+                handle.answering(ping_nodes(node).await);
+            }
+            Step::Wait(until) => tokio::select! {
+                () = sleep_until(until.into()) => {}
+                () = handle.news.notified() => {}
+                Ok(()) = catalogs.changed() => {}
+            },
+        }
+    }
+}
+
+async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) {
+    let is_checkpoint = matches!(command, Command::Checkpoint { .. });
+    match &mut command {
+        Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
+        Command::Publish { .. } => {
+            failpoint("before-publication");
+            if node.consensus.local().running_purge().is_some() {
+                failpoint("purge-before-publication");
+            }
+        }
+        Command::EndAttempt { attempt, reason, .. } => tracing::warn!(%attempt, reason, "ending an attempt"),
+        Command::FailRun { run, reason, .. } => tracing::error!(run, reason, "the run has failed"),
+        Command::StopRunaway { attempt, reason, .. } => {
+            *reason = format!(
+                "{reason}. {}",
+                causes::describe(node, *attempt, handle.most_derived(), &handle.names()).await
+            );
+            tracing::error!(reason, "stopping the run");
+        }
+        _ => {}
+    }
+    match node.consensus.propose(command).await {
+        Ok(Outcome::Job(attempt)) => {
+            let nodes = node.consensus.local().attempt().map(|attempt| attempt.participants.len());
+            tracing::info!(%attempt, nodes, "an attempt has started");
+        }
+        Ok(Outcome::Version(version)) => {
+            tracing::info!(version, "published");
+            failpoint("after-publication");
+            if let Some(speeds) = handle.speeds(&node.consensus.local()) {
+                // The next run measures them again.
+                _ = node.consensus.propose(speeds).await;
+            }
+        }
+        Ok(_) if is_checkpoint => failpoint("checkpoint-after-commit"),
+        Ok(_) => {}
+        Err(error) => {
+            tracing::warn!(%error, "the coordinator is held up");
+            match error {
+                Error::Refused(refusal) => handle.refused(&refusal),
+                _ => sleep(PROPOSE_AGAIN_AFTER).await,
+            }
+        }
+    }
+}
+
+/// The usable nodes that answer.
+async fn ping_nodes(node: &Node) -> BTreeSet<NodeId> {
+    let catalog = node.consensus.local();
+    let answers = catalog.usable_nodes().into_iter().map(async |id| {
+        let ping = node.network.call(&catalog.nodes[&id].profile.address, &Ping, PING_TIME_MAX);
+        node.while_up(id, ping).await.is_ok_and(|answer| answer.is_ok()).then_some(id)
+    });
+    join_all(answers).await.into_iter().flatten().collect()
+}

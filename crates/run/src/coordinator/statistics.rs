@@ -1,0 +1,194 @@
+//! Gathers what rounds cost the members of an attempt, for the run's report and to tell how quick each is.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use tessera_api::{Load, Phase};
+use tessera_catalog::policy::{Effort, median};
+use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts};
+use tessera_engine::{RuleStatistics, Statistics};
+use tessera_rules::RuleSet;
+
+use crate::calls::{Costs, Derived, Names};
+
+/// A member is a straggler once it has taken this many times as long as the typical one ...
+const STRAGGLER_RATIO: f64 = 4.0;
+/// ... and that has cost more than starting another attempt would.
+const STRAGGLER_SECONDS: f64 = 10.0;
+
+pub struct AttemptStatistics {
+    /// A member that has been much slower than the others.
+    pub straggler: Option<NodeId>,
+    /// What each member has derived most, in the rounds that have not ended too.
+    pub derived: BTreeMap<NodeId, Derived>,
+    pub names: Names,
+    pub efforts: BTreeMap<NodeId, Effort>,
+    started: Instant,
+    /// The names of the rules, as the engine numbers them.
+    rules: Vec<String>,
+    waiting: BTreeMap<u32, BTreeMap<NodeId, Costs>>,
+    /// The last round that was accounted for, whose checkpoint may have to be proposed again.
+    last: Option<(u32, Statistics)>,
+    /// The work of each member's workers.
+    work: BTreeMap<NodeId, Vec<u64>>,
+    /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
+    member_seconds: BTreeMap<NodeId, f64>,
+    phase_seconds: Vec<(&'static str, f64)>,
+    written_bytes: u64,
+    peak_memory_bytes: u64,
+}
+
+impl AttemptStatistics {
+    pub fn new(catalog: &Catalog) -> Self {
+        let rules = RuleSet::parse(&catalog.rules).unwrap_or_default();
+        Self {
+            straggler: None,
+            derived: BTreeMap::new(),
+            names: Names::new(),
+            efforts: BTreeMap::new(),
+            started: Instant::now(),
+            rules: (0..=rules.position_of_data()).map(|rule| rules.name(rule).to_owned()).collect(),
+            waiting: BTreeMap::new(),
+            last: None,
+            work: BTreeMap::new(),
+            member_seconds: BTreeMap::new(),
+            phase_seconds: Vec::new(),
+            written_bytes: 0,
+            peak_memory_bytes: 0,
+        }
+    }
+
+    pub fn add(&mut self, round: u32, member: NodeId, costs: Costs) {
+        self.waiting.entry(round).or_default().insert(member, costs);
+    }
+
+    /// Gives a checkpoint the statistics of its round.
+    pub fn fill_in(&mut self, checkpoint: &mut Checkpoint) {
+        let round = checkpoint.round;
+        let statistics = match &self.last {
+            Some((last, statistics)) if *last == round => statistics.clone(),
+            _ => {
+                let reports = self.waiting.remove(&round).expect("the round has been reported");
+                self.account(&reports)
+            }
+        };
+        let Statistics {
+            derived,
+            rewritten,
+            shipped,
+            new,
+            retired,
+            bytes_shipped: shipped_bytes,
+            seconds,
+            ..
+        } = statistics;
+        let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
+        checkpoint.rounds = vec![Round { round, derived, shipped, new, retired, shipped_bytes, micros }];
+        let counts = |(rule, RuleStatistics { derived, work, seconds }): (&str, _)| {
+            (rule.to_owned(), RuleCounts { derived, work, micros: (seconds * 1e6) as u64 })
+        };
+        checkpoint.by_rule = statistics.by_rule(|rule| &self.rules[rule]).map(counts).collect();
+        (self.last, self.straggler) = (Some((round, statistics)), self.find_straggler());
+    }
+
+    fn find_straggler(&self) -> Option<NodeId> {
+        let typical = median(self.member_seconds.values().copied());
+        let (member, seconds) = self.member_seconds.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
+        (*seconds > STRAGGLER_RATIO * typical && *seconds > typical + STRAGGLER_SECONDS).then_some(*member)
+    }
+
+    /// The parts of the run's report that the catalog does not keep, as JSON.
+    pub fn details(&self, catalog: &Catalog) -> String {
+        let spent: f64 = self.phase_seconds.iter().map(|(_, seconds)| seconds).sum();
+        let rest = (self.started.elapsed().as_secs_f64() - spent).max(0.0);
+        let phases = self.phase_seconds.iter().copied().chain([("finish", rest)]);
+        let load =
+            Vec::from_iter(self.work.iter().map(|(node, work)| Load { node: node.0, work: work.clone() }));
+        let closure = catalog.run.iter().flat_map(|run| &run.closure);
+        let files = closure.flat_map(|closure| closure.partitions.iter().flatten());
+        let details = tessera_api::Run {
+            work_max_over_mean: Load::max_over_mean(&load),
+            load,
+            phases: phases.map(|(phase, seconds)| Phase { phase: phase.to_owned(), seconds }).collect(),
+            peak_memory_bytes: self.peak_memory_bytes,
+            written_bytes: self.written_bytes,
+            closure_bytes: files.map(|id| catalog.files[id].bytes).sum(),
+            ..tessera_api::Run::default()
+        };
+        serde_json::to_string(&details).expect("a report is JSON")
+    }
+
+    /// Takes in what a round cost, and returns its statistics.
+    fn account(&mut self, reports: &BTreeMap<NodeId, Costs>) -> Statistics {
+        let (mut statistics, mut saves) = (Statistics::default(), BTreeMap::<NodeId, Vec<f64>>::new());
+        for (member, costs) in reports {
+            statistics.add(&costs.statistics);
+            self.written_bytes += costs.written_bytes;
+            self.peak_memory_bytes = self.peak_memory_bytes.max(costs.peak_memory_bytes);
+            let work = self.work.entry(*member).or_insert_with(|| vec![0; costs.work.len()]);
+            work.iter_mut().zip(&costs.work).for_each(|(sum, more)| *sum += more);
+            let (effort, workers) =
+                (self.efforts.entry(*member).or_default(), costs.busy_seconds.len() as f64);
+            effort.work += costs.work.iter().sum::<u64>() as f64 / workers;
+            effort.busy_seconds += costs.busy_seconds.iter().sum::<f64>() / workers;
+            costs
+                .save_seconds
+                .iter()
+                .for_each(|(home, seconds)| saves.entry(*home).or_default().push(*seconds));
+        }
+        for (member, costs) in reports {
+            // The median, since one slow sender makes every home look slow to itself.
+            let saving = median(saves.remove(member).unwrap_or_default());
+            // The median, since a slow machine slows all of its workers, and skewed data mostly one.
+            *self.member_seconds.entry(*member).or_default() +=
+                median(costs.busy_seconds.iter().copied()).max(saving);
+        }
+        let part = 1.0 / reports.len() as f64;
+        for costs in reports.values() {
+            self.spend("start", if self.last.is_none() { costs.start_seconds * part } else { 0.0 });
+            for (phase, seconds) in costs.statistics.phases.named() {
+                self.spend(phase, seconds * part);
+            }
+            self.spend("await checkpoints", costs.held_seconds * part);
+        }
+        statistics.seconds = reports.values().map(|costs| costs.statistics.seconds * part).sum();
+        statistics
+    }
+
+    fn spend(&mut self, phase: &'static str, seconds: f64) {
+        match self.phase_seconds.iter_mut().find(|(known, _)| *known == phase) {
+            Some((_, sum)) => *sum += seconds,
+            None => self.phase_seconds.push((phase, seconds)),
+        }
+    }
+}
+
+#[test]
+fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
+    // Seconds for (member, worker), and for saving (from, to). Member 2 is the odd one.
+    type Seconds = fn(u32, u32) -> f64;
+    let quick: Seconds = |_, _| 1.0;
+    let cases: [(&str, Seconds, Seconds, bool); 6] = [
+        ("slow cores", |member, _| if member == 2 { 20.0 } else { 1.0 }, quick, true),
+        ("a slow disk", quick, |_, to| if to == 2 { 20.0 } else { 1.0 }, true),
+        ("a slow link", quick, |from, to| if (from == 2) != (to == 2) { 20.0 } else { 1.0 }, true),
+        (
+            "one busy worker",
+            |member, worker| if (member, worker) == (2, 0) { 20.0 } else { 1.0 },
+            quick,
+            false,
+        ),
+        ("a long round", |member, _| if member == 2 { 300.0 } else { 100.0 }, quick, false),
+        ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
+    ];
+    for (case, busy, saving, is_straggler) in cases {
+        let mut statistics = AttemptStatistics::new(&Catalog::default());
+        for member in 0..3 {
+            let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
+            let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();
+            statistics.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
+        }
+        statistics.fill_in(&mut Checkpoint::default());
+        assert_eq!(statistics.straggler, is_straggler.then_some(NodeId(2)), "{case}");
+    }
+}

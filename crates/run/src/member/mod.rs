@@ -1,0 +1,201 @@
+//! A node's part in attempts.
+//!
+//! Every node follows its own copy of the catalog: while that shows an open attempt with the node in it,
+//! the node runs a reasoning process, supplies it, and copies what it writes. A node whose copy is stale may
+//! go on for a while, but the catalog refuses all that comes of it.
+
+mod growth;
+mod links;
+mod process;
+mod saving;
+mod spec;
+mod supply;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
+use tessera_failpoints::failpoint;
+use tessera_node::Node;
+use tessera_peer::Call;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+use self::process::Process;
+use super::calls::{Failed, Fault};
+use super::pipe::{Event, Measurement, Order};
+use super::{attempt_ended, call_coordinator};
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// One node in one attempt.
+struct Member {
+    node: Arc<Node>,
+    id: NodeId,
+    attempt: JobId,
+    /// The catalog as it was before the attempt's first checkpoint, which cannot be made without this member.
+    catalog: Arc<Catalog>,
+    placement: Arc<Placement>,
+    /// To the reasoning process.
+    orders: UnboundedSender<Order>,
+    pace: Mutex<Pace>,
+    /// The latest from the reasoning process.
+    measurement: watch::Sender<Option<Measurement>>,
+    /// Whether to check all segments before they are used. Where one file was bad more may be, and to
+    /// find them by reasoning would cost an attempt each.
+    is_wary: bool,
+}
+
+/// How far the member's workers have got.
+struct Pace {
+    /// The latest round that one of them has begun.
+    round: Option<u32>,
+    /// When that was; before the first round, when the member heard of the attempt.
+    since: Instant,
+    start_seconds: f64,
+}
+
+/// Takes part in every attempt that names this node, one after the other.
+pub async fn take_part(node: Arc<Node>) {
+    let id = node.consensus.ready().await.node;
+    let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
+    loop {
+        let is_new = |catalog: &Arc<Catalog>| {
+            catalog.attempt().is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
+        };
+        let Ok(catalog) = catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) else { return };
+        let attempt = catalog.attempt().expect("it was waited for").id;
+        last = Some(attempt);
+        let placement = catalog.layouts[&spec::start(&catalog).layout].clone();
+        let (orders, pending) = mpsc::unbounded_channel();
+        let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
+        let measurement = watch::Sender::default();
+        let member = Member {
+            node: node.clone(),
+            id,
+            attempt,
+            catalog,
+            placement,
+            orders,
+            pace,
+            measurement,
+            is_wary,
+        };
+
+        let mut process = None;
+        is_wary = false;
+        tokio::select! {
+            () = attempt_ended(&node, attempt) => {}
+            never = async {
+                let Err(fault) = member.work(&mut process, pending).await;
+                is_wary = matches!(fault, Fault::Lacks(_));
+                member.give_up(fault).await
+            } => match never {},
+        }
+        if let Some(process) = process {
+            process.kill().await;
+        }
+        member.note_last_round();
+    }
+}
+
+impl Member {
+    /// Goes on until something fails. The process is left in `process`, for the caller to kill.
+    async fn work(
+        &self,
+        process: &mut Option<Process>,
+        orders: mpsc::UnboundedReceiver<Order>,
+    ) -> Result<Infallible, Fault> {
+        let spec = spec::prepare(&self.node, &self.catalog, self.id)?;
+        if spec.first_round > 0 {
+            failpoint("attempt-resuming");
+        }
+        let (changesets, changesets_wanted) = mpsc::unbounded_channel();
+        let (chunks, chunks_wanted) = mpsc::unbounded_channel();
+        let (turns, turns_wanted) = mpsc::unbounded_channel();
+        let (written, unsaved) = mpsc::unbounded_channel();
+        let on_event = |event| {
+            // A receiver is dropped only together with this closure.
+            match event {
+                Event::Alive => {}
+                Event::ChangesetWanted(changeset) => _ = changesets.send(changeset),
+                Event::ChunkWanted => _ = chunks.send(()),
+                Event::TurnWanted => _ = turns.send(()),
+                Event::Reached(round) => self.reach(round),
+                Event::Written(round) => _ = written.send(*round),
+                Event::Measured(measurement) => _ = self.measurement.send_replace(Some(measurement)),
+                Event::Failed(fault) => return Err(fault),
+            }
+            Ok(())
+        };
+        let process = process.insert(Process::start().map_err(|error| Fault::Crashed(error.to_string()))?);
+        tokio::try_join!(
+            process.converse(&spec, orders, on_event),
+            self.fetch_segments(),
+            self.supply_chunks(changesets_wanted, chunks_wanted),
+            self.supply_turns(turns_wanted),
+            self.save_rounds(spec.workers, unsaved),
+            self.follow_checkpoints(),
+            self.watch_links(),
+            self.keep_reporting_growth(),
+        )
+        .map(|(never, ..)| never)
+    }
+
+    /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
+    /// hears from others that their links broke.
+    async fn give_up(&self, fault: Fault) -> Infallible {
+        tracing::debug!(attempt = %self.attempt, "{}", fault.describe(self.id, &self.catalog));
+        if matches!(fault, Fault::Full(_)) {
+            self.report_growth().await;
+        }
+        self.ask(&Failed { attempt: self.attempt, member: self.id, fault }).await;
+        std::future::pending().await
+    }
+
+    fn reach(&self, round: u32) {
+        let mut pace = self.pace.lock();
+        if pace.round.is_none() {
+            pace.start_seconds = pace.since.elapsed().as_secs_f64();
+        }
+        if pace.round < Some(round) {
+            (pace.round, pace.since) = (Some(round), Instant::now());
+            failpoint(&format!("round-{round}"));
+        }
+    }
+
+    /// Lets the report show how far an attempt got beyond its last checkpoint.
+    fn note_last_round(&self) {
+        let (attempt, Some(last_round)) = (self.attempt, self.pace.lock().round) else { return };
+        let catalog = self.node.consensus.local();
+        let mut reports = catalog.reports.values().rev().flat_map(|report| &report.attempts);
+        if reports.any(|report| report.id == attempt && report.last_round < last_round) {
+            let consensus = self.node.consensus.clone();
+            let command = Command::EndAttempt { attempt, last_round, reason: String::new() };
+            tokio::spawn(async move { consensus.propose(command).await });
+        }
+    }
+
+    /// Calls the coordinator until it answers.
+    async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
+        loop {
+            match call_coordinator(&self.node, call, CALL_TIME_MAX).await {
+                Some(reply) => return reply,
+                None => sleep(CALL_AGAIN_AFTER).await,
+            }
+        }
+    }
+
+    fn order(&self, order: Order) {
+        // If the process is gone, `converse` says so.
+        _ = self.orders.send(order);
+    }
+
+    fn address(&self, member: NodeId) -> &str {
+        &self.catalog.nodes[&member].profile.address
+    }
+}

@@ -1,0 +1,173 @@
+//! From a round's segments on this node's disk to this member's part of a checkpoint.
+//!
+//! Invariant: the coordinator hears of a round only once every home has fsynced its new segments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use futures::{FutureExt, TryStreamExt, stream};
+use tessera_catalog::{Catalog, FileId, Label, NodeId};
+use tessera_failpoints::{failpoint, is_armed};
+use tessera_node::files::{FileError, FileStore};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::Member;
+use crate::calls::{Costs, Fault, RoundState, Saved, SavedRound, fault_of_files};
+use crate::pipe::{Order, Written};
+
+/// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
+const SYNC_BYTES_PER_SECOND_MIN: u64 = 5_000_000;
+
+impl Member {
+    /// Saves each round that all `workers` have written. The rounds that lack a checkpoint are few, and
+    /// are saved side by side.
+    pub(super) async fn save_rounds(
+        &self,
+        workers: usize,
+        mut written: UnboundedReceiver<Written>,
+    ) -> Result<(), Fault> {
+        let mut rounds = BTreeMap::<u32, Vec<Written>>::new();
+        let whole_rounds = stream::poll_fn(|context| written.poll_recv(context).map(|part| part.map(Ok)));
+        let whole_rounds = whole_rounds.try_filter_map(|part| {
+            let round = part.round;
+            rounds.entry(round).or_default().push(part);
+            std::future::ready(Ok(if rounds[&round].len() == workers { rounds.remove(&round) } else { None }))
+        });
+        whole_rounds.try_for_each_concurrent(None, |parts| self.save_round(parts)).await
+    }
+
+    async fn save_round(&self, mut parts: Vec<Written>) -> Result<(), Fault> {
+        parts.sort_by_key(|part| part.worker);
+        let copies = self.make_durable(&parts).await?;
+        failpoint("checkpoint-after-copies");
+
+        let (round, state) = (parts[0].round, parts[0].state.clone());
+        if parts.iter().any(|part| part.state != state) {
+            return Err(Fault::Stopped(format!("its workers disagree about round {round}")));
+        }
+        let (lines, costs) = (parts.iter().map(|part| part.lines).sum(), self.costs(&parts, copies));
+        let mut changes: Vec<_> = parts.into_iter().flat_map(|part| part.changes).collect();
+        for change in &mut changes {
+            change.holders.clone_from(&self.placement.homes[change.partition as usize]);
+        }
+        let RoundState { header, fixpoint, changesets_taken } = state;
+        let saved = Saved { member: self.id, round, changesets_taken, fixpoint, header, changes, lines };
+        self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
+        Ok(())
+    }
+
+    /// Has every home sync the new segments, and returns how long each took. Small ones are sent while this node syncs
+    /// its own, since short rounds go no faster than their checkpoints.
+    async fn make_durable(&self, parts: &[Written]) -> Result<Vec<(NodeId, f64)>, Fault> {
+        let (started, new) = (Instant::now(), parts.iter().flat_map(|part| &part.new));
+        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
+        let labels = Vec::from_iter(new.clone().map(|(_, label)| *label));
+        if labels.is_empty() {
+            failpoint("checkpoint-before-copies");
+            return Ok(vec![(self.id, write_seconds)]);
+        }
+        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
+        for &(partition, label) in new {
+            for backup in &self.placement.homes[partition as usize][1..] {
+                by_backup.entry(*backup).or_default().push(label);
+            }
+        }
+        let small = &self.on_own_disk(labels.clone(), FileStore::read_small_staged).await?;
+        let adopted = async {
+            self.on_own_disk(labels, FileStore::adopt).await?;
+            failpoint("checkpoint-before-copies");
+            Ok((self.id, write_seconds + started.elapsed().as_secs_f64()))
+        };
+        let (adopted, files) = (&adopted.shared(), &self.node.files);
+        let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
+            let contents = labels.iter().map(|label| Some((*label, small.get(&label.id)?.clone())));
+            let (address, contents) = (self.address(backup), contents.collect::<Option<Vec<_>>>());
+            if contents.is_none() || is_armed("checkpoint-before-copies") {
+                adopted.clone().await?;
+            }
+            let started = Instant::now();
+            let copied = match contents {
+                Some(contents) => files.put_small(address, contents).await,
+                None => files.copy(address, labels).await,
+            };
+            copied.map_err(|error| fault_of_files(backup, &error))?;
+            Ok((backup, started.elapsed().as_secs_f64()))
+        };
+        let (own, mut homes) =
+            tokio::try_join!(adopted.clone(), try_join_all(by_backup.into_iter().map(copy)))?;
+        homes.push(own);
+        Ok(homes)
+    }
+
+    /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
+    async fn on_own_disk<T: Send + 'static>(
+        &self,
+        labels: Vec<Label>,
+        work: fn(&FileStore, &[Label]) -> Result<T, FileError>,
+    ) -> Result<T, Fault> {
+        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
+        let hangs = async {
+            tokio::time::sleep(SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN)).await;
+            let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
+            self.catalog.machines(others) >= self.catalog.copies.segment
+        };
+        tokio::select! {
+            done = self.node.files.on_disk(move |store| work(store, &labels)) => {
+                done.map_err(|error| fault_of_files(self.id, &error))
+            }
+            true = hangs => Err(Fault::Disk(self.id, "it hangs".into())),
+        }
+    }
+
+    fn costs(&self, parts: &[Written], save_seconds: Vec<(NodeId, f64)>) -> Costs {
+        let mut costs =
+            Costs { save_seconds, start_seconds: self.pace.lock().start_seconds, ..Costs::default() };
+        for part in parts {
+            costs.statistics.add(&part.statistics);
+            costs.written_bytes += part.new.iter().map(|(_, label)| label.bytes).sum::<u64>();
+            costs.peak_memory_bytes = costs.peak_memory_bytes.max(part.peak_memory_bytes);
+        }
+        (costs.statistics.seconds, costs.statistics.phases) =
+            (parts[0].statistics.seconds, parts[0].statistics.phases);
+        costs.held_seconds = parts[0].held_seconds;
+        let own_workers = parts.iter().take(self.node.config.workers);
+        costs.work = own_workers.clone().map(|part| part.statistics.work).collect();
+        costs.busy_seconds = own_workers.map(|part| part.statistics.busy_seconds).collect();
+        costs
+    }
+
+    /// Lets the workers move on as checkpoints are recorded, and removes the files that these replace.
+    /// Collection would leave them until the attempt is over, and a rebuild would need twice the disk.
+    pub(super) async fn follow_checkpoints(&self) -> Result<(), Fault> {
+        let mut catalogs = self.node.consensus.watch();
+        let (mut round, mut held) = (None, BTreeSet::new());
+        loop {
+            let catalog = catalogs.borrow_and_update().clone();
+            let checkpointed = catalog.run.as_ref().and_then(|run| run.round);
+            if checkpointed > round && !catalog.is_closed(self.attempt) {
+                round = checkpointed;
+                self.order(Order::Checkpointed(round.expect("it is above none")));
+                let replaced: Vec<_> =
+                    held.into_iter().filter(|id| !catalog.files.contains_key(id)).collect();
+                held = self.held_of_attempt(&catalog);
+                // Nobody waits for this: what is left is collected later.
+                drop(
+                    self.node
+                        .files
+                        .on_disk(|store| Ok(replaced.into_iter().try_for_each(|id| store.remove(id))?)),
+                );
+            }
+            if catalogs.changed().await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn held_of_attempt(&self, catalog: &Catalog) -> BTreeSet<FileId> {
+        let file = |number| FileId { job: self.attempt, number };
+        let made = catalog.files.range(file(0)..=file(u64::MAX));
+        made.filter(|(_, file)| file.holders.contains(&self.id)).map(|(id, _)| *id).collect()
+    }
+}

@@ -1,0 +1,59 @@
+//! From the catalog's record of an attempt to the spec for one member's process.
+//!
+//! Invariant: only what cannot change during the attempt goes in, so members agree on the spec even if
+//! their copies of the catalog are of different ages.
+
+use std::collections::BTreeMap;
+
+use tessera_catalog::{Catalog, ClosureFiles, NodeId};
+use tessera_engine::Header;
+use tessera_failpoints::planted;
+use tessera_node::Node;
+
+use crate::calls::Fault;
+use crate::pipe::AttemptSpec;
+
+/// What the open attempt starts from.
+pub fn start(catalog: &Catalog) -> &ClosureFiles {
+    catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
+}
+
+pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<AttemptSpec, Fault> {
+    let (attempt, closure) = (catalog.attempt().expect("an attempt is open"), start(catalog));
+    let homes = &catalog.layouts[&closure.layout].homes;
+    let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
+    let workers_of = |node| catalog.nodes[&node].profile.workers as usize;
+    // The dataflow needs equal processes. A smaller node leaves its extra workers without partitions.
+    let workers = attempt.participants.iter().map(|node| workers_of(*node)).max().expect("there are members");
+    let mut dealt = BTreeMap::new();
+    let owner = |homes: &Vec<NodeId>| {
+        let dealt = dealt.entry(homes[0]).and_modify(|dealt| *dealt += 1).or_insert(0);
+        process_of(homes[0]) * workers + *dealt % workers_of(homes[0])
+    };
+    let own = |(segments, homes): (&Vec<_>, &Vec<_>)| {
+        segments.iter().filter(|_| homes[0] == member).map(|id| catalog.files[id].label(*id)).collect()
+    };
+
+    let mut start = match &*closure.header {
+        [] => Header::empty(homes.len()),
+        header => postcard::from_bytes(header).map_err(|error| Fault::Stopped(error.to_string()))?,
+    };
+    start.fixpoint |= planted("resume-without-delta");
+    Ok(AttemptSpec {
+        config: node.config.clone(),
+        memory_bytes: node.reasoning_bytes(),
+        attempt: attempt.id,
+        members: attempt
+            .participants
+            .iter()
+            .map(|it| (*it, catalog.nodes[it].profile.address.clone()))
+            .collect(),
+        process: process_of(member),
+        rules: closure.rules.clone(),
+        start,
+        first_round: catalog.next_round(),
+        workers,
+        owners: homes.iter().map(owner).collect(),
+        segments: closure.partitions.iter().zip(homes).map(own).collect(),
+    })
+}

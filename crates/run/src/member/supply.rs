@@ -1,0 +1,94 @@
+//! Brings a member's process what it needs: the segments to start from, the chunks of each changeset, and turns to send.
+
+use futures::{StreamExt, stream};
+use tessera_catalog::FileId;
+use tessera_engine::Changeset;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Member, spec};
+use crate::calls::{Fault, NextShare, Share, fault_of_files};
+use crate::pipe::Order;
+
+/// How many chunks are read or fetched before a worker asks for them.
+const CHUNKS_AHEAD: usize = 4;
+/// The throttle may come on while the dataflow still has leave to send twice this.
+const TURN_BYTES_MAX: usize = 4 << 20;
+
+impl Member {
+    /// Fetches what this node lacks of the partitions that it works on, lets the workers begin, and then
+    /// fetches those that it backs up, which only publication has to wait for.
+    pub(super) async fn fetch_segments(&self) -> Result<(), Fault> {
+        self.fetch_partitions(|position| position == 0).await?;
+        self.order(Order::Begin);
+        self.fetch_partitions(|position| position > 0).await
+    }
+
+    /// `wanted` is asked about this node's position among a partition's homes.
+    async fn fetch_partitions(&self, wanted: fn(usize) -> bool) -> Result<(), Fault> {
+        let partitions = spec::start(&self.catalog).partitions.iter().zip(&self.placement.homes);
+        let partitions =
+            partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
+        let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();
+        if self.is_wary {
+            // A corrupt file is set aside, and so is fetched below.
+            let labels = Vec::from_iter(ids.iter().filter_map(|id| self.catalog.label(*id)));
+            let check = self
+                .node
+                .files
+                .on_disk(move |store| Ok(labels.iter().filter(|it| store.verify(**it).is_err()).count()));
+            let bad = check.await.map_err(|error| fault_of_files(self.id, &error))?;
+            tracing::info!(bad, "checked this node's segments");
+        }
+        let Err(problem) = self.node.fetch_copies(ids.clone()).await else { return Ok(()) };
+
+        let store = &self.node.files.store;
+        let lacking_bytes =
+            ids.iter().filter(|id| !store.has(**id)).map(|id| self.catalog.files[id].bytes).sum();
+        match store.room_bytes() {
+            Ok(room) if room > lacking_bytes => Err(Fault::Lacks(problem.to_string())),
+            _ => Err(Fault::Disk(self.id, problem.to_string())),
+        }
+    }
+
+    /// Answers the process's requests for changesets and for their chunks.
+    pub(super) async fn supply_chunks(
+        &self,
+        mut changesets_wanted: UnboundedReceiver<u32>,
+        mut chunks_wanted: UnboundedReceiver<()>,
+    ) -> Result<(), Fault> {
+        while let Some(changeset) = changesets_wanted.recv().await {
+            let Share::Chunks { chunks: ids, batches, forgotten } =
+                self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await
+            else {
+                self.order(Order::Changeset(None));
+                break;
+            };
+            self.order(Order::Changeset(Some((Changeset { batches, forgotten }, ids.len()))));
+            // Each read is a task, so that it goes on while this one waits for the workers.
+            let start = |(position, id)| {
+                let node = self.node.clone();
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    node.read_file(id).await.map(|it| (position, it))
+                }))
+            };
+            let mut chunks = stream::iter(ids).map(start).buffer_unordered(CHUNKS_AHEAD);
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.expect("reading does not panic");
+                let (position, chunk) = chunk.map_err(|error| Fault::Lacks(error.to_string()))?;
+                // One ahead, so that no worker waits for the pipe.
+                self.order(Order::Chunk(position, chunk));
+                chunks_wanted.recv().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The dataflow shares the link with all else that this node sends.
+    pub(super) async fn supply_turns(&self, mut wanted: UnboundedReceiver<()>) -> Result<(), Fault> {
+        while wanted.recv().await.is_some() {
+            self.order(Order::Turn(self.node.network.throttle.turn(TURN_BYTES_MAX).await));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Merges the segments of the latest version, so that the hundredth incremental run reads as few as the second.
+//!
+//! Each node merges the partitions that it works on, one at a time and at low priority, and records several merges in one
+//! command. A merge changes how a partition is filed and never what it holds, so it may be given up at any moment.
+
+mod choice;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use tessera_catalog::{Command, FileId, Label, NewFile, NodeId, Purpose};
+use tessera_failpoints::failpoint;
+use tessera_node::files::{FileError, FileStore};
+use tessera_node::{Config, Error, Node};
+use tessera_store::{Segment, guarded};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use self::choice::{Merge, next_merges};
+use super::{file_error, stage};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// Merges do not wait longer than this for room, whatever `--collect-after` says.
+const COLLECTION_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Every node applies every command, and a publication makes all partitions due at once. So a node rests this long for
+/// each node of the cluster after it has recorded merges, which holds those commands to about a hundred a second in all.
+const REST_PER_NODE: Duration = Duration::from_millis(10);
+
+pub async fn keep_merging(node: Arc<Node>) {
+    // The parts of this node's merges, with the time at which each was replaced, until they are collected.
+    let mut parts = Vec::<(Label, Instant)>::new();
+    loop {
+        let me = node.consensus.ready().await.node;
+        let catalog = node.consensus.local();
+        let is_uncollected = |id| !catalog.files.contains_key(&id) && node.files.store.has(id);
+        parts.retain(|(part, since)| since.elapsed() < COLLECTION_TIME_MAX && is_uncollected(part.id));
+        let merges = next_merges(&catalog, me, parts.iter().map(|(part, _)| part.bytes).sum());
+        if merges.is_empty() {
+            sleep(LOOK_EVERY).await;
+            continue;
+        }
+        let replaced =
+            Vec::from_iter(merges.iter().flat_map(|it| &it.replaced).filter_map(|id| catalog.label(*id)));
+        if let Err(error) = carry_out(&node, me, merges).await {
+            tracing::warn!(%error, "a merge was given up");
+            sleep(TRY_AGAIN_AFTER).await;
+        }
+        parts.extend(replaced.into_iter().map(|part| (part, Instant::now())));
+        sleep(REST_PER_NODE * node.consensus.local().nodes.len() as u32).await;
+    }
+}
+
+async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Error> {
+    let job = node.consensus.open(Purpose::Merge).await?;
+    let (catalog, mut done) = (node.consensus.local(), Vec::new());
+    let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
+    for (number, Merge { replaced, backups, is_urgent }) in (0..).zip(merges) {
+        if number > 0 && !is_urgent && node.consensus.local().run.is_some() {
+            break;
+        }
+        // Named before the copies are made, so that a node which restarts meanwhile does not count.
+        let holders = backups.iter().chain([&me]).filter_map(|home| catalog.holder(*home)).collect();
+        let parts = replaced.iter().map(|&part| catalog.label(part).ok_or(FileError::Missing(part)));
+        let (id, parts) = (FileId { job: job.id(), number }, parts.collect::<Result<Vec<_>, _>>()?);
+        let (config, store, (sender, written)) =
+            (node.config.clone(), node.files.store.clone(), oneshot::channel());
+        thread::spawn(move || {
+            tessera_node::priority::lower();
+            sender.send(write_merged(&config, &store, &parts, id))
+        });
+        let label = written.await.map_err(Error::internal)??;
+        backups.iter().for_each(|backup| by_backup.entry(*backup).or_default().push(label));
+        done.push((replaced, NewFile { label, holders }));
+    }
+    failpoint("merge-before-copies");
+    let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
+        let address = &catalog.nodes.get(&backup).ok_or(FileError::Missing(labels[0].id))?.profile.address;
+        node.while_up(backup, node.files.copy(address, labels)).await?
+    };
+    try_join_all(by_backup.into_iter().map(copy)).await?;
+
+    // A run has its own list of these segments. Once it has published, the merges apply to that too.
+    _ = node.consensus.watch().wait_for(|catalog| catalog.run.is_none()).await;
+    failpoint("merge-before-commit");
+    node.propose(Command::Merge { job: job.id(), merges: done }).await?;
+    failpoint("merge-after-commit");
+    Ok(())
+}
+
+fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId) -> Result<Label, FileError> {
+    let parts = parts.iter().map(|part| store.open_segment(*part)).collect::<Result<Vec<_>, _>>()?;
+    let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
+        .map_err(|error| file_error(store, &error))?;
+    let label = stage(store, id, &merged)?;
+    failpoint("merge-before-sync");
+    store.adopt(&[label])?;
+    Ok(label)
+}

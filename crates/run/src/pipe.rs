@@ -1,0 +1,140 @@
+//! What a member and its reasoning process say to each other, over that process's stdin and stdout.
+//!
+//! A message is its length, then its encoding. Both ends are the same executable.
+
+use std::io;
+use std::io::{Read, Write};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
+use tessera_engine::{Header, Statistics};
+use tessera_node::Config;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::calls::{Derived, Fault, Names, RoundState};
+
+/// The first message to the process: all that it knows of the attempt.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AttemptSpec {
+    pub config: Config,
+    /// What the node can spare for it.
+    pub memory_bytes: u64,
+    pub attempt: JobId,
+    /// Each member and its advertised address, in the order of their processes.
+    pub members: Vec<(NodeId, String)>,
+    /// The position of this process in `members`.
+    pub process: usize,
+    pub rules: Rules,
+    pub start: Header,
+    pub first_round: u32,
+    /// How many workers each process has.
+    pub workers: usize,
+    /// The worker that owns each partition.
+    pub owners: Vec<usize>,
+    /// The segments that each partition starts with; none are listed for those of other processes.
+    pub segments: Vec<Vec<Label>>,
+}
+
+impl AttemptSpec {
+    /// The part of `memory_bytes` in which blocks of the `segments` are cached. It is never what the workers need anyway.
+    pub fn cache_bytes(&self) -> u64 {
+        let spare_bytes = self.memory_bytes.saturating_sub(self.workers as u64 * (256 << 20));
+        self.segments.iter().flatten().map(|label| label.bytes).sum::<u64>().min(spare_bytes / 4)
+    }
+
+    /// The member that the process belongs to.
+    pub fn member(&self) -> NodeId {
+        self.members[self.process].0
+    }
+}
+
+/// The further messages to the process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// The segments that it starts with are on the disk.
+    Begin,
+    /// Answers [`Event::ChangesetWanted`]: the changeset and how many chunks are in its share, if there is one.
+    Changeset(Option<(tessera_engine::Changeset, usize)>),
+    /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the changeset.
+    Chunk(u32, Bytes),
+    /// Answers [`Event::TurnWanted`]: the dataflow may send this many more bytes.
+    Turn(usize),
+    /// The catalog has recorded this round.
+    Checkpointed(u32),
+}
+
+/// A message from the process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// Sent steadily, however long a round takes.
+    Alive,
+    ChangesetWanted(u32),
+    ChunkWanted,
+    TurnWanted,
+    /// A worker is in this round.
+    Reached(u32),
+    Written(Box<Written>),
+    Measured(Measurement),
+    Failed(Fault),
+}
+
+/// What the process has made so far in this attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measurement {
+    /// One copy of its segments, whether or not they have been written yet.
+    pub segment_bytes: u64,
+    pub scratch_bytes: u64,
+    /// How much more may be written to the disk.
+    pub room_bytes: u64,
+    pub derived: Derived,
+    pub names: Names,
+}
+
+/// One worker has finished a round, and its new segments are staged.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// Which of the process's workers.
+    pub worker: usize,
+    pub round: u32,
+    pub state: RoundState,
+    /// Their holders are for the member to fill in.
+    pub changes: Vec<Change>,
+    /// Each new segment, with its partition.
+    pub new: Vec<(u32, Label)>,
+    pub lines: u64,
+    pub statistics: Statistics,
+    pub held_seconds: f64,
+    pub write_seconds: f64,
+    pub peak_memory_bytes: u64,
+}
+
+/// A message as it goes down the pipe.
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_io(message, vec![0; 8]).expect("a vector takes any message");
+    let length = frame.len() as u64 - 8;
+    frame[..8].copy_from_slice(&length.to_be_bytes());
+    frame
+}
+
+/// Sends a message from the process.
+pub fn write(pipe: &mut impl Write, event: &Event) -> io::Result<()> {
+    pipe.write_all(&frame(event))
+}
+
+/// Waits for a message in the process.
+pub fn read<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
+    let mut length = [0; 8];
+    pipe.read_exact(&mut length)?;
+    let mut message = vec![0; u64::from_be_bytes(length) as usize];
+    pipe.read_exact(&mut message)?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
+}
+
+/// Waits for a message in the node.
+pub async fn receive(pipe: &mut (impl AsyncRead + Unpin)) -> io::Result<Event> {
+    let mut message = vec![0; pipe.read_u64().await? as usize];
+    pipe.read_exact(&mut message).await?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
+}

@@ -1,0 +1,79 @@
+//! Puts the parts of a node together, starts them, and stops them.
+//!
+//! An orderly stop is only a courtesy to clients. Nothing is saved on the way out, so there is
+//! one way to start, and it is the one that follows a crash.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::LocalBoxFuture;
+use tessera_ingest::Uploads;
+use tessera_node::{Config, Node, data_directory, files};
+use tessera_peer::{Network, offset_port};
+use tessera_read::Reads;
+use tessera_sandbox::entry;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio_util::sync::CancellationToken;
+
+/// How long the requests under way may take to finish when the node is told to stop.
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
+
+/// Runs a node until `stop` completes.
+///
+/// Async code is compiled in the crate that polls it. Without the boxes, the caller would compile the whole node again.
+pub fn run_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, anyhow::Result<()>> {
+    Box::pin(live(config, stop))
+}
+
+/// The whole life of `tessera sandbox`, which does for its parent whatever depends on untrusted text.
+pub fn serve_as_sandbox() -> std::io::Result<()> {
+    let parsers = [entry::<tessera_rdf::Parse>(), entry::<tessera_rules::Trial>()];
+    tessera_sandbox::serve(parsers.into_iter().chain(tessera_read::sandbox_entries()).collect())
+}
+
+async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let secret = config.secret().context("cannot read the secret")?;
+    let tls = config.tls.as_ref().map(tessera_http::tls_acceptor).transpose().context("cannot set up TLS")?;
+    let claim = data_directory::claim(&config.data)
+        .with_context(|| format!("cannot use the data directory {}", config.data.display()))?;
+    let clients = listen(&config.listen).await?;
+    let peers = listen(&offset_port(&config.listen, 1)?).await?;
+
+    let node = Node::open(config, Network::new(secret.as_ref())).await?;
+    let (uploads, reads) = (Uploads::start(&node), Reads::start(&node));
+    files::start(&node, reads.clone());
+    tessera_run::start(&node);
+    node.spawn("peers", node.network.clone().serve(peers));
+
+    let closing = CancellationToken::new();
+    let routes = tessera_http::routes(&node, uploads, reads, secret.as_ref());
+    let server = tokio::spawn(tessera_http::serve(clients, tls, routes, closing.clone()));
+    tracing::info!(listen = node.config.listen, machine = node.config.machine, "started");
+
+    tokio::select! {
+        () = stop => {}
+        error = data_directory::until_lost(&node.config.data, &claim) => {
+            return Err(error).context("the data directory is lost");
+        }
+    }
+    tracing::info!("stopping");
+    closing.cancel();
+    if tokio::time::timeout(GRACE_PERIOD, server).await.is_err() {
+        tracing::warn!("breaking off the requests that are still under way");
+    }
+    node.stopped.cancel();
+    node.consensus.shutdown().await;
+    Ok(())
+}
+
+async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    let bind = async {
+        let resolved = lookup_host(address).await?.next().context("the name has no address")?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        // Every node of a large cluster may dial at the same moment.
+        anyhow::Ok(socket.listen(4096)?)
+    };
+    bind.await.with_context(|| format!("cannot listen on {address}"))
+}
