@@ -18,9 +18,10 @@ use super::{
 use crate::{
     dataflow::{Address, Any, Arrivals, Channel, Exchange, Outbox},
     execution::Statistics,
-    state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, UPDATES, Update, hubs},
+    state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, Update, hubs},
 };
 
+const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
 /// New entries for the by-object order.
 const BY_OBJECT: Channel<Vec<Entry>> = Channel::new("entries by object");
 /// Amendments to the by-subject order, from the partitions of a hub subject's objects.
@@ -107,7 +108,7 @@ struct Pass<'p, 's, 'e> {
     by_object: Outbox<Entry>,
     by_subject: Outbox<Entry>,
     passed_on: Outbox<Entry>,
-    updates: Outbox<Update>,
+    updates: Vec<Update>,
     hubs: Vec<Hub>,
     links: FoundLinks<Id>,
     /// Whether this worker has added an entry, has work for a further pass, and has to give up.
@@ -134,7 +135,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
             by_object: Outbox::new(BY_OBJECT, exchange),
             by_subject: Outbox::new(BY_SUBJECT, exchange),
             passed_on: Outbox::new(CANDIDATES, exchange),
-            updates: Outbox::new(UPDATES, exchange),
+            updates: Vec::new(),
             hubs: Vec::new(),
             links: links.find_more(exchange),
             changed: false,
@@ -189,7 +190,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         self.changed |= !entries.is_empty();
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
             self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
-            self.replicated.broadcast.send_changes(entries, &mut self.updates, self.exchange);
+            self.replicated.broadcast.send_changes(entries, &mut self.updates);
             if Some(entries[0].predicate()) == self.same_as {
                 entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
             }
@@ -222,7 +223,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         let entries = (self.by_object, self.by_subject, Candidates::port());
         let news = (
             exchange.broadcast(HUBS, self.hubs),
-            self.updates,
+            exchange.broadcast(UPDATES, self.updates),
             cardinalities.send(exchange),
             links.send(self.links, exchange),
         );
@@ -231,7 +232,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
 
         let ((by_object, amended, passed_on), (hubs, updates, counts_are_pending, ())) = (entries, news);
         hubs::receive(hubs.into_items(), self.store);
-        self.statistics.work += broadcast.receive(updates.into_items()) as u64;
+        self.statistics.work += broadcast.receive(updates.into_items());
         file(by_subject, [by_object, amended], self.store, self.statistics);
         PassOutcome { passed_on, changed, is_pending: is_pending || counts_are_pending, is_exhausted }
     }

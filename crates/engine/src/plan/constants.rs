@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Terms;
-use tessera_rules::{SAME_AS, UpperLayer};
+use tessera_rules::{RuleSet, SAME_AS, UpperLayer};
 use tessera_store::Id;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Constants {
     texts: Vec<String>,
     positions: HashMap<String, usize>,
@@ -16,14 +16,13 @@ pub(crate) struct Constants {
     ids: Vec<Id>,
     distinct_ids: HashSet<Id>,
     equality: bool,
-    /// Whether an id has changed since this was last taken.
-    pub(super) renamed: bool,
+    /// Whether the tables have to be made anew, as they do when an id changes.
+    pub(super) changed: bool,
 }
 
 impl Constants {
-    pub(super) fn new(equality: bool) -> Self {
-        let (texts, positions, written, ids, distinct_ids) = Default::default();
-        let mut constants = Self { texts, positions, written, ids, distinct_ids, equality, renamed: false };
+    pub(super) fn new(rules: &RuleSet) -> Self {
+        let mut constants = Self { equality: rules.equality, ..Self::default() };
         constants.position(SAME_AS);
         constants
     }
@@ -69,7 +68,7 @@ impl Constants {
 
     fn represent_by(&mut self, ids: Vec<Id>) {
         if ids != self.ids {
-            (self.distinct_ids, self.renamed) = (ids.iter().copied().collect(), true);
+            (self.distinct_ids, self.changed) = (ids.iter().copied().collect(), true);
             self.ids = ids;
         }
     }

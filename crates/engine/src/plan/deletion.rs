@@ -1,4 +1,4 @@
-//! The joins of a [deletion](crate::maintain::deletion). Each starts from triples that it is [given](Age::Given), and is planned like any
+//! The joins of a [deletion](crate::maintain::deletion). Each starts from triples that it is [given](crate::state::Age::Given), and is planned like any
 //! other.
 
 use std::{ops::Range, rc::Rc};
@@ -6,21 +6,13 @@ use std::{ops::Range, rc::Rc};
 use tessera_store::Id;
 
 use super::{
-    instance::{DeltaRule, Instance, Strategy},
-    planner::{Planned, Task},
+    instance::{Instance, Strategy},
+    joins::GivenJoins,
     program::Program,
     table::{self, Row},
     template::{Atom, Condition, Shape, Template},
 };
-use crate::state::{Age, Broadcast, Cardinalities};
-
-/// Instances, each with the atoms that are matched against the given triples. The [upper layer](super::upper) makes its own.
-#[derive(Default)]
-pub(crate) struct GivenJoins {
-    pub(super) instances: Vec<(Planned, Range<usize>)>,
-    /// Whether the triples of the other atoms must be older than the given one.
-    pub(super) limits_births: bool,
-}
+use crate::state::Broadcast;
 
 impl GivenJoins {
     /// The joins that find what the rules have derived from the given triples.
@@ -70,7 +62,8 @@ impl GivenJoins {
     /// They leave out linear chains, whose output is never spared. Nor do they use a rule that holds only because one of its
     /// terms is the same as another, since nothing tells how old that reason is.
     pub fn supporting(program: &Program, schema: &Broadcast) -> Self {
-        let mut joins = Self { limits_births: true, ..Self::default() };
+        let mut joins = Self::default();
+        joins.limits_births = true;
         for (template, mut rows) in
             program.tables().filter(|(template, _)| !template.mentions_an_alias(&program.constants))
         {
@@ -98,53 +91,21 @@ impl GivenJoins {
     /// Adds a join that passes all of a given subject's direct triples along a `chain` again. A subject mostly loses several
     /// objects at once, such as a class's superclasses, and gets them back as sets.
     fn push_for_subjects(&mut self, mut chain: Template, mut groups: Vec<(Vec<Row>, Strategy)>) {
-        // The given triple's object gets a variable of its own, so the constants move up.
-        let any = chain.variables;
-        for Atom { subject, predicate, object, .. } in
-            chain.schema.iter_mut().chain(&mut chain.data).chain(&mut chain.head)
-        {
-            [subject, predicate, object].into_iter().filter(|it| **it >= any).for_each(|it| *it += 1);
-        }
+        // The given triple's object gets a register of its own, before that of the rule.
+        let any = chain.rule_register();
         for row in groups.iter_mut().flat_map(|(rows, _)| rows) {
             *row = [&row[..any], &[Id::MIN], &row[any..]].concat().into();
         }
-        chain.labels.insert(any, "[]".into());
+        chain.labels.push("[]".into());
+        chain.rules.iter_mut().for_each(|rule| rule.constants.push(None));
         chain.data.push(Atom { object: any, ..chain.head[0] });
-        self.push(Template { variables: any + 1, shape: Shape::Plain, ..chain }, groups, 2..3);
+        self.push(Template { shape: Shape::Plain, ..chain }, groups, 2..3);
     }
 
     fn push(&mut self, template: Template, groups: Vec<(Vec<Row>, Strategy)>, atoms: Range<usize>) {
         let template = Rc::new(template);
-        let planned = |(rows, strategy)| Planned::new(Instance::new(template.clone(), rows, strategy));
-        self.instances.extend(groups.into_iter().map(|group| (planned(group), atoms.clone())));
-    }
-
-    pub(super) fn triggers(&self) -> impl Iterator<Item = (&Planned, usize)> {
-        self.instances.iter().flat_map(|(planned, atoms)| atoms.clone().map(move |atom| (planned, atom)))
-    }
-
-    /// The joins that have `given` triples to start from.
-    pub fn tasks(&self, cardinalities: &Cardinalities, given: &Cardinalities) -> Vec<Task<'_>> {
-        let task = |(planned, trigger)| {
-            let Planned { instance, .. }: &Planned = planned;
-            let size = |atom, counts| {
-                Some(instance.counts(atom, counts).map(|it| it.1.all()).sum::<u64>()).filter(|&it| it > 0)
-            };
-            let (given, atoms) = (size(trigger, given)?, 0..instance.template.data.len());
-            let each = atoms.map(|atom| {
-                Some(if atom == trigger {
-                    (Age::Given, given)
-                } else {
-                    (Age::All, size(atom, cardinalities)?)
-                })
-            });
-            let ((ages, sizes), limits_births) = (each.collect::<Option<_>>()?, self.limits_births);
-            let delta = Some(trigger);
-            Some(Task(
-                planned,
-                DeltaRule { delta, ages, sizes, starts_with_delta: true, doubles: false, limits_births },
-            ))
-        };
-        self.triggers().filter_map(task).collect()
+        for (rows, strategy) in groups {
+            self.insert(Rc::new(Instance::new(template.clone(), rows, strategy)), atoms.clone());
+        }
     }
 }

@@ -1,23 +1,17 @@
 //! A join order in words, for `tessera reason --plan`.
 
-use std::fmt::Write;
-
 use tessera_rules::RuleSet;
 use tessera_store::{Id, Order};
 
 use super::{
-    instance::{DeltaRule, Instance, Strategy},
+    instance::Strategy,
+    joins::Task,
     order::{Access, JoinOrder, Operation},
     template::{Atom, Predicate},
 };
 use crate::state::Age;
 
-pub(super) fn describe(
-    rules: &RuleSet,
-    instance: &Instance,
-    delta_rule: &DeltaRule,
-    order: &JoinOrder,
-) -> String {
+pub(super) fn describe(rules: &RuleSet, Task { instance, delta_rule }: &Task, order: &JoinOrder) -> String {
     let template = &instance.template;
     let written = |atom: Atom| {
         let [subject, predicate, object] = atom.registers().map(|register| &template.labels[register]);
@@ -39,7 +33,7 @@ pub(super) fn describe(
     };
 
     let mut text = rules.name(instance.rules[0]).to_owned();
-    let mut add = |part: String| text.write_str(&part).expect("a string takes anything");
+    let mut add = |part: String| text.push_str(&part);
     match instance.rules.len() - 1 {
         0 => {}
         others => add(format!(" and {others} more like it")),

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use tessera_store::{Id, Order};
 
-use super::instance::{DeltaRule, Instance, Source};
+use super::{
+    instance::{Instance, Source},
+    joins::Task,
+};
 use crate::state::{Cardinalities, Degrees, Question};
 
 /// Of an atom with many predicates, only the largest are sampled.
@@ -67,8 +70,7 @@ pub(super) fn questions(instance: &Instance, cardinalities: &Cardinalities) -> V
 }
 
 pub(super) fn estimates(
-    instance: &Instance,
-    delta_rule: &DeltaRule,
+    Task { instance, delta_rule }: &Task,
     cardinalities: &Cardinalities,
     degrees: &Degrees,
 ) -> Vec<Estimate> {

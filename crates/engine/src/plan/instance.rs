@@ -1,11 +1,15 @@
-//! A template together with the rows of its table that are planned for as one.
+//! Instances: a template together with those rows of its table that share their plans.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{OnceCell, RefCell},
+    rc::Rc,
+};
 
 use hashbrown::HashMap;
 use tessera_store::Id;
 
 use super::{
+    steps::Plan,
     table::{Index, Row},
     template::{Register, Template},
 };
@@ -14,18 +18,20 @@ use crate::state::{Age, Cardinalities, Count};
 /// Where a register gets its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Source {
-    /// All rows have the same.
+    /// It is the same in all rows of the table.
     Fixed,
     /// From the table or from the data, and the two must agree.
     Column,
+    /// From the data alone.
     Data,
 }
 
 /// How a chain treats its own output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Strategy {
+    /// Like any other triples.
     Plain,
-    /// The first atom needs only [`DIRECT`](tessera_store::Flags::DIRECT) triples, and the head's are not.
+    /// It skips them: the first atom reads only [`DIRECT`](tessera_store::Flags::DIRECT) triples, and the output lacks that flag.
     Linear,
     /// The same for transitivity, which may also [double its paths](crate::operators::join::Doubling).
     Transitive,
@@ -41,14 +47,18 @@ pub(super) struct Instance {
     pub rules: Rc<[usize]>,
     /// For each data atom, the predicates that the rows allow, unless any will do. Sorted.
     pub predicates: Vec<Option<Rc<[Id]>>>,
+    /// By their inputs and outputs.
     indexes: RefCell<HashMap<[Vec<Register>; 2], Rc<Index>>>,
+    /// The latest plan for each of its joins.
+    pub plans: RefCell<Vec<(DeltaRule, Rc<Plan>)>>,
+    /// For each atom, the plan for running ahead from it.
+    pub plans_ahead: Vec<OnceCell<Plan>>,
 }
 
-/// One of the joins that semi-naive evaluation makes of an instance in a round.
+/// Which triples each atom of an instance ranges over in one join.
 ///
-/// Rows that are settled have one for each data atom with a delta. The atoms before that one see only older triples, so
-/// that no combination is found twice. Fresh rows have one join over everything.
-#[derive(Clone, Debug)]
+/// In a round, settled rows have one such join for each data atom that has a delta. Fresh rows have one, over everything.
+#[derive(Clone, Debug, Default)]
 pub(super) struct DeltaRule {
     /// The atom whose delta it is for.
     pub delta: Option<usize>,
@@ -57,6 +67,7 @@ pub(super) struct DeltaRule {
     pub sizes: Vec<u64>,
     /// Whether the plan has to start with the delta.
     pub starts_with_delta: bool,
+    /// Whether it doubles the paths of a transitive predicate.
     pub doubles: bool,
     /// Whether the other atoms' triples must be asserted, or older than the given one. Those are then read by subject.
     pub limits_births: bool,
@@ -86,6 +97,8 @@ impl Instance {
         let rules = values(&rows, template.rule_register()).iter().map(|rule| rule.bits() as usize).collect();
         Self {
             predicates: predicates.collect(),
+            plans: RefCell::default(),
+            plans_ahead: vec![OnceCell::new(); template.data.len()],
             sources,
             rules,
             template,
@@ -146,22 +159,11 @@ impl Instance {
         listed.filter(|(_, count)| count.all() > 0).chain(any.into_iter().flatten())
     }
 
-    /// The join for the `delta` of one atom, or for fresh rows. `None` if an atom has no triples to range over.
-    pub fn delta_rule(&self, delta: Option<usize>, cardinalities: &Cardinalities) -> Option<DeltaRule> {
-        let (mut ages, mut sizes) = (Vec::new(), Vec::new());
-        for atom in 0..self.template.data.len() {
-            let mut count = Count::default();
-            self.counts(atom, cardinalities).for_each(|(_, more)| count.add(more));
-            let (age, size) = match delta {
-                Some(delta) if atom < delta && count.delta > 0 => (Age::Old, count.old),
-                Some(delta) if atom == delta && count.old > 0 => (Age::Delta, count.delta),
-                _ => (Age::All, count.all()),
-            };
-            (size > 0).then_some(())?;
-            ages.push(age);
-            sizes.push(size);
-        }
-        Some(DeltaRule { delta, ages, sizes, starts_with_delta: false, doubles: false, limits_births: false })
+    /// Of all those predicates together.
+    pub fn count(&self, atom: usize, cardinalities: &Cardinalities) -> Count {
+        let mut sum = Count::default();
+        self.counts(atom, cardinalities).for_each(|(_, more)| sum.add(more));
+        sum
     }
 }
 

@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | rules become templates, in which shapes are recognised | [`template`] | nothing |
 //! | each template gets a table, of its constants and its schema | [`program`], [`table`] | the schema, and equality |
-//! | the delta triggers joins | [`planner`], [`instance`] | each round |
-//! | each join gets an order, and then a plan in the language of [`steps`] | [`order`], [`compile`] | the sizes of its atoms |
+//! | the delta triggers joins | [`joins`], [`instance`] | each round |
+//! | each join gets an order, and then a plan in the language of [`steps`] | [`planner`], [`order`], [`compile`] | the sizes of its atoms |
 //!
 //! Every worker has the same broadcast tables, counts and degrees, and so makes the same plans.
 
@@ -15,6 +15,7 @@ mod deletion;
 mod describe;
 mod estimate;
 mod instance;
+mod joins;
 mod order;
 mod planner;
 mod program;
@@ -25,8 +26,8 @@ mod upper;
 
 pub(crate) use self::{
     constants::Constants,
-    deletion::GivenJoins,
-    planner::{Planner, Task, questions_for},
+    joins::{GivenJoins, Task},
+    planner::{Planner, questions_for},
     program::{Equivalence, Functional, Program},
     steps::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,

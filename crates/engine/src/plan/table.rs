@@ -5,16 +5,30 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc};
 use hashbrown::{HashMap, HashTable};
 use tessera_store::{Entry, Id, Order};
 
-use super::template::{Atom, Register, Template};
+use super::{
+    constants::Constants,
+    template::{Atom, Register, Template},
+};
 use crate::state::{Broadcast, Keys, Selection};
 
 /// A rule's registers, with all that the table gives filled in.
 pub(super) type Row = Rc<[Id]>;
 pub(super) type Table = BTreeSet<Row>;
 
+/// The position in the rule set of the rule that `row` is for.
+pub(super) fn rule_of(row: &[Id]) -> usize {
+    row[row.len() - 1].bits() as usize
+}
+
+/// The broadcast tables that a template's schema atoms read.
+pub(super) fn selections(template: &Template, constants: &Constants) -> impl Iterator<Item = Selection> {
+    let row = template.constant_rows(constants).next().expect("a template has a rule");
+    template.schema.iter().map(move |&atom| selection(template, atom, &row))
+}
+
 /// The broadcast table that a schema atom reads, given the rule's constants.
-pub(super) fn selection(template: &Template, atom: Atom, constants: &[Id]) -> Selection {
-    let (order, keys) = match atom.object < template.variables {
+fn selection(template: &Template, atom: Atom, constants: &[Id]) -> Selection {
+    let (order, keys) = match template.is_variable(atom.object) {
         true => (Order::BySubject, Keys::All),
         false => (Order::ByObject, Keys::One(constants[atom.object])),
     };
@@ -49,10 +63,10 @@ pub(super) fn evaluate(
         atoms.push((entries.values().map(Vec::len).sum::<usize>(), atom, selection.order, entries));
     }
     let rows_max = spare_rows + 4 * atoms.iter().map(|atom| atom.0).sum::<usize>();
-    let mut bound: Vec<bool> = (0..constants.len()).map(|register| register >= template.variables).collect();
+    let mut bound: Vec<bool> = (0..constants.len()).map(|register| !template.is_variable(register)).collect();
     let mut rows = vec![constants];
     while !rows.is_empty() {
-        let is_joined = |register: Register| register < template.variables && bound[register];
+        let is_joined = |register: Register| template.is_variable(register) && bound[register];
         let promise = |&(size, atom, ..): &(usize, Atom, _, _)| {
             let is_check = bound[atom.subject] && bound[atom.object];
             (size > 0, !is_check, !is_joined(atom.subject) && !is_joined(atom.object), size)

@@ -1,26 +1,24 @@
 //! Broadcast tables: the few triples that every worker holds, so that the many can be joined where they lie.
 //!
-//! They are the schema, small predicates that many rows look up, and what rules ask about hubs, such as the superclasses
-//! of a giant class. A table is fetched when a plan first wants it. From then on each change to it arrives in the
-//! exchange that ends the pass of `insert`, so it is as fresh as the partitions, and the same on every worker.
+//! They hold the schema, small predicates that many rows look up, and what rules ask about hubs, such as the superclasses of a
+//! giant class. A table is fetched when a plan first wants it. From then on `insert` sends every change to it, so it is always as
+//! fresh as the partitions, and the same on every worker.
 //!
-//! All of it only saves messages. So each worker has an allowance for the triples that it sends. Where that does not
-//! suffice it drops the table, or one hub's part of it, and rows go to the triples instead.
+//! A table only saves messages: without it, rows are shipped to the triples. So a worker may send only so many triples. Beyond that
+//! it tells all workers to drop the table, or one hub's part of it.
 
 use std::{collections::BTreeSet, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_store::{Births, Entry, Id, Order, Partition, Span};
+use tessera_store::{Births, Entry, Id, Order, Span};
 
 use super::{cardinalities::Cardinalities, store::Store};
 use crate::{
     algorithms::{consolidate, for_each_key},
-    dataflow::{Channel, Exchange, Item, Outbox},
+    dataflow::{Exchange, Item},
     execution::Execution,
 };
-
-pub(crate) const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
 
 /// Which triples a table holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,17 +60,20 @@ struct BroadcastTable {
     purpose: Purpose,
     /// The live entries under each key, sorted and without flags.
     entries: HashMap<Id, Vec<Entry>>,
+    /// The keys that have been dropped, and `None` if the whole table has.
     dropped: HashSet<Option<Id>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Broadcast {
     tables: Vec<BroadcastTable>,
     by_predicate: HashMap<Id, Vec<usize>>,
-    /// The keys that have been fetched for [`Keys::Hubs`] and [`Keys::HubSubjects`].
+    /// The keys of [`Keys::Hubs`] and [`Keys::HubSubjects`].
     hubs: HashSet<Id>,
     hub_subjects: HashSet<Id>,
-    /// How many hubs the layout had then.
+    /// Those among `hubs` that are yet to be fetched.
+    unfetched_hubs: Vec<Id>,
+    /// How many hubs the layout had at the last fetch.
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
     allowances: [usize; 2],
@@ -86,17 +87,7 @@ impl Broadcast {
     pub fn new(execution: &Execution) -> Self {
         let (budget, senders) = (execution.budget(), execution.owning_workers());
         let allowances = [budget.schema_entries / senders, budget.broadcast_entries / senders];
-        let (tables, by_predicate, hubs, hub_subjects, changed) = Default::default();
-        Self {
-            tables,
-            by_predicate,
-            hubs,
-            hub_subjects,
-            hubs_in_layout: 0,
-            allowances,
-            births: None,
-            changed,
-        }
+        Self { allowances, ..Self::default() }
     }
 
     /// Tables that know their triples' births. Until those are [forgotten](Self::forget_births), all changes must be retirements.
@@ -104,7 +95,7 @@ impl Broadcast {
         Self { births: Some(HashMap::new()), ..Self::new(execution) }
     }
 
-    /// Of an entry in a table of this `order`, unless it is asserted.
+    /// The birth of an entry that a table has in this `order`, unless it is asserted.
     #[inline]
     pub fn birth(&self, entry: Entry, order: Order) -> Option<u32> {
         self.births.as_ref().expect("births were asked for").get(&by_subject(entry, order)).copied()
@@ -150,16 +141,21 @@ impl Broadcast {
         }
     }
 
+    /// Has the next [fetch](Self::fetch) also bring the entries of these `keys` for the tables of hubs.
+    pub fn treat_as_hubs(&mut self, keys: impl IntoIterator<Item = Id>) {
+        self.unfetched_hubs.extend(keys.into_iter().filter(|&key| self.hubs.insert(key)));
+    }
+
     /// Fetches the `wanted` tables that are new, and the entries of new hubs, in one exchange if there are any.
-    /// The `frequent_keys` are treated as hubs. Returns how many entries came.
+    /// Returns how many entries came.
     pub fn fetch(
         &mut self,
         wanted: BTreeSet<Selection>,
         purpose: Purpose,
-        frequent_keys: &[Id],
-        (store, cardinalities): (&Store, &Cardinalities),
+        store: &Store,
+        cardinalities: &Cardinalities,
         exchange: &mut Exchange,
-    ) -> usize {
+    ) -> u64 {
         let old_tables = self.tables.len();
         for selection in wanted {
             if self.find(selection).is_none() {
@@ -172,99 +168,74 @@ impl Broadcast {
                 });
             }
         }
-        let [new_hubs, new_subjects] = self.learn_hubs(store, frequent_keys);
-        if old_tables == self.tables.len() && new_hubs.is_empty() && new_subjects.is_empty() {
-            return 0;
-        }
-        let [hubs, subjects] =
-            [&self.hubs, &self.hub_subjects].map(|keys| Vec::from_iter(keys.iter().copied()));
-        let (mut outbox, mut any) = (Outbox::new(UPDATES, exchange), false);
-        for table in 0..self.tables.len() {
+        let [new_hubs, new_subjects] = self.take_new_hubs(store);
+        let first = if new_hubs.is_empty() && new_subjects.is_empty() { old_tables } else { 0 };
+        let (mut updates, mut any) = (Vec::new(), false);
+        for table in first..self.tables.len() {
             let (Selection { predicate, keys, .. }, is_new) =
                 (self.tables[table].selection, table >= old_tables);
             let hubs = match keys {
                 _ if cardinalities.get(predicate).all() == 0 => continue,
-                Keys::All | Keys::One(_) if is_new => None,
+                Keys::All | Keys::One(_) if is_new => {
+                    self.send_table(table, store, &mut updates);
+                    any = true;
+                    continue;
+                }
                 Keys::All | Keys::One(_) => continue,
-                Keys::Hubs => Some(if is_new { &hubs } else { &new_hubs }),
-                Keys::HubSubjects => Some(if is_new { &subjects } else { &new_subjects }),
+                Keys::Hubs if is_new => self.hubs.iter().copied().collect(),
+                Keys::HubSubjects if is_new => self.hub_subjects.iter().copied().collect(),
+                Keys::Hubs => new_hubs.clone(),
+                Keys::HubSubjects => new_subjects.clone(),
             };
-            any |= hubs.is_none_or(|hubs| !hubs.is_empty());
-            match hubs {
-                None => self.send_table(table, store, &mut outbox, exchange),
-                Some(hubs) => self.send_hubs(table, hubs, store, &mut outbox, exchange),
-            }
+            any |= !hubs.is_empty();
+            self.send_hubs(table, hubs, store, &mut updates);
         }
-        if any { self.receive(exchange.complete(outbox).into_items()) } else { 0 }
+        if any { self.receive(exchange.all_gather(updates)) } else { 0 }
     }
 
-    /// Returns the new hubs of both kinds, and the new hub subjects.
-    fn learn_hubs(&mut self, store: &Store, frequent_keys: &[Id]) -> [Vec<Id>; 2] {
-        let (objects, subjects) = (&store.layout.hubs, &store.layout.hub_subjects);
-        let mut hubs = Vec::from_iter(frequent_keys.iter().copied().filter(|&key| self.hubs.insert(key)));
+    /// Returns the hubs of both kinds that are new since the last call, and the hub subjects among them.
+    fn take_new_hubs(&mut self, store: &Store) -> [Vec<Id>; 2] {
+        let (objects, subjects, mut new_subjects) =
+            (&store.layout.hubs, &store.layout.hub_subjects, Vec::new());
         let in_layout = objects.len() + subjects.len();
-        if mem::replace(&mut self.hubs_in_layout, in_layout) == in_layout {
-            return [hubs, Vec::new()];
+        if mem::replace(&mut self.hubs_in_layout, in_layout) != in_layout {
+            self.treat_as_hubs(objects.keys().chain(subjects.keys()).copied());
+            new_subjects.extend(subjects.keys().filter(|&&hub| self.hub_subjects.insert(hub)));
         }
-        hubs.extend(objects.keys().chain(subjects.keys()).filter(|&&hub| self.hubs.insert(hub)));
-        [hubs, subjects.keys().copied().filter(|&hub| self.hub_subjects.insert(hub)).collect()]
+        [mem::take(&mut self.unfetched_hubs), new_subjects]
     }
 
-    fn send_table(
-        &mut self,
-        table: usize,
-        store: &Store,
-        outbox: &mut Outbox<Update>,
-        exchange: &mut Exchange,
-    ) {
+    fn send_table(&mut self, table: usize, store: &Store, updates: &mut Vec<Update>) {
         let Selection { predicate, order, keys } = self.tables[table].selection;
         let span =
             if let Keys::One(key) = keys { Span::key(predicate, key) } else { Span::predicate(predicate) };
-        let readers = store.stored().map(|stored| stored.stored_reader(order));
-        let count: u64 = readers.clone().map(|mut reader| reader.count(span)).sum();
-        if count > 0 && self.afford(table, None, count as usize, outbox, exchange) {
-            for (stored, mut reader) in store.stored().zip(readers) {
-                let mut births = self.births_in(stored, order);
-                reader.for_each(span, |entry| send_if_live(table, entry, &mut births, outbox, exchange));
+        let count: u64 = store.stored().map(|stored| stored.stored_reader(order).count(span)).sum();
+        if count > 0 && self.afford(table, None, count as usize, updates) {
+            for stored in store.stored() {
+                let mut births = self.births.is_some().then(|| Births::new(stored, order));
+                stored
+                    .stored_reader(order)
+                    .for_each(span, |entry| updates.extend(insertion(table, entry, &mut births)));
             }
         }
     }
 
-    fn send_hubs(
-        &mut self,
-        table: usize,
-        hubs: &[Id],
-        store: &Store,
-        outbox: &mut Outbox<Update>,
-        exchange: &mut Exchange,
-    ) {
+    fn send_hubs(&mut self, table: usize, mut hubs: Vec<Id>, store: &Store, updates: &mut Vec<Update>) {
         let Selection { predicate, order, .. } = self.tables[table].selection;
-        let mut hubs = hubs.to_vec();
         hubs.sort_unstable();
         for stored in store.stored() {
-            let mut births = self.births_in(stored, order);
-            for_each_key(
-                &mut stored.stored_reader(order),
-                Span::predicate(predicate),
-                &hubs,
-                |reader, position, span| {
-                    if self.afford(table, Some(hubs[position]), reader.count(span) as usize, outbox, exchange)
-                    {
-                        reader.for_each(span, |entry| {
-                            send_if_live(table, entry, &mut births, outbox, exchange)
-                        });
-                    }
-                },
-            );
+            let (mut reader, mut births) =
+                (stored.stored_reader(order), self.births.is_some().then(|| Births::new(stored, order)));
+            for_each_key(&mut reader, Span::predicate(predicate), &hubs, |reader, position, span| {
+                if self.afford(table, Some(hubs[position]), reader.count(span) as usize, updates) {
+                    reader.for_each(span, |entry| updates.extend(insertion(table, entry, &mut births)));
+                }
+            });
         }
     }
 
-    fn births_in<'p>(&self, stored: &'p Partition, order: Order) -> Option<Births<'p>> {
-        self.births.is_some().then(|| Births::new(stored, order))
-    }
-
     /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
-    pub fn send_changes(&mut self, changes: &[Entry], outbox: &mut Outbox<Update>, exchange: &mut Exchange) {
+    pub fn send_changes(&mut self, changes: &[Entry], updates: &mut Vec<Update>) {
         for number in self.tables_of(changes[0].predicate()).to_vec() {
             let table = &self.tables[number];
             let Selection { order, keys, .. } = table.selection;
@@ -278,40 +249,32 @@ impl Broadcast {
             let mut held: Vec<Entry> = keyed.filter(|entry| self.holds(table, entry.key())).collect();
             held.sort_unstable();
             for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
-                if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), outbox, exchange) {
-                    for &entry in changes {
-                        outbox.push_to_everyone(
-                            exchange,
-                            Update::Change { table: number as u32, entry, birth: None },
-                        );
-                    }
+                if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), updates) {
+                    updates.extend(changes.iter().map(|&entry| Update::Change {
+                        table: number as u32,
+                        entry,
+                        birth: None,
+                    }));
                 }
             }
         }
     }
 
     /// Whether `count` triples may be sent for a table, or for one `key` of it. If not, that is dropped.
-    fn afford(
-        &mut self,
-        table: usize,
-        key: Option<Id>,
-        count: usize,
-        outbox: &mut Outbox<Update>,
-        exchange: &mut Exchange,
-    ) -> bool {
+    fn afford(&mut self, table: usize, key: Option<Id>, count: usize, updates: &mut Vec<Update>) -> bool {
         let allowance = &mut self.allowances[self.tables[table].purpose as usize];
-        // The large must leave something for the small, which are the ones worth having.
+        // A large table may not use it up, since the small ones are the most worth having.
         let is_affordable = count <= *allowance / 2;
         if is_affordable {
             *allowance -= count;
         } else {
-            outbox.push_to_everyone(exchange, Update::Drop { table: table as u32, key });
+            updates.push(Update::Drop { table: table as u32, key });
         }
         is_affordable
     }
 
     /// Takes in the updates that an exchange brought, and returns their number.
-    pub fn receive(&mut self, mut updates: Vec<Update>) -> usize {
+    pub fn receive(&mut self, mut updates: Vec<Update>) -> u64 {
         updates.sort_unstable();
         let group = |update: &Update| match *update {
             Update::Change { table, entry, .. } => Some((table, entry.key())),
@@ -330,7 +293,7 @@ impl Broadcast {
                 }
             }
         }
-        updates.len()
+        updates.len() as u64
     }
 }
 
@@ -338,17 +301,13 @@ fn by_subject(entry: Entry, order: Order) -> Entry {
     if order == Order::BySubject { entry.bare() } else { entry.bare().flipped() }
 }
 
-fn send_if_live(
-    table: usize,
-    entry: Entry,
-    births: &mut Option<Births>,
-    outbox: &mut Outbox<Update>,
-    exchange: &mut Exchange,
-) {
-    if entry.is_live() {
-        let birth = births.as_mut().and_then(|births| births.get(entry));
-        outbox.push_to_everyone(exchange, Update::Change { table: table as u32, entry, birth });
-    }
+/// The update that puts a stored `entry` into a table, if it is live.
+fn insertion(table: usize, entry: Entry, births: &mut Option<Births>) -> Option<Update> {
+    entry.is_live().then(|| Update::Change {
+        table: table as u32,
+        entry,
+        birth: births.as_mut().and_then(|it| it.get(entry)),
+    })
 }
 
 impl BroadcastTable {

@@ -11,7 +11,7 @@ mod made_terms;
 mod store;
 
 pub(crate) use self::{
-    broadcast::{Broadcast, Keys, Purpose, Selection, UPDATES, Update},
+    broadcast::{Broadcast, Keys, Purpose, Selection, Update},
     cardinalities::{Cardinalities, Count},
     degrees::{Degrees, Question},
     hubs::{HUBS, Hub},

@@ -21,7 +21,7 @@ use crate::{
     load::{Loaded, load, number},
     maintain::{Context, Deletion, Retirements, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
-    plan::{Planner, Program},
+    plan::Program,
     state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
 };
 
@@ -63,7 +63,7 @@ pub(crate) struct Worker<'a> {
     store: Store<'a>,
     replicated: Replicated,
     program: Program,
-    planner: Planner<'a>,
+
     degrees: Degrees,
     doubling: Doubling,
     run_ahead: RunAhead,
@@ -101,7 +101,7 @@ impl<'a> Worker<'a> {
         let first_triples = cardinalities.total.all();
         let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
-        let planner = Planner::new(execution, &program);
+
         let mut worker = Self {
             execution,
             host,
@@ -110,7 +110,6 @@ impl<'a> Worker<'a> {
             store,
             replicated,
             program,
-            planner,
             degrees,
             doubling,
             run_ahead,
@@ -249,17 +248,16 @@ impl<'a> Worker<'a> {
         self.replicated.cardinalities.begin_round();
     }
 
-    /// Takes a step of a deletion, or of the upper layer.
+    /// Lends the worker's state to a step that plans or joins.
     fn lend<T>(&mut self, phase: Phase, step: impl FnOnce(&mut Context<'_, 'a>) -> T) -> T {
         self.timed(phase, |it| {
             let &mut Self { host, earlier_work, .. } = it;
-            let Self { store, replicated, program, planner, degrees, exchange, statistics, .. } = it;
+            let Self { store, replicated, program, degrees, exchange, statistics, .. } = it;
             step(&mut Context {
                 host,
                 store,
                 replicated,
                 program,
-                planner,
                 degrees,
                 exchange,
                 statistics,

@@ -1,16 +1,17 @@
 //! The steps of a round that adds triples, and how the rules keep up with them.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::rc::Rc;
 
-use tessera_store::{Id, Span};
+use tessera_store::Span;
 
 use super::{JOIN, UPKEEP, Worker};
 use crate::{
     equality::{self, equivalence},
     execution::Error,
     load::number,
+    maintain::Context,
     operators::{Candidates, Derivations, Input, Inserted, RunAhead, insert, join},
-    plan::{Plan, questions_for},
+    plan::{Plan, Planner},
     state::{Purpose, Replicated},
 };
 
@@ -30,60 +31,31 @@ impl Worker<'_> {
 
     /// What follows from the delta.
     pub(super) fn apply_rules(&mut self) -> Candidates {
-        let (plans, runs_ahead) = self.timed(UPKEEP, Self::plan);
+        let tuning = &self.execution.tuning;
+        let (doubles, runs_ahead) =
+            (self.doubling.is_due(tuning), self.run_ahead.advance(&self.replicated.cardinalities, tuning));
+        self.timed(UPKEEP, |worker| worker.program.update_joins());
+        let plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, it));
         self.timed(JOIN, |worker| worker.join(&plans, runs_ahead))
     }
 
-    /// The plans for the round, with the broadcast tables that they want, and whether to run ahead of them.
-    fn plan(&mut self) -> (Vec<Rc<Plan>>, bool) {
-        let Self { execution, store, exchange, planner, degrees, statistics, .. } = self;
-        let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
-        planner.update(&mut self.program);
-        let tasks = planner.tasks(cardinalities, self.doubling.is_due(&execution.tuning));
-        degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
-        let descriptions =
-            (execution.tuning.describe_plans && exchange.index() == 0).then_some(&mut statistics.plans);
-        let plans = planner.plans(tasks, (cardinalities, degrees), descriptions);
-
-        let runs_ahead = self.run_ahead.advance(cardinalities, &execution.tuning);
-        let mut wanted: BTreeSet<_> = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
-        if runs_ahead && exchange.is_distributed() {
-            wanted.extend(RunAhead::wanted_tables(&plans, cardinalities));
-        }
-        // A rule without its schema looks up each triple's predicate, which makes hubs of the frequent ones.
-        let all =
-            self.program.without_schema().next().into_iter().flat_map(|_| cardinalities.within(Span::FACTS));
-        let frequent = all.filter(|(_, count)| count.all() >= execution.tuning.hub_entries_min as u64);
-        let frequent: Vec<Id> = frequent.map(|(predicate, _)| predicate).collect();
-        statistics.work +=
-            broadcast.fetch(wanted, Purpose::Lookups, &frequent, (store, cardinalities), exchange) as u64;
-        (plans, runs_ahead)
-    }
-
     fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
-        let Self { store, replicated, exchange, shared, .. } = self;
+        let Self {
+            execution,
+            store,
+            replicated: Replicated { cardinalities, broadcast },
+            exchange,
+            shared,
+            ..
+        } = self;
+        let input = Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX };
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         if runs_ahead {
-            let plans_for =
-                |predicate| self.planner.plans_ahead(predicate, &replicated.cardinalities, &self.degrees);
-            self.run_ahead.run(
-                plans_for,
-                (store, replicated),
-                &shared.neighbours,
-                &mut derivations,
-                exchange,
-            );
+            let planner = Planner { execution, cardinalities, degrees: &self.degrees };
+            let plans_for = |predicate| planner.plans_ahead(self.program.settled(), predicate);
+            self.run_ahead.run(plans_for, input, &shared.neighbours, &mut derivations, exchange);
         }
-        let plans: Vec<&Plan> = plans.iter().map(Rc::as_ref).collect();
-        let Replicated { cardinalities, broadcast } = &*replicated;
-        let candidates = join(
-            &plans,
-            Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX },
-            derivations,
-            &mut self.doubling,
-            exchange,
-            &mut self.statistics,
-        );
+        let candidates = join(plans, input, derivations, &mut self.doubling, exchange, &mut self.statistics);
         if runs_ahead {
             shared.neighbours.withdraw(store);
         }
@@ -157,14 +129,28 @@ impl Worker<'_> {
         self.program.weigh_schemas(cardinalities, self.execution.tuning.schema_triples_min);
         let schema = self.program.schema();
         if !schema.is_empty() {
-            self.statistics.work += broadcast.fetch(
-                schema,
-                Purpose::Schema,
-                &[],
-                (&self.store, cardinalities),
-                &mut self.exchange,
-            ) as u64;
+            self.statistics.work +=
+                broadcast.fetch(schema, Purpose::Schema, &self.store, cardinalities, &mut self.exchange);
         }
         self.program.update(broadcast);
     }
+}
+
+/// The plans for a round, which has the broadcast tables that they want afterwards.
+fn plan(doubles: bool, runs_ahead: bool, worker: &mut Context) -> Vec<Rc<Plan>> {
+    let (program, Replicated { cardinalities, broadcast }) = (worker.program, &mut *worker.replicated);
+    // A rule without its schema's table looks up the predicate of every triple. So the frequent predicates are like hubs.
+    if program.without_schema().next().is_some() {
+        let triples_min = worker.store.execution.tuning.hub_entries_min as u64;
+        let frequent = cardinalities.within(Span::FACTS).filter(|(_, count)| count.all() >= triples_min);
+        broadcast.treat_as_hubs(frequent.map(|(predicate, _)| predicate));
+    }
+    let plans = worker.plan_tasks(program.tasks(&worker.replicated.cardinalities, doubles), None);
+    if runs_ahead && worker.exchange.is_distributed() {
+        let Replicated { cardinalities, broadcast } = worker.replicated;
+        let wanted = RunAhead::wanted_tables(&plans, cardinalities);
+        worker.statistics.work +=
+            broadcast.fetch(wanted, Purpose::Lookups, worker.store, cardinalities, worker.exchange);
+    }
+    plans
 }

@@ -1,6 +1,8 @@
-//! The parts of a worker that a deletion and the upper layer use, and a deletion's joins.
+//! Plans joins and runs them, for a round, a deletion and the upper layer alike.
 
 use std::rc::Rc;
+
+use tessera_store::Id;
 
 use super::{allowance::Allowance, triples::Triples};
 use crate::{
@@ -11,18 +13,18 @@ use crate::{
     state::{Broadcast, Degrees, Purpose, Replicated, Store},
 };
 
-/// The closure before a deletion. The worker's own broadcast tables follow the retirements.
-pub(super) struct Earlier<'a> {
+/// The closure as it was after some generation.
+pub(crate) struct Earlier<'a> {
     pub store: Store<'a>,
     pub broadcast: Broadcast,
 }
 
+/// The parts of a worker that it lends to such a step.
 pub(crate) struct Context<'c, 'a> {
     pub host: &'a dyn Host,
     pub store: &'c mut Store<'a>,
     pub replicated: &'c mut Replicated,
     pub program: &'c Program,
-    pub planner: &'c Planner<'a>,
     pub degrees: &'c mut Degrees,
     pub exchange: &'c mut Exchange<'a>,
     pub statistics: &'c mut Statistics,
@@ -38,41 +40,37 @@ impl Context<'_, '_> {
 
     /// False only if no two terms have ever been equal.
     pub(super) fn has_aliases(&self) -> bool {
-        self.replicated.cardinalities.get(tessera_store::Id::ALIAS_OF).all() > 0
+        self.replicated.cardinalities.get(Id::ALIAS_OF).all() > 0
     }
 
-    /// Plans `joins` that start from the `given` triples. Fetches the broadcast tables that they want, of the worker's closure or
-    /// else of an `earlier` one.
+    /// Plans `joins` that start from the `given` triples.
     pub(super) fn plan(
         &mut self,
         joins: &GivenJoins,
         given: &Triples,
         earlier: Option<&mut Earlier>,
     ) -> Vec<Rc<Plan>> {
-        let tasks = joins.tasks(&self.replicated.cardinalities, &given.counts);
-        self.plan_tasks(tasks, earlier.map(|it| (&it.store, &mut it.broadcast)))
+        self.plan_tasks(joins.tasks(&self.replicated.cardinalities, &given.counts), earlier)
     }
 
-    /// The same for any `tasks`.
-    pub fn plan_tasks(
-        &mut self,
-        tasks: Vec<Task>,
-        earlier: Option<(&Store, &mut Broadcast)>,
-    ) -> Vec<Rc<Plan>> {
+    /// Plans `tasks`, and fetches the broadcast tables that the plans want: those of the `earlier` closure, or else the present ones.
+    pub fn plan_tasks(&mut self, tasks: Vec<Task>, earlier: Option<&mut Earlier>) -> Vec<Rc<Plan>> {
         let Self { exchange, degrees, statistics, .. } = self;
         let Replicated { cardinalities, broadcast } = self.replicated;
-        let (store, broadcast) = earlier.unwrap_or((self.store, broadcast));
+        let (store, broadcast) =
+            earlier.map_or((&*self.store, broadcast), |it| (&it.store, &mut it.broadcast));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
+
+        let planner = Planner { execution: store.execution, cardinalities, degrees };
         let describes = store.execution.tuning.describe_plans && exchange.index() == 0;
-        let plans =
-            self.planner.plans(tasks, (cardinalities, degrees), describes.then_some(&mut statistics.plans));
+        let plan = |task| planner.plan(task, describes.then_some(&mut statistics.plans));
+        let plans = Vec::from_iter(tasks.into_iter().map(plan));
         let wanted = plans.iter().flat_map(|plan| plan.wanted.iter().copied()).collect();
-        statistics.work +=
-            broadcast.fetch(wanted, Purpose::Lookups, &[], (store, cardinalities), exchange) as u64;
+        statistics.work += broadcast.fetch(wanted, Purpose::Lookups, store, cardinalities, exchange);
         plans
     }
 
-    /// Carries them out. What they derive waits at the partitions that decide on it, whether it is stored or not.
+    /// Runs `plans` from the `given` triples, and fails if that takes more than the `allowance`.
     pub(super) fn join(
         &mut self,
         plans: &[Rc<Plan>],
@@ -81,15 +79,26 @@ impl Context<'_, '_> {
         allowance: &Allowance,
     ) -> Result<Candidates, Error> {
         let work_max = self.statistics.work.saturating_add(allowance.left_for(given.len(), self));
+        // The filter is new, since a suspect that was spared has to be sent again when it loses another reason.
+        self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max).ok_or(Error::NeedsRebuild)
+    }
+
+    /// Runs `plans`, unless some worker reaches its `work_max`. Every candidate goes straight to the partition that decides on it,
+    /// so it can be looked up there before it is inserted.
+    pub fn run(
+        &mut self,
+        plans: &[Rc<Plan>],
+        given: Option<&Triples>,
+        earlier: Option<&Earlier>,
+        sent: &mut SentFilter,
+        work_max: u64,
+    ) -> Option<Candidates> {
         let Replicated { cardinalities, broadcast } = &*self.replicated;
         let (store, broadcast) = earlier.map_or((&*self.store, broadcast), |it| (&it.store, &it.broadcast));
-        // A suspect that was spared has to be sent again when it loses another reason.
-        let mut sent = SentFilter::default();
-        let mut derivations = Derivations::new(store, &mut sent, self.host, self.exchange);
+        let mut derivations = Derivations::new(store, sent, self.host, self.exchange);
         derivations.withhold_nothing();
-        let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));
-        let input = Input { store, broadcast, cardinalities, given: Some(&given.partitions), work_max };
-        join(&plans, input, derivations, &mut Doubling::default(), self.exchange, self.statistics)
-            .ok_or(Error::NeedsRebuild)
+        let input =
+            Input { store, broadcast, cardinalities, given: given.map(|it| &it.partitions[..]), work_max };
+        join(plans, input, derivations, &mut Doubling::default(), self.exchange, self.statistics)
     }
 }

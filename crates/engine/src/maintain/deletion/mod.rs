@@ -29,10 +29,14 @@ use tessera_store::SortedRun;
 use self::{
     allowance::Allowance,
     cliques::Dissolved,
-    context::Earlier,
     support::{Support, Suspects},
 };
-pub(crate) use self::{context::Context, retirements::Retirements, support::unsupported, triples::Triples};
+pub(crate) use self::{
+    context::{Context, Earlier},
+    retirements::Retirements,
+    support::unsupported,
+    triples::Triples,
+};
 use crate::{execution::Error, operators::Candidates, plan::GivenJoins, state::Broadcast};
 
 /// A deletion that is still retiring triples.

@@ -89,7 +89,7 @@ impl Support {
         }
         let (Replicated { cardinalities, broadcast, .. }, schema) =
             (&mut *worker.replicated, worker.program.whole_schema());
-        broadcast.fetch(schema.clone(), Purpose::Schema, &[], (worker.store, cardinalities), worker.exchange);
+        broadcast.fetch(schema.clone(), Purpose::Schema, worker.store, cardinalities, worker.exchange);
         let changed = mem::take(&mut broadcast.changed);
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
         let joins = self.joins.get_or_insert_with(|| GivenJoins::supporting(worker.program, broadcast));

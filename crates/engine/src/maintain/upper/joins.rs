@@ -6,10 +6,10 @@ use tessera_store::Flags;
 
 use super::State;
 use crate::{
-    maintain::deletion::{Context, Triples},
-    operators::{Candidates, Derivations, Doubling, Input, Portion, SentFilter, join},
+    maintain::deletion::{Context, Earlier, Triples},
+    operators::{Candidates, Portion, SentFilter},
     plan::{Clause, GivenJoins, PairTests, Plan, Start, Task},
-    state::{Broadcast, Replicated, Store},
+    state::Broadcast,
 };
 
 /// So many stay within a core's own cache.
@@ -25,7 +25,7 @@ impl State {
                 &[Start::Nothing],
                 &worker.replicated.cardinalities,
             );
-            run(joins.tasks_for_all(&worker.replicated.cardinalities), None, None, &mut None, worker)
+            run(joins.tasks_for_all(&worker.replicated.cardinalities), None, &mut None, worker)
         };
         for clause in clauses {
             match clause.without_pair_tests() {
@@ -40,7 +40,7 @@ impl State {
 
     pub(super) fn join_delta(&mut self, worker: &mut Context) -> Option<Candidates> {
         let tasks = self.repeated.as_ref()?.tasks_for_delta(&worker.replicated.cardinalities);
-        run(tasks, None, None, &mut self.sent, worker)
+        run(tasks, None, &mut self.sent, worker)
     }
 
     pub(super) fn join_given(
@@ -49,13 +49,7 @@ impl State {
         given: &Triples,
         worker: &mut Context,
     ) -> Option<Candidates> {
-        run(
-            joins.tasks(&worker.replicated.cardinalities, &given.counts),
-            Some(given),
-            None,
-            &mut None,
-            worker,
-        )
+        run(joins.tasks(&worker.replicated.cardinalities, &given.counts), Some(given), &mut None, worker)
     }
 
     /// The same in the closure as it was after `generation`. The candidates retire their triples.
@@ -70,10 +64,16 @@ impl State {
             Some(joins.tasks(&worker.replicated.cardinalities, &given.counts)).filter(|it| !it.is_empty())?;
         let broadcast = self
             .earlier_broadcasts
-            .entry(generation)
-            .or_insert_with(|| Broadcast::new(worker.store.execution));
-        // Any term that this join makes is forgotten with its store.
-        run(tasks, Some(given), Some((&worker.store.as_of(generation), broadcast)), &mut None, worker)
+            .remove(&generation)
+            .unwrap_or_else(|| Broadcast::new(worker.store.execution));
+        // The store is made anew, so that the terms which the last such join made in it are forgotten.
+        let mut earlier = Earlier { store: worker.store.as_of(generation), broadcast };
+        let retiring = |plan: Rc<Plan>| Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(&plan) });
+        let plans = Vec::from_iter(worker.plan_tasks(tasks, Some(&mut earlier)).into_iter().map(retiring));
+        let candidates =
+            worker.run(&plans, Some(given), Some(&earlier), &mut SentFilter::default(), u64::MAX);
+        self.earlier_broadcasts.insert(generation, earlier.broadcast);
+        candidates
     }
 }
 
@@ -110,24 +110,11 @@ fn passing(mut candidates: Candidates, tests: &PairTests, worker: &mut Context) 
 fn run(
     tasks: Vec<Task>,
     given: Option<&Triples>,
-    mut earlier: Option<(&Store, &mut Broadcast)>,
+
     sent: &mut Option<SentFilter>,
     worker: &mut Context,
 ) -> Option<Candidates> {
     (!tasks.is_empty()).then_some(())?;
-    let mut plans =
-        worker.plan_tasks(tasks, earlier.as_mut().map(|(store, broadcast)| (*store, &mut **broadcast)));
-    for plan in plans.iter_mut().filter(|_| earlier.is_some()) {
-        *plan = Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(plan) });
-    }
-    let Replicated { cardinalities, broadcast } = &*worker.replicated;
-    let (store, broadcast) =
-        earlier.map_or((&*worker.store, broadcast), |(store, broadcast)| (store, broadcast));
-    let mut derivations = Derivations::new(store, sent.get_or_insert_default(), worker.host, worker.exchange);
-    // They may be looked up before they are inserted.
-    derivations.withhold_nothing();
-    let given = given.map(|given| &given.partitions[..]);
-    let input = Input { store, broadcast, cardinalities, given, work_max: u64::MAX };
-    let plans = Vec::from_iter(plans.iter().map(Rc::as_ref));
-    join(&plans, input, derivations, &mut Doubling::default(), worker.exchange, worker.statistics)
+    let plans = worker.plan_tasks(tasks, None);
+    worker.run(&plans, given, None, sent.get_or_insert_default(), u64::MAX)
 }

@@ -8,26 +8,31 @@
 //! a worker may drop any match that it cannot finish, and stop at any time. It stops when its credit is spent, which keeps
 //! the work between two checkpoints bounded.
 
-use std::{cell::Cell, collections::VecDeque, rc::Rc, sync::Mutex};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    rc::Rc,
+    sync::Mutex,
+};
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use super::{
+    Input,
     index::JoinIndex,
-    lookup::Site,
+    lookup::{Progress, Site},
     matcher::Matcher,
     sink::{Sink, StepId},
     texts::Texts,
-    values::{Bucket, SetValues},
+    values::SetValues,
 };
 use crate::{
     dataflow::{Address, Exchange},
     execution::Tuning,
     operators::candidates::Derivations,
     plan::{Operator, Plan},
-    state::{Age, Cardinalities, Keys, Replicated, Selection, Store},
+    state::{Age, Cardinalities, Keys, Selection, Store},
 };
 
 /// A round is nearly empty if its delta has no more triples than this.
@@ -60,8 +65,8 @@ impl RunAhead {
 
     /// The tables that would let workers run ahead through other processes' triples: all that `plans` look up, and
     /// that is not growing itself.
-    pub fn wanted_tables(plans: &[Rc<Plan>], cardinalities: &Cardinalities) -> Vec<Selection> {
-        let mut wanted = Vec::new();
+    pub fn wanted_tables(plans: &[Rc<Plan>], cardinalities: &Cardinalities) -> BTreeSet<Selection> {
+        let mut wanted = BTreeSet::new();
         for (plan, step) in plans.iter().flat_map(|plan| plan.steps.iter().map(move |step| (plan, step))) {
             for probe in step.operator.probes() {
                 let is_fixed = probe.given[0] && !step.row.registers.contains(&probe.registers[0]);
@@ -82,12 +87,12 @@ impl RunAhead {
     pub fn run<'p>(
         &mut self,
         plans_for: impl Fn(Id) -> Vec<&'p Plan>,
-        (store, replicated): (&Store, &Replicated),
+        input: Input,
         neighbours: &Neighbours,
         derivations: &mut Derivations,
         exchange: &mut Exchange,
     ) {
-        let shared = || neighbours.0.lock().expect("no worker panicked");
+        let (store, shared) = (input.store, || neighbours.0.lock().expect("no worker panicked"));
         shared().extend(store.stored().map(|partition| (partition.index, partition.clone())));
         exchange.complete(());
         let mut delta = VecDeque::new();
@@ -98,20 +103,9 @@ impl RunAhead {
         if delta.is_empty() {
             return;
         }
-        let (partitions, work, broadcast) = (shared().clone(), &Cell::new(0), &replicated.broadcast);
-        let (bucket, abandoned) = (&Cell::new(Bucket::first_of(1.0)), exchange.abandoned);
-        let site = |index| {
-            partitions.get(&index).map(|partition| Site {
-                partition,
-                given: None,
-                store,
-                broadcast,
-                work,
-                bucket,
-                abandoned,
-            })
-        };
-        let sites: Vec<Option<Site>> = (0..store.layout.partitions).map(site).collect();
+        let (partitions, progress) = (shared().clone(), Progress::new(exchange, 1.0));
+        let site = |index| Some(Site::new(partitions.get(&index)?, None, input, &progress));
+        let sites = Vec::from_iter((0..store.layout.partitions).map(site));
         let credit =
             (CREDIT_MIN + CREDIT_PER_TRIPLE * self.found).min(CREDIT_MAX).min(exchange.budget.sorted_entries);
         let stored = sites

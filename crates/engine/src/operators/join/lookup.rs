@@ -8,10 +8,10 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::{functions::Finder, values::Bucket};
+use super::{Input, functions::Finder, values::Bucket};
 use crate::{
     algorithms::for_each_key,
-    dataflow::{Address, unwind_if},
+    dataflow::{Address, Exchange, unwind_if},
     plan::{Group, Probe, Visit},
     state::{Age, Broadcast, Store},
 };
@@ -22,18 +22,42 @@ pub(super) struct Site<'a> {
     pub given: Option<&'a Partition>,
     pub store: &'a Store<'a>,
     pub broadcast: &'a Broadcast,
+    pub progress: &'a Progress<'a>,
+}
+
+/// What the sites of one join share.
+pub(super) struct Progress<'a> {
     /// Entries read, look-ups made and rows taken up.
-    pub work: &'a Cell<u64>,
-    pub bucket: &'a Cell<Bucket>,
+    pub work: Cell<u64>,
+    pub bucket: Cell<Bucket>,
     /// A join that finds nothing may go on for hours without an exchange, so it looks at this too.
-    pub abandoned: &'a AtomicBool,
+    abandoned: &'a AtomicBool,
+}
+
+impl<'a> Progress<'a> {
+    pub fn new(exchange: &Exchange<'a>, buckets: f64) -> Self {
+        Self {
+            work: Cell::new(0),
+            bucket: Cell::new(Bucket::first_of(buckets)),
+            abandoned: exchange.abandoned,
+        }
+    }
 }
 
 impl<'a> Site<'a> {
+    pub fn new(
+        partition: &'a Partition,
+        given: Option<&'a Partition>,
+        input: Input<'a>,
+        progress: &'a Progress<'a>,
+    ) -> Self {
+        Self { partition, given, store: input.store, broadcast: input.broadcast, progress }
+    }
+
     #[inline]
     pub fn count(&self, work: usize) {
-        self.work.update(|sum| sum + work as u64);
-        unwind_if(self.abandoned);
+        self.progress.work.update(|sum| sum + work as u64);
+        unwind_if(self.progress.abandoned);
     }
 
     pub fn reader(&self, order: Order, age: Age) -> Reader<'a> {

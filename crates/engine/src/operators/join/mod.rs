@@ -32,7 +32,7 @@ mod triggers;
 mod tuples;
 mod values;
 
-use std::{cell::Cell, mem};
+use std::{mem, rc::Rc};
 
 use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Partition};
@@ -46,11 +46,11 @@ pub(crate) use self::{
 use self::{
     costs::Costs,
     index::{IndexRows, JoinIndex},
-    lookup::Site,
+    lookup::{Progress, Site},
     sink::{Sink, StepId},
     texts::Texts,
     triggers::{Accounting, Triggers},
-    values::{Bucket, SetValues},
+    values::SetValues,
 };
 use super::{
     candidates::{Candidates, Derivations},
@@ -84,31 +84,20 @@ pub(crate) struct Input<'a> {
 
 /// Returns the candidates for this worker's partitions, those already in `derivations` included, unless it was given up.
 pub(crate) fn join(
-    plans: &[&Plan],
+    plans: &[Rc<Plan>],
     input: Input,
     derivations: Derivations,
     doubling: &mut Doubling,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Option<Candidates> {
-    let Input { store, broadcast, cardinalities, given, .. } = input;
-    let (work, abandoned) = (&Cell::new(0), exchange.abandoned);
+    let Input { store, cardinalities, given, .. } = input;
     let (main, builders) = (plans.len(), plans.iter().filter_map(|plan| plan.index_builder.as_deref()));
-    let plans = &Vec::from_iter(plans.iter().copied().chain(builders));
-    let bucket = &Cell::new(Bucket::first_of(plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max)));
-    let sites: Vec<Site> = store
-        .stored()
-        .enumerate()
-        .map(|(place, partition)| Site {
-            partition,
-            given: given.map(|all| &all[place]),
-            store,
-            broadcast,
-            work,
-            bucket,
-            abandoned,
-        })
-        .collect();
+    let plans = &Vec::from_iter(plans.iter().map(Rc::as_ref).chain(builders));
+    let progress @ Progress { work, bucket, .. } =
+        &Progress::new(exchange, plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max));
+    let site = |(place, partition)| Site::new(partition, given.map(|all| &all[place]), input, progress);
+    let sites = Vec::from_iter(store.stored().enumerate().map(site));
     let (execution, budget) = (exchange.execution, exchange.budget);
     // A barrier between machines is dear, so there the quota is at least a wave.
     let floor =

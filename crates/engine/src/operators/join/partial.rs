@@ -325,7 +325,7 @@ impl<'a> PartialMatch<'a> {
         sink: &mut impl Sink,
     ) -> bool {
         let (bucket, is_split) =
-            (self.site.bucket.get(), self.plan.buckets > 1.0 && self.plan.carried_set == Some(side));
+            (self.site.progress.bucket.get(), self.plan.buckets > 1.0 && self.plan.carried_set == Some(side));
         let set = self.head.set_to_change(side, sink);
         if is_split {
             set.replace(values.filter(|&value| bucket.has(value)))

@@ -70,10 +70,7 @@ impl<'a> Triggers<'a> {
                 listed
             };
             for predicate in predicates {
-                let may_match = |&&number: &&usize| {
-                    let span = self.trigger(number).probe.kind.span();
-                    (span.start.predicate()..span.end.predicate()).contains(&predicate)
-                };
+                let may_match = |&&number: &&usize| self.trigger(number).probe.kind.ranges_over(predicate);
                 let listed = readers.by_predicate.get(&predicate).into_iter().flatten();
                 let plans = listed.chain(readers.of_any_predicate.iter().filter(may_match)).copied();
                 self.read((predicate, *age), plans, &mut reader, site, sink);

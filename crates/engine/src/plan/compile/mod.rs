@@ -14,6 +14,7 @@ use self::{
 };
 use super::{
     instance::{DeltaRule, Instance, Source, Strategy},
+    joins::Task,
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{
         Bound, Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Step, Take, Trigger,
@@ -26,7 +27,7 @@ use crate::state::Age;
 /// If the table gives a row more predicates than this, it is cheaper to read a key's triples under any predicate.
 const PREDICATES_TRIED_MAX: f64 = 8.0;
 
-pub(super) fn compile(instance: &Instance, delta_rule: &DeltaRule, order: Option<&JoinOrder>) -> Plan {
+pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinOrder>) -> Plan {
     let (template, mut compiler) = (&instance.template, Compiler::new(instance, delta_rule));
     let trigger = order.map(|order| compiler.trigger(order.start));
     let (mut leading_steps, mut collected) = (0, None);

@@ -32,7 +32,7 @@ impl Search<'_> {
         let has_index = operations.any(|it| matches!(it, Operation::SearchIndex(_) | Operation::Seek(..)));
         // An index does not know when its triples were born.
         let is_possible = !has_index && !self.delta_rule.limits_births;
-        let centres = (0..self.instance.template.variables).filter(is_open).filter(|_| is_possible);
+        let centres = (0..self.instance.sources.len()).filter(is_open).filter(|_| is_possible);
         let seeks = self.atoms_left.iter().filter(|_| is_possible).filter_map(|&atom| self.seek(atom));
         centres
             .filter_map(|centre| Some(self.clone().search_index(self.star(centre)?)))

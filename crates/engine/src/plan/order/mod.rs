@@ -21,7 +21,8 @@ use self::search::Search;
 pub(super) use self::stages::{Access, IndexedStar, JoinOrder, Operation, Stage};
 use super::{
     estimate::Estimate,
-    instance::{DeltaRule, Instance},
+    instance::Instance,
+    joins::Task,
     template::{Atom, Shape},
 };
 use crate::{execution::Execution, state::Age};
@@ -36,8 +37,7 @@ const START_ATOMS_MAX: usize = 96;
 
 /// `None` if there is no data atom.
 pub(super) fn choose(
-    instance: &Instance,
-    delta_rule: &DeltaRule,
+    Task { instance, delta_rule }: &Task,
     estimates: &[Estimate],
     execution: &Execution,
 ) -> Option<JoinOrder> {

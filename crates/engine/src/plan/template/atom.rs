@@ -6,7 +6,7 @@ use tessera_rdf::Kind;
 use tessera_rules::ValueTest;
 use tessera_store::{Id, Order, Span};
 
-/// Where a value is kept while a rule is matched: first its variables, then its constants, then the rule's number.
+/// Where a value is kept while a rule is matched: one for each variable and constant, and last the rule's position.
 pub(crate) type Register = usize;
 
 /// What an atom's predicate register holds.
@@ -34,6 +34,11 @@ impl Predicate {
     /// What the atom ranges over while the register has no value.
     pub fn span(self) -> Span {
         if let Self::Argument(relation) = self { Span::helper(relation) } else { Span::FACTS }
+    }
+
+    /// Whether the stored `predicate` is in that span.
+    pub fn ranges_over(self, predicate: Id) -> bool {
+        (self.span().start.predicate()..self.span().end.predicate()).contains(&predicate)
     }
 }
 

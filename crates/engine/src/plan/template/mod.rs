@@ -6,13 +6,15 @@
 //! to try than one.
 
 mod atom;
+mod shape;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use tessera_rdf::Kind;
 use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
-use tessera_store::{Id, Order};
+use tessera_store::Id;
 
 pub(crate) use self::atom::{Atom, Comparison, Condition, Predicate, Register};
+pub(super) use self::shape::Shape;
 use super::{compile::inputs, constants::Constants, steps::Operator};
 
 /// A head with more atoms than this is planned in groups of several.
@@ -22,39 +24,22 @@ const HEAD_PARTS_MAX: usize = 16;
 pub(super) enum Constant {
     /// A position among the [`Constants`].
     Term(usize),
-    Helper(u32),
+    /// A predicate that is no term, or a term that will not be renamed.
+    Id(Id),
 }
 
-/// Rules that have a better algorithm than the plain join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Shape {
-    Plain,
-    /// `x carried y . y along z => x carried z`, with the data atoms in that order. Transitivity is the case
-    /// in which the two are the same.
-    Chain {
-        carried: Register,
-        along: Register,
-    },
-    /// `x predicate y => y predicate x`.
-    Symmetry {
-        predicate: Register,
-    },
-    /// Terms that qualify alike for one key are equal: the body says the same of `first` as of the second term. Linking one
-    /// such term to all the others is enough, where linking all pairs would be quadratic. The data atoms from
-    /// `second_from` on are those about the second term.
-    SharedKey {
-        first: Register,
-        second_from: usize,
-    },
-}
-
+/// One of the rules that share a template.
 #[derive(Clone, Debug)]
+pub(super) struct RuleConstants {
+    /// In the rule set.
+    pub position: usize,
+    /// For each register. A variable has none.
+    pub constants: Vec<Option<Constant>>,
+}
+
+#[derive(Clone, Debug, Default)]
 pub(super) struct Template {
-    pub variables: usize,
-    /// Registers among theirs that hold constants all the same.
-    pub fixed: Vec<Register>,
-    /// Each rule of this template: its position in the rule set, and its constants.
-    pub rules: Vec<(usize, Vec<Constant>)>,
+    pub rules: Vec<RuleConstants>,
     /// How the first rule writes each variable and constant.
     pub labels: Vec<String>,
     pub schema: Vec<Atom>,
@@ -85,9 +70,10 @@ pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Cons
         // Join orders depend on the body's predicates, so those must be the same too.
         let predicates: Vec<_> = template.data.iter().map(|atom| template.constant(atom.predicate)).collect();
         let atoms = (template.data.clone(), template.head.clone());
-        // The number of variables says which of the atoms' registers are constants.
+
+        let variables = Vec::from_iter(template.rules[0].constants.iter().map(Option::is_none));
         let compared = Vec::from_iter(template.comparisons.iter().map(|comparison| comparison.sides));
-        let likeness = (predicates, template.variables, atoms, template.conditions.clone(), compared);
+        let likeness = (predicates, variables, atoms, template.conditions.clone(), compared);
         let position = *alike.entry(likeness).or_insert(templates.len());
         match templates.get_mut(position) {
             Some(first) => {
@@ -132,7 +118,7 @@ impl Template {
             let (constant, label) = match slot {
                 Slot::Constant(text) => (Constant::Term(all_constants.position(text)), text.clone()),
                 Slot::Helper { relation, arguments } if arguments.is_empty() => {
-                    (Constant::Helper(*relation), format!("helper{relation}"))
+                    (Constant::Id(Id::helper(*relation)), format!("helper{relation}"))
                 }
                 Slot::Variable(_) | Slot::Helper { .. } => {
                     let variable = slot.variables()[0];
@@ -183,22 +169,9 @@ impl Template {
             }
         }
         labels.splice(..0, variables.iter().map(|&variable| format!("?{}", rule.variables[variable])));
-        let (variables, rules) = (rule.variables.len(), vec![(number, constants)]);
-        let ((fixed, schema, tail), shape) = (Default::default(), Shape::Plain);
-        Some(Self {
-            variables,
-            fixed,
-            tail,
-            rules,
-            labels,
-            schema,
-            data,
-            conditions,
-            comparisons,
-            columns,
-            head,
-            shape,
-        })
+        let constants = rule.variables.iter().map(|_| None).chain(constants.into_iter().map(Some)).collect();
+        let rules = vec![RuleConstants { position: number, constants }];
+        Some(Self { rules, labels, data, conditions, comparisons, columns, head, ..Self::default() })
     }
 
     /// The register that holds the rule's position in the rule set. It is the last.
@@ -207,33 +180,33 @@ impl Template {
     }
 
     fn constant(&self, register: Register) -> Option<Constant> {
-        Some(self.rules[0].1[register.checked_sub(self.variables)?])
+        *self.rules[0].constants.get(register)?
+    }
+
+    pub fn is_variable(&self, register: Register) -> bool {
+        self.rules[0].constants.get(register) == Some(&None)
     }
 
     /// Whether the table gives `register` its values.
     pub fn is_in_table(&self, register: Register) -> bool {
-        register >= self.variables
-            || self.fixed.contains(&register)
-            || self.schema.iter().any(|atom| atom.registers().contains(&register))
+        !self.is_variable(register) || self.schema.iter().any(|atom| atom.registers().contains(&register))
     }
 
     /// For each rule, the registers with all but the variables filled in.
     pub fn constant_rows(&self, constants: &Constants) -> impl Iterator<Item = Vec<Id>> {
-        self.rules.iter().map(|(number, own)| {
-            let ids = own.iter().map(|&constant| match constant {
-                Constant::Term(position) => constants.id(position),
-                Constant::Helper(relation) => Id::helper(relation),
-            });
-            std::iter::repeat_n(Id::MIN, self.variables)
-                .chain(ids)
-                .chain([Id::from_bits(*number as u64)])
-                .collect()
+        let id = |constant: &Option<Constant>| match *constant {
+            Some(Constant::Term(position)) => constants.id(position),
+            Some(Constant::Id(id)) => id,
+            None => Id::MIN,
+        };
+        self.rules.iter().map(move |rule| {
+            rule.constants.iter().map(id).chain([Id::from_bits(rule.position as u64)]).collect()
         })
     }
 
     /// Whether some term that its rules mention is represented by another.
     pub fn mentions_an_alias(&self, constants: &Constants) -> bool {
-        let mut all = self.rules.iter().flat_map(|(_, own)| own);
+        let mut all = self.rules.iter().flat_map(|rule| &rule.constants).flatten();
         all.any(|constant| matches!(*constant, Constant::Term(position) if constants.is_alias(position)))
     }
 
@@ -261,7 +234,7 @@ impl Template {
     /// They are an atom that binds a predicate variable and all that are connected to it, but for those about the
     /// subjects and objects of that predicate. Only one such group is taken: unrelated ones would multiply.
     fn separate_schema(&mut self) {
-        let is_variable = |register: &Register| *register < self.variables;
+        let is_variable = |register: &Register| self.is_variable(*register);
         let open: Vec<Atom> =
             self.data.iter().chain(&self.head).copied().filter(|it| is_variable(&it.predicate)).collect();
         let is_instance = |register| {
@@ -287,96 +260,5 @@ impl Template {
         self.schema =
             groups.filter(|group| group.len() < self.data.len()).max_by_key(Vec::len).unwrap_or_default();
         self.data.retain(|atom| !self.schema.contains(atom));
-    }
-
-    /// The rule `equates` if all it concludes is that two terms are the same.
-    fn recognise_shape(&mut self, equates: bool) {
-        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        if !self.comparisons.is_empty()
-            || !self.columns.is_empty()
-            || self.data.iter().chain(&self.head).any(is_ternary)
-        {
-            return;
-        }
-        if let &[head] = &self.head[..] {
-            // This puts a chain's atoms in order, and those about the second of two equated terms last.
-            self.data.sort_by_key(|atom| atom.registers().contains(&head.object));
-        }
-        let shape =
-            self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
-        self.shape = shape.unwrap_or(Shape::Plain);
-    }
-
-    /// Whether these are distinct variables that the schema does not constrain.
-    fn are_free(&self, registers: &[Register]) -> bool {
-        let is_free =
-            |(place, register)| !self.is_in_table(register) && !registers[..place].contains(&register);
-        registers.iter().copied().enumerate().all(is_free)
-    }
-
-    /// Whether two atoms have one predicate, which the table gives.
-    fn share_predicate(&self, a: Atom, b: Atom) -> bool {
-        let is_same_constant =
-            self.constant(a.predicate).is_some_and(|it| Some(it) == self.constant(b.predicate));
-        self.is_in_table(a.predicate) && (a.predicate == b.predicate || is_same_constant)
-    }
-
-    fn chain(&self) -> Option<Shape> {
-        let (&[first, second], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
-            return None;
-        };
-        let fits =
-            first.object == second.subject && [head.subject, head.object] == [first.subject, second.object];
-        let is_known = self.share_predicate(first, head) && self.is_in_table(second.predicate);
-        (fits && is_known && self.are_free(&[first.subject, first.object, second.object]))
-            .then_some(Shape::Chain { carried: first.predicate, along: second.predicate })
-    }
-
-    fn symmetry(&self) -> Option<Shape> {
-        let (&[atom], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
-            return None;
-        };
-        let fits = [head.subject, head.object] == [atom.object, atom.subject];
-        (fits && self.share_predicate(atom, head) && self.are_free(&[atom.subject, atom.object]))
-            .then_some(Shape::Symmetry { predicate: atom.predicate })
-    }
-
-    fn shared_key(&self) -> Option<Shape> {
-        let &[Atom { subject: first, object: second, .. }] = &self.head[..] else { return None };
-        // The atoms about a term, with a gap in its place.
-        let about = |term: Register| {
-            let atoms = self.data.iter().filter(|atom| atom.registers().contains(&term));
-            let slot = |register| (register != term).then(|| self.constant(register).ok_or(register));
-            atoms.map(|atom| atom.registers().map(slot)).collect::<HashSet<_>>()
-        };
-        let fits = self.are_free(&[first, second]) && about(first) == about(second);
-        // `x sameAs "text"` merges nothing, so a rule that can derive it needs all its pairs.
-        let merges = self.data.iter().any(|atom| atom.subject == second)
-            || self.conditions.contains(&Condition::Resource(second));
-        let is_harmless = |condition: &Condition| {
-            !matches!(condition, Condition::Kind(..))
-                && condition.registers().iter().all(|it| [first, second].contains(it))
-        };
-        let second_from = self.data.iter().position(|atom| atom.registers().contains(&second))?;
-        (fits && merges && self.conditions.iter().all(is_harmless))
-            .then_some(Shape::SharedKey { first, second_from })
-    }
-
-    /// If the shared key is one end of a single atom: that atom's predicate, and the order that goes by that end.
-    pub fn functional(&self) -> Option<(Register, Order)> {
-        let (Shape::SharedKey { first, .. }, &[atom, _]) = (self.shape, &self.data[..]) else { return None };
-        let (key, order) = if atom.object == first {
-            (atom.subject, Order::BySubject)
-        } else {
-            (atom.object, Order::ByObject)
-        };
-        let fits =
-            [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
-        (fits && self.is_in_table(atom.predicate)).then_some((atom.predicate, order))
-    }
-
-    /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
-    pub fn leading_atoms(&self) -> usize {
-        if let Shape::SharedKey { second_from, .. } = self.shape { second_from } else { self.data.len() }
     }
 }

@@ -9,8 +9,7 @@ use crate::{
     plan::{
         Computation, Evaluation, GivenJoins, Operator,
         instance::{Instance, Strategy},
-        planner::{Planned, Task},
-        template::{Atom, Predicate, Shape, Template},
+        template::{Atom, Constant, Predicate, RuleConstants, Template},
     },
     state::Cardinalities,
 };
@@ -125,7 +124,7 @@ impl Clause {
         given: Option<&Relation>,
         may_repeat: bool,
         cardinalities: &Cardinalities,
-    ) -> Vec<Planned> {
+    ) -> Vec<Rc<Instance>> {
         let is_empty =
             |atom: Atom| self.span(atom).is_none_or(|span| cardinalities.within(span).next().is_none());
         let mut choices = vec![Vec::new()];
@@ -158,20 +157,19 @@ impl Clause {
             scope.constants.iter().map(|it| it.unwrap_or(Id::MIN)).chain([Id::from_bits(scope.rule as u64)]);
         let instance = |atoms: Vec<Atom>| {
             let template = Template {
-                variables: scope.labels.len(),
-                fixed: (0..scope.labels.len()).filter(|&register| !scope.is_variable(register)).collect(),
-                rules: vec![(scope.rule, Vec::new())],
+                rules: vec![RuleConstants {
+                    position: scope.rule,
+                    constants: scope.constants.iter().map(|it| it.map(Constant::Id)).collect(),
+                }],
                 labels: scope.labels.clone(),
-                schema: Vec::new(),
                 data: [&atoms[..], &given, &self.body.columns].concat(),
                 conditions: self.body.conditions.clone(),
                 comparisons: self.body.ranges.clone(),
                 tail: tail.clone(),
-                columns: Vec::new(),
                 head: self.head.iter().map(|head| head.atom).collect(),
-                shape: Shape::Plain,
+                ..Template::default()
             };
-            Planned::new(Instance::new(Rc::new(template), vec![row.clone().collect()], Strategy::Plain))
+            Rc::new(Instance::new(Rc::new(template), vec![row.clone().collect()], Strategy::Plain))
         };
         choices.into_iter().map(instance).collect()
     }
@@ -204,10 +202,9 @@ impl GivenJoins {
             let mut head = clause.head.iter().flat_map(|head| head.atom.registers());
             clause.retracts && head.all(|register| clause.body.computing(register).is_none())
         };
-        Self {
-            limits_births: true,
-            ..Self::of_clauses(clauses.iter().filter(is_given), &[Start::Heads], cardinalities)
-        }
+        let mut joins = Self::of_clauses(clauses.iter().filter(is_given), &[Start::Heads], cardinalities);
+        joins.limits_births = true;
+        joins
     }
 
     /// The joins that find all members of some groups. They are given the triple `key results key` for each.
@@ -226,26 +223,8 @@ impl GivenJoins {
     ) {
         let atoms = clause.body.atoms.len();
         let triggers = if given.is_some() { atoms..atoms + 1 } else { 0..atoms };
-        self.instances.extend(
-            clause.instances(given, may_repeat, cardinalities).into_iter().map(|it| (it, triggers.clone())),
-        );
-    }
-
-    /// In place of those from given triples, the joins over all triples.
-    pub fn tasks_for_all(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        let all = self.instances.iter().map(|(planned, _)| planned);
-        all.filter_map(|planned| Some(Task(planned, planned.instance.delta_rule(None, cardinalities)?)))
-            .collect()
-    }
-
-    /// The same for the delta.
-    pub fn tasks_for_delta(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        let has_delta =
-            |planned: &Planned, atom| planned.instance.counts(atom, cardinalities).any(|it| it.1.delta > 0);
-        let due = self.triggers().filter(|&(planned, atom)| has_delta(planned, atom));
-        due.filter_map(|(planned, atom)| {
-            Some(Task(planned, planned.instance.delta_rule(Some(atom), cardinalities)?))
-        })
-        .collect()
+        for instance in clause.instances(given, may_repeat, cardinalities) {
+            self.insert(instance, triggers.clone());
+        }
     }
 }

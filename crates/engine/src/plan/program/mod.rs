@@ -1,0 +1,265 @@
+//! The rules as they stand in the present round. Does no I/O.
+//!
+//! Each template has a table, which changes when the schema does, and when equality renames a constant. A row of it is *settled*
+//! once it has been joined with all triples, and from then on it is only joined with each delta. A new row is *fresh*, and is
+//! joined with everything once.
+//!
+//! A schema can be too large for a table on every worker. Its atoms are then joined like any others.
+
+mod shapes;
+
+use std::{collections::BTreeSet, mem, rc::Rc};
+
+use tessera_rules::RuleSet;
+
+use self::shapes::Shapes;
+pub(crate) use self::shapes::{Equivalence, Functional};
+use super::{
+    constants::Constants,
+    instance::Instance,
+    joins::{GivenJoins, Task},
+    table::{self, Row, Table},
+    template::{Shape, Template, templates},
+};
+use crate::state::{Broadcast, Cardinalities, Keys, Selection};
+
+/// How many rows a table may have beyond a few for each of its schema's triples.
+const SPARE_ROWS: usize = 1 << 14;
+/// Every worker holds the schema, and reads it again in each execution. So a large one may be at most one in so many triples.
+const TRIPLES_PER_SCHEMA_TRIPLE: u64 = 64;
+/// How many rows may be made in an execution to keep one table up to date.
+const TABLE_WORK_MAX: usize = 1 << 22;
+
+/// How a template's schema atoms are matched.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum SchemaUse {
+    #[default]
+    Table,
+    /// As data, for as long as the schema is a large share of the closure.
+    DataWhileLarge,
+    /// As data for the rest of the execution, since the table did not fit or took too much work.
+    Data,
+}
+
+/// A template, and what the schema and equality have made of it.
+#[derive(Default)]
+struct TemplateState {
+    written: Rc<Template>,
+    /// The same, or else its version without a schema.
+    template: Rc<Template>,
+    schema_use: SchemaUse,
+    table: Table,
+    /// The rows of `table` that are not settled.
+    fresh: Table,
+    /// How many rows have been made for the table so far.
+    work: usize,
+    /// For the settled rows, and for the fresh ones.
+    instances: [Vec<Rc<Instance>>; 2],
+}
+
+/// There may be thousands of templates and of rounds, so the lists of positions spare a round from going through all templates.
+#[derive(Default)]
+pub(crate) struct Program {
+    pub constants: Constants,
+    states: Vec<TemplateState>,
+    /// Positions among `states`.
+    with_schema: Vec<usize>,
+    with_shape: Vec<usize>,
+    with_fresh_rows: BTreeSet<usize>,
+    with_stale_instances: BTreeSet<usize>,
+    shapes: Shapes,
+    /// The instances of all settled rows, and of all fresh ones.
+    joins: [GivenJoins; 2],
+}
+
+impl Program {
+    pub fn new(rules: &RuleSet, partitions: usize) -> Self {
+        let mut program = Self { constants: Constants::new(rules), ..Self::default() };
+        for (position, template) in
+            templates(rules, partitions, &mut program.constants).into_iter().enumerate()
+        {
+            program.with_schema.extend((!template.schema.is_empty()).then_some(position));
+            program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
+            let written = Rc::new(template);
+            program.states.push(TemplateState {
+                template: written.clone(),
+                written,
+                ..TemplateState::default()
+            });
+        }
+        rules.upper.constants().for_each(|text| _ = program.constants.position(text));
+        program
+    }
+
+    /// Treats a schema as data if it has more triples than `floor`, and more than its share of the closure. It becomes a table
+    /// again when it is below half of that.
+    pub fn weigh_schemas(&mut self, cardinalities: &Cardinalities, floor: u64) {
+        let triples_max = floor.max(cardinalities.total.all() / TRIPLES_PER_SCHEMA_TRIPLE);
+        for &position in &self.with_schema {
+            let state = &mut self.states[position];
+            // An atom with a constant object is left out, since only the count for all objects is known.
+            let whole = table::selections(&state.written, &self.constants).filter(|it| it.keys == Keys::All);
+            let triples = whole.map(|it| cardinalities.get(it.predicate).all()).max().unwrap_or(0);
+            match state.schema_use {
+                SchemaUse::Table if triples > triples_max => state.use_schema(SchemaUse::DataWhileLarge),
+                SchemaUse::DataWhileLarge if 2 * triples <= triples_max => state.use_schema(SchemaUse::Table),
+                _ => continue,
+            }
+            self.constants.changed = true;
+        }
+    }
+
+    /// The broadcast tables that [`Program::update`] needs, unless they are the same as last time.
+    pub fn schema(&self) -> BTreeSet<Selection> {
+        if self.constants.changed { self.whole_schema() } else { BTreeSet::new() }
+    }
+
+    /// The broadcast tables that the templates' tables are made of.
+    pub fn whole_schema(&self) -> BTreeSet<Selection> {
+        self.with_schema
+            .iter()
+            .flat_map(|&it| table::selections(&self.states[it].template, &self.constants))
+            .collect()
+    }
+
+    /// Brings the tables up to date.
+    pub fn update(&mut self, broadcast: &mut Broadcast) {
+        let changed = mem::take(&mut broadcast.changed);
+        let has_changed = |&it: &usize| {
+            table::selections(&self.states[it].template, &self.constants).any(|it| changed.contains(&it))
+        };
+        let due: Vec<usize> = match self.constants.changed {
+            true => (0..self.states.len()).collect(),
+            false if changed.is_empty() => return,
+            false => self.with_schema.iter().copied().filter(has_changed).collect(),
+        };
+        self.constants.changed = false;
+        let mut shapes_changed = false;
+        for position in due {
+            if self.states[position].update(&self.constants, broadcast) {
+                self.with_stale_instances.insert(position);
+                self.with_fresh_rows.insert(position);
+                shapes_changed |= self.states[position].written.shape != Shape::Plain;
+            }
+        }
+        self.with_fresh_rows.retain(|&position| !self.states[position].fresh.is_empty());
+        if shapes_changed {
+            self.update_shapes();
+        }
+    }
+
+    /// Has the next [update](Program::update) make every table anew, because the broadcast tables have been replaced.
+    pub fn forget_schema(&mut self) {
+        self.constants.changed = true;
+    }
+
+    /// Marks all rows as settled, except those of the `unsettled` rules.
+    pub fn settle(&mut self, unsettled: &[usize]) {
+        let unsettled = BTreeSet::from_iter(unsettled);
+        self.with_fresh_rows.retain(|&position| {
+            let fresh = &mut self.states[position].fresh;
+            fresh.retain(|row| unsettled.contains(&table::rule_of(row)));
+            self.with_stale_instances.insert(position);
+            !fresh.is_empty()
+        });
+    }
+
+    /// The rules that have fresh rows.
+    pub fn unsettled(&self) -> BTreeSet<usize> {
+        self.with_fresh_rows
+            .iter()
+            .flat_map(|&position| &self.states[position].fresh)
+            .map(|row| table::rule_of(row))
+            .collect()
+    }
+
+    /// The rules whose schema is treated as data.
+    pub fn without_schema(&self) -> impl Iterator<Item = usize> {
+        let states = self.with_schema.iter().map(|&position| &self.states[position]);
+        states
+            .filter(|state| state.schema_use != SchemaUse::Table)
+            .map(|state| state.template.rules[0].position)
+    }
+
+    /// Makes the instances that the tables now call for. The others stay, and so do their plans.
+    pub fn update_joins(&mut self) {
+        if self.with_stale_instances.is_empty() {
+            return;
+        }
+        for position in mem::take(&mut self.with_stale_instances) {
+            let TemplateState { template, table, fresh, .. } = &self.states[position];
+            let rows =
+                [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())];
+            self.states[position].instances = rows.map(|mut rows| {
+                rows.retain(|row| !self.is_closed(template.shape, row));
+                let groups = self.group(template.shape, rows).into_iter();
+                groups
+                    .map(|(rows, strategy)| Rc::new(Instance::new(template.clone(), rows, strategy)))
+                    .collect()
+            });
+        }
+        self.joins = Default::default();
+        for (joins, instances) in self.joins.iter_mut().zip(0..) {
+            for instance in self.states.iter().flat_map(|state| &state.instances[instances]) {
+                joins.insert(instance.clone(), 0..instance.template.leading_atoms());
+            }
+        }
+    }
+
+    /// The joins of settled rows.
+    pub fn settled(&self) -> &GivenJoins {
+        &self.joins[0]
+    }
+
+    /// The joins of the next round. If it is one for `doubling`, transitive rules double their paths.
+    pub fn tasks(&self, cardinalities: &Cardinalities, doubling: bool) -> Vec<Task<'_>> {
+        let [settled, fresh] = &self.joins;
+        let mut tasks = settled.tasks_for_delta(cardinalities);
+        tasks.iter_mut().filter(|_| doubling).for_each(Task::double_if_transitive);
+        tasks.extend(fresh.tasks_for_all(cardinalities));
+        tasks
+    }
+
+    /// Each template, with all its rows. None of them makes tuples.
+    pub(super) fn tables(&self) -> impl Iterator<Item = (Template, Vec<Row>)> {
+        self.states.iter().map(|it| (it.template.without_making_tuples(), it.table.iter().cloned().collect()))
+    }
+}
+
+impl TemplateState {
+    fn use_schema(&mut self, schema_use: SchemaUse) {
+        self.template = match schema_use {
+            SchemaUse::Table => self.written.clone(),
+            SchemaUse::DataWhileLarge | SchemaUse::Data => Rc::new(self.written.without_schema()),
+        };
+        self.schema_use = schema_use;
+        self.table.clear();
+    }
+
+    /// Returns whether the table has changed.
+    fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
+        let rows = Vec::from_iter(self.template.constant_rows(constants));
+        // A chain gets plans for each row.
+        let rows_max =
+            if matches!(self.template.shape, Shape::Chain { .. }) { SPARE_ROWS } else { usize::MAX };
+        let evaluated = (!self.template.schema.is_empty()).then(|| {
+            let table =
+                table::evaluate(&self.template, rows[0].clone(), broadcast, SPARE_ROWS, &mut self.work);
+            table.filter(|table| self.work <= TABLE_WORK_MAX && table.len() <= rows_max)
+        });
+        if evaluated == Some(None) {
+            self.use_schema(SchemaUse::Data);
+        }
+        let table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
+        if table == self.table {
+            return false;
+        }
+        self.fresh = table
+            .iter()
+            .filter(|row| self.fresh.contains(*row) || !self.table.contains(*row))
+            .cloned()
+            .collect();
+        self.table = table;
+        true
+    }
+}

@@ -1,0 +1,146 @@
+//! What the rules of special [shapes](Shape) say about predicates: which are transitive, symmetric or functional.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_store::{Id, Order};
+
+use super::{Program, SchemaUse, TemplateState};
+use crate::plan::{instance::Strategy, table::Row, template::Shape};
+
+/// A predicate under which all the values of one key are equal: a functional one, or by object an inverse functional one.
+pub(crate) struct Functional {
+    pub predicate: Id,
+    pub order: Order,
+    /// The rule that says so.
+    pub rule: usize,
+}
+
+/// A predicate that is symmetric and transitive.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Equivalence {
+    pub predicate: Id,
+    /// The rule that makes it transitive, which is credited with the pairs.
+    pub rule: usize,
+    /// Whether the triples before the delta are closed. If not, they are links too.
+    pub was_closed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Shapes {
+    /// For each predicate, those along which some chain carries it.
+    chains: BTreeMap<Id, BTreeSet<Id>>,
+    /// The predicates that are symmetric and transitive, each with the rule that makes it transitive.
+    symmetric_and_transitive: BTreeMap<Id, usize>,
+    /// Those of them that have all their pairs, and so need no joins.
+    closed: Vec<Id>,
+}
+
+impl Program {
+    fn shaped(&self) -> impl Iterator<Item = &TemplateState> {
+        self.with_shape.iter().map(|&position| &self.states[position])
+    }
+
+    pub(super) fn update_shapes(&mut self) {
+        let (mut chains, mut symmetric, mut transitive) =
+            (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new(), BTreeMap::new());
+        for (template, row) in self.shaped().flat_map(|it| it.table.iter().map(|row| (&it.template, row))) {
+            match template.shape {
+                Shape::Symmetry { predicate } => _ = symmetric.insert(row[predicate]),
+                Shape::Chain { carried, along } => {
+                    chains.entry(row[carried]).or_default().insert(row[along]);
+                    transitive.extend(
+                        (row[carried] == row[along]).then_some((row[carried], template.rules[0].position)),
+                    );
+                }
+                Shape::Plain | Shape::SharedKey { .. } => {}
+            }
+        }
+        // A chain without its table may carry any predicate. So no other chain can be sure that it is the only one.
+        if self
+            .shaped()
+            .any(|it| it.schema_use != SchemaUse::Table && matches!(it.written.shape, Shape::Chain { .. }))
+        {
+            chains.clear();
+        }
+        transitive.retain(|predicate, _| symmetric.contains(predicate) && predicate.is_resource());
+        (self.shapes.chains, self.shapes.symmetric_and_transitive) = (chains, transitive);
+        // How one chain is best run depends on the others.
+        self.with_stale_instances.extend(&self.with_shape);
+    }
+
+    /// The predicates that are both symmetric and transitive, except `sameAs`, whose cliques are stored once.
+    pub fn equivalences(&self) -> Vec<Equivalence> {
+        let equivalence = |(&predicate, &rule): (&Id, &usize)| Equivalence {
+            predicate,
+            rule,
+            was_closed: self.closed().contains(&predicate),
+        };
+        let all = self.shapes.symmetric_and_transitive.iter().map(equivalence);
+        all.filter(|it| Some(it.predicate) != self.constants.same_as()).collect()
+    }
+
+    /// The predicates that a rule makes functional or inverse functional, with no further condition.
+    pub fn functionals(&self) -> Vec<Functional> {
+        let mut functionals = Vec::new();
+        for TemplateState { template, table, .. } in self.shaped() {
+            let Some((predicate, order)) = template.functional() else { continue };
+            let rule = template.rules[0].position;
+            functionals.extend(table.iter().map(|row| Functional { predicate: row[predicate], order, rule }));
+        }
+        functionals
+    }
+
+    /// Whether a chain carries `predicate` along itself.
+    pub fn is_transitive(&self, predicate: Id) -> bool {
+        self.shapes.chains.get(&predicate).is_some_and(|along| along.contains(&predicate))
+    }
+
+    /// The symmetric and transitive predicates that have all their pairs.
+    pub fn closed(&self) -> &[Id] {
+        &self.shapes.closed
+    }
+
+    pub fn set_closed(&mut self, closed: Vec<Id>) {
+        if closed != self.shapes.closed {
+            self.shapes.closed = closed;
+            self.with_stale_instances.extend(&self.with_shape);
+        }
+    }
+
+    /// Whether `row` only says that a closed predicate is symmetric, or transitive.
+    pub(in crate::plan) fn is_closed(&self, shape: Shape, row: &[Id]) -> bool {
+        match shape {
+            Shape::Symmetry { predicate } => self.closed().contains(&row[predicate]),
+            Shape::Chain { carried, along } => {
+                row[carried] == row[along] && self.closed().contains(&row[carried])
+            }
+            Shape::Plain | Shape::SharedKey { .. } => false,
+        }
+    }
+
+    /// Groups the rows that can share their plans. Each row of a chain is by itself, since its strategy depends on its predicates.
+    pub(in crate::plan) fn group(&self, shape: Shape, rows: Vec<Row>) -> Vec<(Vec<Row>, Strategy)> {
+        let Shape::Chain { carried, along } = shape else {
+            return Vec::from_iter((!rows.is_empty()).then_some((rows, Strategy::Plain)));
+        };
+        let strategy = |row: &Row| match self.is_closed(shape, row) {
+            true => Strategy::Plain,
+            false => self.strategy(row[carried], row[along]),
+        };
+        rows.iter().map(|row| (vec![row.clone()], strategy(row))).collect()
+    }
+
+    /// A chain need not be applied to its own output if `along` is transitive. Say it has made `x carried z` of `x carried y`.
+    /// Whatever `z` reaches, `y` reaches too, so the new triple has nothing to add.
+    ///
+    /// One flag marks such output. So no other chain may carry the same predicate, or the flag would not say whose output it is.
+    /// That also holds over time, since a chain's output is deleted when the chain is.
+    fn strategy(&self, carried: Id, along: Id) -> Strategy {
+        let is_only_chain = self.shapes.chains.get(&carried).is_some_and(|others| others.len() == 1);
+        match is_only_chain && self.is_transitive(along) {
+            true if carried == along => Strategy::Transitive,
+            true => Strategy::Linear,
+            false => Strategy::Plain,
+        }
+    }
+}

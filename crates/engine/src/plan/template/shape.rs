@@ -1,0 +1,114 @@
+//! Recognises the rules for which there is a better algorithm than the plain join. It goes by their atoms, and never by names.
+
+use hashbrown::HashSet;
+use tessera_store::Order;
+
+use super::{Atom, Condition, Predicate, Register, Template};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::plan) enum Shape {
+    #[default]
+    Plain,
+    /// `x carried y . y along z => x carried z`, with the data atoms in that order. Transitivity is the case
+    /// in which the two are the same.
+    Chain { carried: Register, along: Register },
+    /// `x predicate y => y predicate x`.
+    Symmetry { predicate: Register },
+    /// Terms that qualify alike for one key are equal: the body says the same of `first` as of the second term. Linking one
+    /// such term to all the others is enough, where linking all pairs would be quadratic. The data atoms from
+    /// `second_from` on are those about the second term.
+    SharedKey { first: Register, second_from: usize },
+}
+
+impl Template {
+    /// The rule `equates` if all it concludes is that two terms are the same.
+    pub(super) fn recognise_shape(&mut self, equates: bool) {
+        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
+        if !self.comparisons.is_empty()
+            || !self.columns.is_empty()
+            || self.data.iter().chain(&self.head).any(is_ternary)
+        {
+            return;
+        }
+        if let &[head] = &self.head[..] {
+            // This puts a chain's atoms in order, and those about the second of two equated terms last.
+            self.data.sort_by_key(|atom| atom.registers().contains(&head.object));
+        }
+        let shape =
+            self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
+        self.shape = shape.unwrap_or(Shape::Plain);
+    }
+
+    /// Whether these are distinct variables that the schema does not constrain.
+    fn are_free(&self, registers: &[Register]) -> bool {
+        let is_free =
+            |(place, register)| !self.is_in_table(register) && !registers[..place].contains(&register);
+        registers.iter().copied().enumerate().all(is_free)
+    }
+
+    /// Whether two atoms have one predicate, which the table gives.
+    fn share_predicate(&self, a: Atom, b: Atom) -> bool {
+        let is_same_constant =
+            self.constant(a.predicate).is_some_and(|it| Some(it) == self.constant(b.predicate));
+        self.is_in_table(a.predicate) && (a.predicate == b.predicate || is_same_constant)
+    }
+
+    fn chain(&self) -> Option<Shape> {
+        let (&[first, second], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
+            return None;
+        };
+        let fits =
+            first.object == second.subject && [head.subject, head.object] == [first.subject, second.object];
+        let is_known = self.share_predicate(first, head) && self.is_in_table(second.predicate);
+        (fits && is_known && self.are_free(&[first.subject, first.object, second.object]))
+            .then_some(Shape::Chain { carried: first.predicate, along: second.predicate })
+    }
+
+    fn symmetry(&self) -> Option<Shape> {
+        let (&[atom], &[head], []) = (&self.data[..], &self.head[..], &self.conditions[..]) else {
+            return None;
+        };
+        let fits = [head.subject, head.object] == [atom.object, atom.subject];
+        (fits && self.share_predicate(atom, head) && self.are_free(&[atom.subject, atom.object]))
+            .then_some(Shape::Symmetry { predicate: atom.predicate })
+    }
+
+    fn shared_key(&self) -> Option<Shape> {
+        let &[Atom { subject: first, object: second, .. }] = &self.head[..] else { return None };
+        // The atoms about a term, with a gap in its place.
+        let about = |term: Register| {
+            let atoms = self.data.iter().filter(|atom| atom.registers().contains(&term));
+            let slot = |register| (register != term).then(|| self.constant(register).ok_or(register));
+            atoms.map(|atom| atom.registers().map(slot)).collect::<HashSet<_>>()
+        };
+        let fits = self.are_free(&[first, second]) && about(first) == about(second);
+        // `x sameAs "text"` merges nothing, so a rule that can derive it needs all its pairs.
+        let merges = self.data.iter().any(|atom| atom.subject == second)
+            || self.conditions.contains(&Condition::Resource(second));
+        let is_harmless = |condition: &Condition| {
+            !matches!(condition, Condition::Kind(..))
+                && condition.registers().iter().all(|it| [first, second].contains(it))
+        };
+        let second_from = self.data.iter().position(|atom| atom.registers().contains(&second))?;
+        (fits && merges && self.conditions.iter().all(is_harmless))
+            .then_some(Shape::SharedKey { first, second_from })
+    }
+
+    /// If the shared key is one end of a single atom: that atom's predicate, and the order that goes by that end.
+    pub fn functional(&self) -> Option<(Register, Order)> {
+        let (Shape::SharedKey { first, .. }, &[atom, _]) = (self.shape, &self.data[..]) else { return None };
+        let (key, order) = if atom.object == first {
+            (atom.subject, Order::BySubject)
+        } else {
+            (atom.object, Order::ByObject)
+        };
+        let fits =
+            [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
+        (fits && self.is_in_table(atom.predicate)).then_some((atom.predicate, order))
+    }
+
+    /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
+    pub fn leading_atoms(&self) -> usize {
+        if let Shape::SharedKey { second_from, .. } = self.shape { second_from } else { self.data.len() }
+    }
+}
