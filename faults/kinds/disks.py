@@ -89,9 +89,6 @@ def expect_refusal(t, node):
 
 def spoil(rng, path, truncate):
     """Returns {path: its bytes now}, or nothing if the node has collected the file since it was listed."""
-    # A node would mend a new segment from its bundle, and then no repair would be tested.
-    for bundle in path.parent.parent.glob("bundles/*.unpacked"):
-        bundle.unlink(missing_ok=True)
     where, bit = rng.random(), 1 << rng.randrange(8)
     with suppress(FileNotFoundError, IndexError), open(path, "r+b") as file:
         offset = int(where * os.fstat(file.fileno()).st_size)

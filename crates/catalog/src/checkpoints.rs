@@ -22,6 +22,8 @@ pub struct Checkpoint {
     pub header: Patch,
     /// The partitions that changed.
     pub changes: Vec<Change>,
+    /// They replace all those of the checkpoint before.
+    pub bundles: Vec<Bundle>,
     /// The statistics of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
     /// What each rule derived in those rounds, duplicates included, and how much of it was new.
@@ -63,6 +65,18 @@ pub struct Change {
     pub holders: Vec<NodeId>,
 }
 
+/// One file with the newest small segments of several partitions, which follow those in the partitions' lists.
+///
+/// A round leaves a segment in every partition, and most are tiny and soon merged away. A file for each would cost more
+/// than the round. Only checkpoints have bundles: at a fixpoint, every segment is a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The file.
+    pub label: Label,
+    /// The partitions that have segments in it. The homes of the first have fsynced it.
+    pub partitions: Vec<u32>,
+}
+
 impl Catalog {
     pub(crate) fn checkpoint(&mut self, id: JobId, checkpoint: &Checkpoint) -> Result<(), Refusal> {
         let attempt = self.open_attempt(id)?;
@@ -86,6 +100,7 @@ impl Catalog {
             )?;
             replaced.push((change.partition as usize, self.change_partition(id, &mut closure, change)?));
         }
+        self.replace_bundles(id, &mut closure, &checkpoint.bundles)?;
         let layout = closure.layout;
         self.run_mut().closure = Some(Arc::new(closure));
         self.run_mut().round = Some(checkpoint.round);
@@ -95,6 +110,29 @@ impl Catalog {
         self.report_mut().add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);
         Ok(())
+    }
+
+    fn replace_bundles(
+        &mut self,
+        attempt: JobId,
+        closure: &mut ClosureFiles,
+        bundles: &[Bundle],
+    ) -> Result<(), Refusal> {
+        require(bundles.is_empty() || !closure.fixpoint, "no bundle at a fixpoint")?;
+        self.drop_bundles(closure);
+        let (layout, placement) = (closure.layout, self.layouts[&closure.layout].clone());
+        for Bundle { label, partitions } in bundles {
+            let are_known = partitions.iter().all(|&it| (it as usize) < placement.homes.len());
+            require(are_known && !partitions.is_empty(), "partitions in a bundle")?;
+            let homes = placement.homes[partitions[0] as usize].clone();
+            self.add_file(attempt, *label, Content::Segment { layout, partition: partitions[0] }, homes)?;
+        }
+        closure.bundles = bundles.to_vec();
+        Ok(())
+    }
+
+    pub(crate) fn drop_bundles(&mut self, closure: &ClosureFiles) {
+        closure.bundles.iter().for_each(|bundle| _ = self.files.remove(&bundle.label.id));
     }
 
     /// Returns the segments that may no longer be in the partition.

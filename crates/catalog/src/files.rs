@@ -46,7 +46,7 @@ pub struct Checksums {
 pub enum Content {
     /// A part of a batch. It may be on any nodes.
     Chunk,
-    /// A segment. It belongs on the homes of its partition.
+    /// A segment, or a [bundle](crate::Bundle) of them. It belongs on the homes of its partition.
     Segment {
         /// The layout of the closures that it is part of.
         layout: LayoutId,

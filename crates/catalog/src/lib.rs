@@ -37,7 +37,7 @@ use tessera_failpoints::planted;
 pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows};
 pub use changesets::Changeset;
-pub use checkpoints::{Change, Checkpoint, Patch};
+pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    Batch, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose, Refusal, Rules,
-    RulesId, RunState, Sequences, planted,
+    Batch, Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose,
+    Refusal, Rules, RulesId, RunState, Sequences, planted,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
@@ -39,6 +39,8 @@ pub struct ClosureFiles {
     pub layout: LayoutId,
     /// The segments of each partition, oldest first.
     pub partitions: Vec<Vec<FileId>>,
+    /// Further segments, which only a checkpoint has.
+    pub bundles: Vec<Bundle>,
     /// What the engine needs beside the segments. Empty before a rebuild's first checkpoint, and then only the
     /// segments' terms and quads count.
     pub header: Arc<[u8]>,
@@ -141,15 +143,17 @@ impl Catalog {
         }
     }
 
-    /// The lists of segments that may not be on their homes.
-    fn irregular_segments<'c>(&self, closure: &'c ClosureFiles) -> impl Iterator<Item = &'c Vec<FileId>> {
-        self.irregular_partitions(closure).into_iter().filter_map(|it| closure.partitions.get(it))
+    /// The files that may not be on their homes.
+    fn irregular_files<'c>(&self, closure: &'c ClosureFiles) -> impl Iterator<Item = &'c FileId> {
+        let lists =
+            self.irregular_partitions(closure).into_iter().filter_map(|it| closure.partitions.get(it));
+        lists.flatten().chain(closure.bundles.iter().map(|bundle| &bundle.label.id))
     }
 
     /// Whether some segment of a closure is on no node that is up.
     pub fn is_unreachable(&self, closure: &ClosureFiles) -> bool {
         let reachable = |id| self.files.get(id).is_some_and(|it| it.holders.iter().any(|n| self.is_up(*n)));
-        !self.irregular_segments(closure).flatten().all(reachable)
+        !self.irregular_files(closure).all(reachable)
     }
 
     /// A partition that is whole on fewer machines than a publication needs.
@@ -284,7 +288,7 @@ impl Catalog {
     /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
     /// To be gone is not enough: a node that was only cut off comes back with its copies.
     fn is_beyond_repair(&self, closure: &ClosureFiles) -> bool {
-        self.irregular_segments(closure).flatten().any(|id| {
+        self.irregular_files(closure).any(|id| {
             let holders = &self.files[id].holders;
             self.is_any_lost(&[*id])
                 && (holders.is_empty() || holders.iter().any(|node| self.nodes[node].draining))
@@ -293,7 +297,7 @@ impl Catalog {
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.
     pub fn is_lost(&self, closure: &ClosureFiles) -> bool {
-        self.irregular_segments(closure).any(|segments| self.is_any_lost(segments))
+        self.irregular_files(closure).any(|id| self.is_any_lost(&[*id]))
     }
 
     /// Whether one of these segments is on no node, or only on nodes that are gone.
@@ -305,6 +309,7 @@ impl Catalog {
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.
     pub(crate) fn drop_closure(&mut self, closure: Option<Arc<ClosureFiles>>) {
         let Some(closure) = closure else { return };
+        self.drop_bundles(&closure);
         for (partition, segments) in closure.partitions.iter().enumerate() {
             self.drop_unused_segments(closure.layout, partition, segments);
         }

@@ -130,7 +130,6 @@ fn verify_fails_on_a_fact_missing_or_extra() {
         publish(&cluster, &[("schema", SCHEMA), ("genes", INSTANCE)]);
         cluster.tessera(&["verify"]);
         cluster.kill(0);
-        cluster.remove_bundles();
         forge_inferred_triples(&cluster, forge);
         cluster.start_all();
         assert_verify_fails(&cluster, &complaint);
@@ -145,7 +144,6 @@ fn verify_fails_on_a_damaged_file_or_a_lost_copy() {
     cluster.start_all();
     cluster.init();
     publish(&cluster, &[("schema", SCHEMA), ("genes", INSTANCE)]);
-    cluster.remove_bundles();
     for path in cluster.files(1) {
         let mut bytes = fs::read(&path).unwrap();
         bytes[0] ^= 1;

@@ -41,7 +41,6 @@ impl Node {
         config.link_bytes_per_second.inspect(|&speed| network.throttle.set_link(speed));
         let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
         store.clear_incoming(Duration::ZERO)?;
-        store.restore_from_bundles()?;
         let (disk, listed) = (store.clone(), store.clone());
         let membership = tessera_consensus::Config {
             dir: config.data.join(data_directory::CATALOG),

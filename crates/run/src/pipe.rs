@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Change, JobId, Label, NodeId, Rules};
+use tessera_catalog::{Change, FileId, JobId, Label, NodeId, Rules};
 use tessera_engine::{Header, Statistics};
 use tessera_node::Config;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -48,13 +48,34 @@ impl AttemptSpec {
     pub fn member(&self) -> NodeId {
         self.members[self.process].0
     }
+
+    /// For the files that one of the process's workers makes, or else its member.
+    pub fn file_names(&self, worker: Option<usize>) -> FileNames {
+        let number = (self.process * (self.workers + 1) + worker.unwrap_or(self.workers)) as u64;
+        let step = (self.members.len() * (self.workers + 1)) as u64;
+        FileNames { next: FileId { job: self.attempt, number }, step }
+    }
+}
+
+/// The workers and members of an attempt take numbers in turn, so no two use the same.
+pub struct FileNames {
+    next: FileId,
+    step: u64,
+}
+
+impl FileNames {
+    pub fn next(&mut self) -> FileId {
+        let id = self.next;
+        self.next.number += self.step;
+        id
+    }
 }
 
 /// The further messages to the process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// The segments that it starts with are on the disk.
-    Begin,
+    /// The files that it starts with are on the disk. These segments follow them.
+    Begin(Vec<Bundled>),
     /// Answers [`Event::ChangesetWanted`]: the changeset and how many chunks are in its share, if there is one.
     Changeset(Option<(tessera_engine::Changeset, usize)>),
     /// Answers [`Event::ChunkWanted`]: a chunk, and its position in the changeset.
@@ -103,11 +124,21 @@ pub struct Written {
     pub changes: Vec<Change>,
     /// Each new segment, with its partition.
     pub new: Vec<(u32, Label)>,
+    /// All of the worker's segments that have no files, each partition's oldest first.
+    pub bundled: Vec<Bundled>,
     pub lines: u64,
     pub statistics: Statistics,
     pub held_seconds: f64,
     pub write_seconds: f64,
     pub peak_memory_bytes: u64,
+}
+
+/// A small segment. A [bundle](tessera_catalog::Bundle) is a list of these.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bundled {
+    pub partition: u32,
+    /// What its file would hold.
+    pub content: Bytes,
 }
 
 /// A message as it goes down the pipe.

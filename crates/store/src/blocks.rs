@@ -42,7 +42,7 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
+    pub fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
         let path = directory.to_owned();
         match disk::watched(|| tempfile::tempfile_in(directory)) {
             Ok(file) => Ok(Arc::new(Self { file, path })),
@@ -61,7 +61,7 @@ impl OpenFile {
         }
     }
 
-    fn failed(&self, source: io::Error) -> Error {
+    pub fn failed(&self, source: io::Error) -> Error {
         Error::Io { path: self.path.clone(), source }
     }
 

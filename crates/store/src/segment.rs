@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
     blocks::{Blocks, OpenFile},
-    guarded,
+    disk, guarded,
     run::births,
 };
 
@@ -119,7 +119,17 @@ impl Segment {
 
     /// The segment in the first `file_bytes` of `file`, which errors call `path`.
     pub fn from_file(file: File, path: &Path, file_bytes: u64) -> Result<Self, Error> {
-        let source = Arc::new(OpenFile { file, path: path.to_owned() });
+        Self::read(&Arc::new(OpenFile { file, path: path.to_owned() }), file_bytes)
+    }
+
+    /// The segment whose file would hold `content`. It is kept in a nameless file in `scratch`.
+    pub fn from_bytes(content: &[u8], scratch: &Path) -> Result<Self, Error> {
+        let source = OpenFile::nameless(scratch)?;
+        disk::watched(|| (&source.file).write_all(content)).map_err(|error| source.failed(error))?;
+        Self::read(&source, content.len() as u64)
+    }
+
+    fn read(source: &Arc<OpenFile>, file_bytes: u64) -> Result<Self, Error> {
         let before =
             |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
 
@@ -136,7 +146,7 @@ impl Segment {
             return Err(source.corrupt("its table of contents fails its checksum"));
         }
         if format != FORMAT {
-            return Err(Error::Format { path: path.to_owned(), found: format });
+            return Err(Error::Format { path: source.path.clone(), found: format });
         }
 
         let mut segment = postcard::from_bytes::<Self>(&contents)

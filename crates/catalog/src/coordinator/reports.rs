@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Change, FileId, NodeId, Patch};
+use crate::{Bundle, Catalog, Change, FileId, NodeId, Patch};
 
 /// One member has finished a round, and all that it made is fsynced on its partitions' homes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Saved {
     pub header: Patch,
     /// Those of the member's partitions that changed.
     pub changes: Vec<Change>,
+    /// The segments of its partitions that have no files of their own.
+    pub bundle: Option<Bundle>,
     /// The lines that the member's partitions add to the canonical form, at a fixpoint.
     pub lines: u64,
 }

@@ -201,6 +201,7 @@ impl AttemptTracker {
             fixpoint: first.fixpoint,
             header: first.header.clone(),
             changes: reports.values().flat_map(|report| report.changes.clone()).collect(),
+            bundles: reports.values().filter_map(|report| report.bundle.clone()).collect(),
             ..Checkpoint::default()
         }))
     }

@@ -7,7 +7,7 @@ use super::leader::{ask, share};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
 use crate::coordinator::{DiskUse, Fault, Saved, Share};
-use crate::{Catalog, Change, FileId, JobId, NodeId, Patch};
+use crate::{Bundle, Catalog, Change, FileId, JobId, NodeId, Patch};
 
 pub const DEPTH: u32 = 3;
 
@@ -24,6 +24,7 @@ pub async fn take_part(world: World) {
                 id: attempt.id,
                 members: attempt.participants.clone(),
                 lists: start.checkpointed().partitions.clone(),
+                bundled: Vec::new(),
                 round: start.next_round(),
                 changesets_taken: 0,
                 files_made: 0,
@@ -41,6 +42,8 @@ struct Members {
     members: Vec<NodeId>,
     start: Catalog,
     lists: Vec<Vec<FileId>>,
+    /// The facts that are in no partition's list of files yet.
+    bundled: Vec<Fact>,
     round: u32,
     changesets_taken: u32,
     files_made: u64,
@@ -58,9 +61,11 @@ impl Members {
     async fn run(&mut self) -> Result<(), Fault> {
         let world = self.world.clone();
         let read = |id| if world.can_read(id) { Ok(()) } else { Err(Fault::Lacks(id.to_string())) };
-        self.lists.iter().flatten().try_for_each(|id| read(*id))?;
-        let facts: BTreeSet<_> =
-            self.lists.iter().flatten().flat_map(|id| world.state().contents[id].clone()).collect();
+        let contents = |id: &FileId| world.state().contents[id].clone();
+        let bundles = Vec::from_iter(self.start.checkpointed().bundles.iter().map(|it| it.label.id));
+        self.lists.iter().flatten().chain(&bundles).try_for_each(|id| read(*id))?;
+        self.bundled = bundles.iter().flat_map(contents).collect();
+        let facts = BTreeSet::from_iter(self.lists.iter().flatten().chain(&bundles).flat_map(contents));
         let rules = self.start.checkpointed().rules.len();
         let pending = facts.iter().filter_map(deeper).filter(|fact| !facts.contains(fact));
         let mut delta: Vec<_> = pending.filter(|_| !planted("resume-without-delta")).collect();
@@ -147,12 +152,16 @@ impl Members {
 
     /// Stores a round's new facts, without waiting for them to be saved. Returns whether this was the fixpoint.
     async fn round(&mut self, new: &[Fact]) -> bool {
-        let mut changed: BTreeSet<_> = new.iter().map(|fact| fact.partition).collect();
+        self.bundled.retain(|fact| !self.forgotten.contains(&fact.batch));
+        self.bundled.extend_from_slice(new);
         let is_first = self.round == 0 && self.start.checkpointed().header.is_empty();
+        let mut changed = BTreeSet::from_iter(self.bundled.iter().map(|fact| fact.partition));
+        changed.retain(|_| new.is_empty() || self.world.one_in(2));
         changed.extend((0..self.lists.len()).filter(|_| is_first || !self.forgotten.is_empty()));
-        let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition, new)));
+        let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition)));
         self.forgotten.clear();
-        for &member in &self.members {
+        for member in self.members.clone() {
+            let (bundle, homes) = self.bundle(member).unzip();
             let saved = Saved {
                 member,
                 round: self.round,
@@ -160,9 +169,10 @@ impl Members {
                 fixpoint: new.is_empty(),
                 header: Patch::between(&[], b"header"),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
+                bundle,
                 lines: 0,
             };
-            self.world.spawn(None, save(self.world.clone(), self.id, saved));
+            self.world.spawn(None, save(self.world.clone(), self.id, saved, homes.unwrap_or_default()));
         }
         self.round += 1;
         give_way().await;
@@ -170,25 +180,44 @@ impl Members {
     }
 
     /// Adds a segment to a partition, merged with some of the last ones.
-    fn write(&mut self, partition: usize, new: &[Fact]) -> Change {
+    fn write(&mut self, partition: usize) -> Change {
         let (world, list) = (&self.world, &mut self.lists[partition]);
         let keep = if self.forgotten.is_empty() { list.len().saturating_sub(world.below(3)) } else { 0 };
         let merged = list.drain(keep..).flat_map(|id| world.state().contents[&id].clone());
         let merged = merged.filter(|fact| !self.forgotten.contains(&fact.batch));
-        let facts = merged.chain(new.iter().filter(|fact| fact.partition == partition).cloned()).collect();
+        let facts = merged.chain(self.bundled.extract_if(.., |fact| fact.partition == partition)).collect();
+        let id = self.make_file(facts);
+        self.lists[partition].push(id);
+        let holders = self.homes(partition).to_vec();
+        Change { partition: partition as u32, keep: keep as u32, segments: vec![label(id)], holders }
+    }
+
+    /// A member's bundle, if it needs one, and the nodes that are to hold it.
+    fn bundle(&mut self, member: NodeId) -> Option<(Bundle, Vec<NodeId>)> {
+        let mut facts = self.bundled.clone();
+        facts.retain(|fact| self.homes(fact.partition)[0] == member);
+        let homes = self.homes(facts.first()?.partition).to_vec();
+        let partitions = facts.iter().map(|fact| fact.partition as u32).collect();
+        Some((Bundle { label: label(self.make_file(facts)), partitions }, homes))
+    }
+
+    fn make_file(&mut self, facts: Vec<Fact>) -> FileId {
         let id = FileId { job: self.id, number: self.files_made };
         self.files_made += 1;
-        world.state().contents.insert(id, facts);
-        list.push(id);
-        let holders = self.start.layouts[&self.start.checkpointed().layout].homes[partition].clone();
-        Change { partition: partition as u32, keep: keep as u32, segments: vec![label(id)], holders }
+        self.world.state().contents.insert(id, facts);
+        id
+    }
+
+    fn homes(&self, partition: usize) -> &[NodeId] {
+        &self.start.layouts[&self.start.checkpointed().layout].homes[partition]
     }
 }
 
-/// Copies one member's segments of a round, and reports that; perhaps more than once.
-async fn save(world: World, attempt: JobId, saved: Saved) {
-    let mut copies =
-        saved.changes.iter().flat_map(|it| it.holders.iter().map(|home| (*home, it.segments[0].id)));
+/// Copies one member's files of a round, and reports that; perhaps more than once.
+async fn save(world: World, attempt: JobId, saved: Saved, bundle_homes: Vec<NodeId>) {
+    let segments = saved.changes.iter().map(|it| (&it.holders, it.segments[0].id));
+    let files = segments.chain(saved.bundle.iter().map(|it| (&bundle_homes, it.label.id)));
+    let mut copies = files.flat_map(|(homes, id)| homes.iter().map(move |home| (*home, id)));
     if let Some((home, _)) = copies.find(|(home, id)| !world.put(*home, *id)) {
         ask(&world, attempt, |tracker, _| tracker.failed(saved.member, Fault::Unreachable(home))).await;
         return;

@@ -110,9 +110,10 @@ pub fn machines_with(state: &State, files: &[FileId]) -> usize {
 fn check_records(state: &State) -> Result<(), Broken> {
     let catalog = &state.catalog;
     let segments = catalog.closures_in_use().flat_map(|closure| closure.partitions.iter().flatten().copied());
+    let bundles = catalog.closures_in_use().flat_map(|closure| &closure.bundles).map(|it| it.label.id);
     let chunks = catalog.batches.values().flat_map(|batch| batch.chunks.iter().map(|chunk| chunk.file));
     let rewritten = catalog.batches.keys().flat_map(|id| catalog.chunks_to_load(id)).map(|chunk| chunk.file);
-    let used: BTreeSet<_> = segments.chain(chunks).chain(rewritten).collect();
+    let used: BTreeSet<_> = segments.chain(bundles).chain(chunks).chain(rewritten).collect();
     ensure(catalog.files.keys().eq(&used), "records", || "the files differ from those in use".into())?;
     catalog.files.iter().try_for_each(|(id, file)| {
         let phantom = file.holders.iter().find(|node| catalog.is_up(**node) && !had(state, **node, *id));

@@ -1,6 +1,7 @@
 //! Failures cost a run some time, and at most three rounds.
 
 use std::fs;
+use std::path::PathBuf;
 
 use tessera_api::{Run, RunState};
 use tessera_testkit::cluster::{Signal, wait_until};
@@ -228,7 +229,6 @@ fn corrupt_files_that_a_run_comes_upon_are_replaced() {
     let mut site = Site::before_a_night(3);
     // Without a scrub, it is the run that finds them.
     site.restart(|_| vec![("TESSERA_SCRUB_EVERY", "1h")]);
-    site.remove_bundles();
     for path in site.files(0) {
         let Ok(mut stored) = fs::read(&path) else { continue };
         let blocks = stored.len() / 2;
@@ -245,7 +245,6 @@ fn corrupt_files_that_a_run_comes_upon_are_replaced() {
 fn readers_of_a_lost_version_are_refused_at_once_and_do_not_keep_it() {
     let mut site = Site::before_a_night(3);
     (0..3).for_each(|node| site.kill(node));
-    site.remove_bundles();
     (0..3).flat_map(|node| site.segments(node)).for_each(|path| fs::remove_file(path).unwrap());
     site.start_all();
     std::thread::scope(|scope| {
@@ -265,7 +264,6 @@ fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
     site.run(false);
     let before = site.export(2);
     (0..3).for_each(|node| site.kill(node));
-    site.remove_bundles();
     (0..3).flat_map(|node| site.segments(node)).for_each(|path| fs::remove_file(path).unwrap());
     site.start_all();
     wait_until("there is a new version", || site.ask("GET", "/versions/latest", &[])["version"] == 3);
@@ -273,29 +271,55 @@ fn a_closure_whose_segments_are_all_destroyed_is_recomputed_unasked() {
     assert!(site.assert_exact(3, 2) == before);
 }
 
-#[test]
-fn a_power_loss_that_tears_the_unsynced_segments_costs_no_checkpoint() {
-    let mut site = Site::before_a_night(1);
-    site.restart(|_| vec![(FAILPOINTS, "checkpoint-after-commit=crash@31")]);
+/// Stops every node just after a night's 31st checkpoint. Returns the run.
+fn stop_in_the_middle(site: &mut Site) -> u64 {
+    site.restart(|_| vec![(FAILPOINTS, "checkpoint-after-commit=stop@31")]);
     let run = site.start_run(false);
-    await_failpoint(&site);
-    site.wait_for_exit(0);
-    let bundles = Vec::from_iter(site.bundles(0).into_iter().map(|path| fs::read(path).unwrap()));
-    let mut torn = 0;
-    for path in site.files(0) {
-        let stored = fs::read(&path).unwrap();
-        // The end of the content, before the file's own trailer, has the segment's checksum.
-        let end = &stored[stored.len() - 40..stored.len() - 16];
-        if bundles.iter().any(|bundle| bundle.windows(end.len()).any(|bytes| bytes == end)) {
-            fs::write(path, &stored[..stored.len() / 2]).unwrap();
-            torn += 1;
-        }
+    await_failpoint(site);
+    site.running().into_iter().for_each(|node| site.kill(node));
+    run
+}
+
+/// A node's files that hold several segments.
+fn bundles(site: &Site, node: usize) -> Vec<PathBuf> {
+    let segments = |stored: Vec<u8>| stored.windows(4).filter(|bytes| bytes == b"TSEG").count();
+    let mut files = site.files(node);
+    files.retain(|path| fs::read(path).map_or(0, segments) > 1);
+    assert!(!files.is_empty(), "the last checkpoint's segments are small");
+    files
+}
+
+fn tear(path: PathBuf) {
+    let stored = fs::read(&path).unwrap();
+    fs::write(path, &stored[..stored.len() / 2]).unwrap();
+}
+
+#[test]
+fn a_power_loss_that_tears_the_unsynced_files_costs_no_checkpoint() {
+    let mut site = Site::before_a_night(1);
+    let run = stop_in_the_middle(&mut site);
+    bundles(&site, 0);
+    for folder in ["staging", "incoming"] {
+        fs::read_dir(site.data(0).join(folder)).unwrap().for_each(|file| tear(file.unwrap().path()));
     }
-    assert!(torn > 0, "the last checkpoint's segments are small");
     site.start_all();
     let report = site.await_publication(run);
     assert!(!report.rebuild && report.attempts.last().unwrap().from_round >= 28, "{:?}", report.attempts);
     site.assert_exact(2, 2);
+}
+
+#[test]
+fn torn_bundles_cost_the_checkpoint_only_if_no_copy_is_left() {
+    for torn_nodes in [1, 3] {
+        let mut site = Site::before_a_night(3);
+        let run = stop_in_the_middle(&mut site);
+        (0..torn_nodes).flat_map(|node| bundles(&site, node)).for_each(tear);
+        site.start_all();
+        let report = site.await_publication(run);
+        let went_on = !report.rebuild && report.attempts.last().unwrap().from_round >= 28;
+        assert_eq!(went_on, torn_nodes == 1, "{:?}", report.attempts);
+        site.assert_exact(2, 2);
+    }
 }
 
 /// Five nodes make two rows of two with one left over, and four a square.

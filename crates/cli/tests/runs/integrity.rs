@@ -76,7 +76,6 @@ fn publish_own_triples(site: &Site, cluster: &str) {
 /// Restarts node 0 with a `folder` of the stopped node 0 of the `earlier` cluster.
 fn restart_with(site: &mut Site, earlier: &Site, folder: &str) {
     site.kill(0);
-    site.remove_bundles();
     fs::remove_dir_all(site.data(0).join(folder)).unwrap();
     fs::rename(earlier.data(0).join(folder), site.data(0).join(folder)).unwrap();
     site.start_all();
@@ -137,7 +136,6 @@ fn a_run_is_not_misled_by_segments_that_have_swapped_names() {
     site.save_night(0);
     site.run(false);
     site.save_night(1);
-    site.remove_bundles();
     // A merge may have removed one meanwhile.
     for pair in site.segments(0).chunks_exact(2) {
         _ = renameat_with(CWD, &pair[0], CWD, &pair[1], RenameFlags::EXCHANGE);
@@ -155,7 +153,6 @@ fn segments_with_no_good_copy_show_in_the_status_and_are_recomputed_unasked() {
         earlier.kill(node);
         site.kill(node);
     }
-    site.remove_bundles();
     // Both nodes hold every segment, so each gets the other cluster's in their place.
     for (node, path) in (0..2).flat_map(|node| earlier.segments(node).into_iter().map(move |it| (node, it))) {
         fs::copy(&path, site.data(node).join("files").join(path.file_name().unwrap())).unwrap();

@@ -265,8 +265,11 @@ fn a_purge_waits_for_copies_can_be_cancelled_and_keeps_later_batches_in_order() 
 fn a_purge_ends_only_when_no_erased_segment_is_open() {
     let mut site = Site::start(1);
     site.restart(|_| vec![("TESSERA_FAILPOINTS", "merge-before-sync=sleep:5000@1")]);
-    site.save_night(0);
-    site.run(false);
+    // The segments of the last two nights are of a size, and so are merged.
+    for night in 0..3 {
+        site.save_night(night);
+        site.run(false);
+    }
     wait_until("a merge has segments open", || site.log(0).contains("failpoint"));
     site.tessera(&["withdraw", "night-0"]);
     site.await_publication(site.start_purge());

@@ -31,7 +31,10 @@ fn segments_do_not_pile_up() {
 #[test]
 fn a_crash_in_a_merge_changes_no_version() {
     for moment in ["merge-before-copies", "merge-before-commit", "merge-after-commit"] {
+        // The segments of two nights are of a size, and so are merged.
         let mut site = Site::before_a_night(3);
+        site.run(false);
+        site.save_night(2);
         site.kill(2);
         site.start_node(2, &[("TESSERA_FAILPOINTS", &format!("{moment}=crash"))]);
         wait_until("it is up, or has crashed", || {
@@ -39,8 +42,7 @@ fn a_crash_in_a_merge_changes_no_version() {
         });
         site.run(false);
         site.wait_for_exit(2);
-        site.assert_exact(1, 1);
-        site.assert_exact(2, 2);
+        (1..=3).for_each(|version| _ = site.assert_exact(version, version as usize));
     }
 }
 

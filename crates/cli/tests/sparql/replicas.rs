@@ -54,7 +54,6 @@ fn a_corrupt_copy_is_passed_over_and_never_shortens_an_answer() {
     cluster.start_all();
     cluster.init();
     publish(&cluster, "numbers", &numbers());
-    cluster.remove_bundles();
     corrupt(&cluster, 0);
     assert_whole(&cluster, 0);
 

@@ -80,7 +80,6 @@ fn a_disk_with_every_file_damaged_spoils_neither_a_run_nor_an_answer() {
     cluster.tessera(&["run"]);
     save(&cluster, 5000, 6000);
     await_tidy(&cluster);
-    cluster.remove_bundles();
     let mut damaged = Vec::new();
     for (number, path) in cluster.files(1).into_iter().enumerate() {
         let mut stored = fs::read(&path).unwrap();

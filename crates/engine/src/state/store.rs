@@ -334,6 +334,22 @@ impl<'a> Store<'a> {
         }
     }
 
+    /// Makes one of each partition's newest small segments, since after a fixpoint each would cost a file. One with terms
+    /// has its file already.
+    pub fn merge_small_segments(&mut self) {
+        for place in 0..self.partitions.len() {
+            let owned = &self.partitions[place];
+            let (older, _) = self.split(&owned.stored);
+            let made = older.iter().skip(owned.inherited);
+            let is_small =
+                |it: &&Arc<Segment>| it.bytes() <= SPILLED_BYTES_MIN && it.dictionary.sequences().is_empty();
+            let small = made.rev().take_while(is_small).count();
+            if small > 1 {
+                self.merge(place, older.len() - small..older.len());
+            }
+        }
+    }
+
     fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
         let parts = &self.partitions[place].stored.segments[range.clone()];
         self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();

@@ -299,8 +299,9 @@ impl<'a> Worker<'a> {
 
     /// Hands the host a checkpoint.
     fn end_round(&mut self, changed: bool) -> Result<(), Error> {
-        self.timed(UPKEEP, |worker| worker.store.merge_segments());
         let (header, round) = (self.header(changed), self.round);
+        let merge = if header.fixpoint { Store::merge_small_segments } else { Store::merge_segments };
+        self.timed(UPKEEP, |worker| merge(&mut worker.store));
         let (traffic, elapsed) = (mem::take(&mut self.exchange.traffic), self.started.elapsed());
         let statistics = Statistics {
             work: self.statistics.work + self.statistics.derived,

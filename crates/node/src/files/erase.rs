@@ -50,7 +50,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     // As if a disk that was away had nothing to erase.
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
         let files = node.files.on_disk(move |store| {
-            store.settle_present_bundles()?;
+            store.wait_for_writes();
             collect(store, &catalog, holder.node, &GarbageSince::new(), Duration::MAX)
         });
         files.await?;

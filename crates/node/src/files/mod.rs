@@ -4,7 +4,6 @@
 //! Invariant: a file's [`Label`](tessera_catalog::Label) is computed once, from the memory that made it. A copy is
 //! checked against that label before it counts, and again whenever it is opened.
 
-mod bundle;
 mod collect;
 mod erase;
 mod error;

@@ -2,10 +2,9 @@
 //!
 //! A file is written elsewhere, checked against its label, synced, renamed into `files/`, and that folder is synced. So a
 //! name in `files/` stands for a whole file, and a finished write survives a power loss.
-//! Small files that come together share their sync: see [`bundle`](super::bundle).
 //! Any number of processes may open the directory at once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
@@ -23,7 +22,6 @@ use super::FileError;
 use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
-pub(super) const BUNDLES: &str = "bundles";
 /// Transfers under way.
 const INCOMING: &str = "incoming";
 /// What jobs on this node have written, but not handed over yet.
@@ -32,9 +30,6 @@ const STAGING: &str = "staging";
 const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
 pub const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
-
-/// A larger file goes into no bundle: it takes longer to write twice than to sync.
-pub(super) const BUNDLED_BYTES_MAX: u64 = 128 << 10;
 
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
@@ -50,25 +45,23 @@ type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
 pub struct FileStore {
     root: PathBuf,
     reserve_bytes: u64,
-    /// The bundles from before this node started whose files have yet to be written again.
-    pub(super) unrestored: Arc<Mutex<Vec<PathBuf>>>,
     /// Says which files have been purged.
     catalog: Arc<OnceLock<watch::Receiver<Arc<Catalog>>>>,
     /// Each write holds it from asking about that until it is done.
-    pub(super) writes: Arc<RwLock<()>>,
+    writes: Arc<RwLock<()>>,
     pub(super) in_use: Arc<InUse>,
 }
 
 impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
     pub fn open(root: &Path, reserve_bytes: Option<u64>) -> io::Result<Self> {
-        for folder in [FILES, BUNDLES, INCOMING, STAGING, DAMAGED] {
+        for folder in [FILES, INCOMING, STAGING, DAMAGED] {
             fs::create_dir_all(root.join(folder))?;
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (unrestored, catalog, writes, in_use) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, unrestored, catalog, writes, in_use })
+        let (catalog, writes, in_use) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.
@@ -101,32 +94,17 @@ impl FileStore {
 
     /// Checks staged files and makes them durable. Several at once cost little more waiting than one.
     pub fn adopt(&self, labels: &[Label]) -> Result<(), FileError> {
+        if labels.is_empty() {
+            return Ok(());
+        }
         let _writing = self.begin_writing(labels.iter().map(|label| label.id))?;
         self.check_room(0)?;
-        let is_small = |label: &&Label| labels.len() > 1 && label.bytes <= BUNDLED_BYTES_MAX;
-        let (small, large): (Vec<Label>, Vec<Label>) = labels.iter().partition(is_small);
-        let read = |label: Label| Ok(Part::whole(label, fs::read(self.path(STAGING, label.id))?.into()));
-        let small = small.into_iter().map(read).collect::<io::Result<Vec<_>>>()?;
-        let install = |label: Label, sync: Syncing| {
+        let install = |&label: &Label| {
             let path = self.path(STAGING, label.id);
-            self.install(&path, &File::options().read(true).write(true).open(&path)?, label, sync)
+            self.install(&path, &File::options().read(true).write(true).open(&path)?, label)
         };
-        self.bundle(&small, |part| install(part.label, leave_unsynced))
-            .and_then(|()| side_by_side(&large, |&label| install(label, sync_file)))
-            .map_err(FileError::blaming_the_disk)?;
-        if !large.is_empty() {
-            self.sync_names()?;
-        }
-        Ok(())
-    }
-
-    /// The checked contents of those of the staged files that are small enough for a bundle.
-    pub fn read_small_staged(&self, labels: &[Label]) -> Result<HashMap<FileId, Bytes>, FileError> {
-        let read = |label: &Label| match fs::read(self.path(STAGING, label.id))? {
-            content if label_of(label.id, &content) == *label => Ok((label.id, content.into())),
-            _ => Err(FileError::Corrupt(label.id).blaming_the_disk()),
-        };
-        labels.iter().filter(|label| label.bytes <= BUNDLED_BYTES_MAX).map(read).collect()
+        side_by_side(labels, install).map_err(FileError::blaming_the_disk)?;
+        Ok(self.sync_names()?)
     }
 
     /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.
@@ -222,7 +200,7 @@ impl FileStore {
     }
 
     /// What has lain unchanged in `folder` for `age`, or was written before the clock was set back by that much.
-    pub(super) fn older_than(&self, folder: &str, age: Duration) -> io::Result<Vec<PathBuf>> {
+    fn older_than(&self, folder: &str, age: Duration) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for entry in fs::read_dir(self.folder(folder))? {
             let entry = entry?;
@@ -246,16 +224,11 @@ impl FileStore {
     pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
         let _writing = self.begin_writing(parts.iter().map(|part| part.label.id))?;
         let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
-        let is_small =
-            |part: &Part| parts.len() > 1 && part.offset == 0 && part.label.bytes <= BUNDLED_BYTES_MAX;
-        let (small, large): (Vec<_>, Vec<_>) = parts.iter().cloned().partition(is_small);
-        let written = self.check_room(rest_bytes).and_then(|()| {
-            self.bundle(&small, |part| self.write_part(part, leave_unsynced))?;
-            side_by_side(&large, |part| self.write_part(part, sync_file))
-        });
+        let written =
+            self.check_room(rest_bytes).and_then(|()| side_by_side(parts, |it| self.write_part(it)));
         if written.is_err() {
             parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
-        } else if large.iter().any(Part::is_last) {
+        } else if parts.iter().any(Part::is_last) {
             self.sync_names()?;
         }
         written
@@ -266,34 +239,29 @@ impl FileStore {
         disk::sync_folder(&self.folder(FILES))
     }
 
-    /// Syncs whatever is in `files/`. A file that the disk cannot write is discarded.
-    pub(super) fn sync_every_file(&self) -> Result<(), FileError> {
-        side_by_side(&Vec::from_iter(self.list()?), |&id| {
-            let synced = disk::watched(|| File::open(self.path(FILES, id))).and_then(|file| sync_file(&file));
-            match synced.map_err(|error| self.unreadable(id, error)) {
-                Err(FileError::Missing(_) | FileError::Corrupt(_)) => Ok(()),
-                outcome => outcome,
-            }
-        })
+    /// Returns once the writes under way are done.
+    pub(super) fn wait_for_writes(&self) {
+        drop(self.writes.write());
     }
 
-    pub(super) fn write_part(&self, part: &Part, sync: Syncing) -> Result<(), FileError> {
+    fn write_part(&self, part: &Part) -> Result<(), FileError> {
         let (path, label) = (self.incoming_path(part), part.label);
         let file = File::options().read(true).write(true).create(part.offset == 0).open(&path)?;
         file.write_all_at(&part.bytes, part.offset)?;
         if !part.is_last() {
             return Ok(());
         }
-        self.install(&path, &file, label, sync)
+        self.install(&path, &file, label)
     }
 
-    fn install(&self, path: &Path, file: &File, label: Label, sync: Syncing) -> Result<(), FileError> {
+    fn install(&self, path: &Path, file: &File, label: Label) -> Result<(), FileError> {
         file.set_len(label.bytes)?;
         if !has_content(file, label)? {
             return Err(FileError::Corrupt(label.id));
         }
         write_trailer(file, label, self.cluster().unwrap_or(0))?;
-        sync(file)?;
+        tessera_failpoints::failpoint("file-before-sync");
+        disk::sync(file)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }
 
@@ -369,24 +337,12 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
         || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
-type Syncing = fn(&File) -> io::Result<()>;
-
-pub(super) fn sync_file(file: &File) -> io::Result<()> {
-    tessera_failpoints::failpoint("file-before-sync");
-    disk::sync(file)
-}
-
-/// For a file that is in a bundle.
-pub(super) fn leave_unsynced(_: &File) -> io::Result<()> {
-    Ok(())
-}
-
 pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-pub(super) fn side_by_side<T: Sync>(
+fn side_by_side<T: Sync>(
     items: &[T],
     work: impl Fn(&T) -> Result<(), FileError> + Sync,
 ) -> Result<(), FileError> {

@@ -1,9 +1,8 @@
 //! Stores and transfers, between two directories over real sockets.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -155,97 +154,12 @@ fn a_segment_opens_only_if_it_is_the_one_on_record_even_under_the_right_trailer(
 fn a_file_that_is_damaged_in_staging_is_not_adopted() {
     let directory = TempDir::new().unwrap();
     let store = FileStore::open(directory.path(), Some(0)).unwrap();
-    // Alone, in a bundle, and too large for one.
     for files in [vec![file(1000)], vec![file(1000), file(10)], vec![file(1 << 20), file(10)]] {
         for damage in damages() {
             let labels = stage(&store, &files);
             edit(&store.path("staging", labels[0].id), damage);
             assert!(matches!(store.adopt(&labels), Err(FileError::Io(_))) && !store.has(labels[0].id));
         }
-    }
-}
-
-#[tokio::test]
-async fn a_bundle_of_another_cluster_replaces_no_sound_file() {
-    let ((a, _a), ours) = (node(0).await, file(1000));
-    a.store.adopt(&stage(&a.store, &[namesake(&ours), file(10)])).unwrap();
-    a.put(&a.address, ours.0, ours.1).await.unwrap();
-    a.store.restore_from_bundles().unwrap();
-    a.store.settle_bundles(Duration::ZERO).unwrap();
-    a.store.verify(ours.0).unwrap();
-}
-
-#[tokio::test]
-async fn small_files_that_were_not_synced_yet_are_written_again_after_a_power_loss() {
-    let ((a, at_a), (b, at_b)) = (node(0).await, node(0).await);
-    let files = [10, 2000, 30_000].map(file);
-    let (labels, ids) = (stage(&a.store, &files), files.each_ref().map(|(label, _)| label.id));
-    a.store.adopt(&labels).unwrap();
-    a.copy(&b.address, labels.clone()).await.unwrap();
-    for (node, directory) in [(&a, &at_a), (&b, &at_b)] {
-        fs::remove_file(directory.path().join(format!("files/{}", ids[0]))).unwrap();
-        fs::write(directory.path().join(format!("files/{}", ids[1])), "torn").unwrap();
-        fs::write(directory.path().join("bundles/cut-short"), [200; 3]).unwrap();
-        node.store.restore_from_bundles().unwrap();
-        assert!(files.iter().all(|(label, content)| node.store.read(*label).unwrap() == content));
-        node.store.settle_bundles(Duration::ZERO).unwrap();
-        assert_eq!(fs::read_dir(directory.path().join("bundles")).unwrap().count(), 0);
-    }
-
-    // A bundle whose writer may not have finished is left alone.
-    a.copy(&b.address, labels.clone()).await.unwrap();
-    fs::write(at_b.path().join("bundles/being-written"), []).unwrap();
-    // So is one that cannot be read, and a file that is still torn is mended before its bundle goes.
-    fs::create_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
-    fs::write(at_b.path().join(format!("files/{}", ids[1])), "torn").unwrap();
-    b.store.settle_bundles(Duration::ZERO).unwrap();
-    assert!(b.store.read(labels[1]).unwrap() == files[1].1);
-    fs::remove_dir(at_b.path().join("bundles/unreadable.unpacked")).unwrap();
-    let left = fs::read_dir(at_b.path().join("bundles")).unwrap().map(|entry| entry.unwrap().file_name());
-    assert_eq!(Vec::from_iter(left), ["being-written"]);
-}
-
-/// A store with two files in one bundle, and the path of that bundle.
-fn bundled(directory: &Path) -> (FileStore, [(Label, Bytes); 2], PathBuf) {
-    let (store, files) = (FileStore::open(directory, Some(0)).unwrap(), [10, 2000].map(file));
-    store.adopt(&stage(&store, &files)).unwrap();
-    (store, files, fs::read_dir(directory.join("bundles")).unwrap().next().unwrap().unwrap().path())
-}
-
-#[test]
-fn a_bundle_is_kept_until_its_files_could_be_restored() {
-    let directory = TempDir::new().unwrap();
-    let (store, [(label, content), _], bundle) = bundled(directory.path());
-    store.remove(label.id).unwrap();
-    // Nothing can be written without this folder.
-    fs::remove_dir(store.folder("incoming")).unwrap();
-    store.restore_from_bundles().unwrap();
-    store.settle_bundles(Duration::ZERO).unwrap();
-    assert!(bundle.exists());
-
-    fs::create_dir(store.folder("incoming")).unwrap();
-    store.settle_bundles(Duration::ZERO).unwrap();
-    assert!(store.read(label).unwrap() == content && !bundle.exists());
-}
-
-#[test]
-fn a_damaged_bundle_is_kept_until_every_file_that_it_may_have_held_is_synced() {
-    let damages: [fn(&mut Vec<u8>); 3] =
-        [|bundle| bundle.truncate(500), |bundle| bundle[0] = 1, |bundle| bundle[500] ^= 1];
-    for damage in damages {
-        let directory = TempDir::new().unwrap();
-        let (store, [_, (Label { id, .. }, _)], bundle) = bundled(directory.path());
-        edit(&bundle, damage);
-        // A sync shows only by failing, as that of a device does.
-        let (path, aside) = (store.path("files", id), directory.path().join("aside"));
-        fs::rename(&path, &aside).unwrap();
-        std::os::unix::fs::symlink("/dev/null", &path).unwrap();
-        store.settle_bundles(Duration::ZERO).unwrap();
-        assert!(bundle.exists());
-
-        fs::rename(&aside, &path).unwrap();
-        store.settle_bundles(Duration::ZERO).unwrap();
-        assert!(!bundle.exists());
     }
 }
 

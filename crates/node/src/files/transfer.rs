@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
 use tessera_peer::Call;
 
-use super::store::BUNDLED_BYTES_MAX;
 use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
 
@@ -68,15 +67,6 @@ impl Files {
             let end = whole.label.bytes.min(offset + PART_BYTES_MAX);
             let bytes = whole.bytes.slice(offset as usize..end as usize);
             self.write(address, vec![Part { offset, bytes, ..whole }]).await?;
-        }
-        Ok(())
-    }
-
-    /// The same for files that are small enough for a bundle, which share a call.
-    pub async fn put_small(&self, address: &str, files: Vec<(Label, Bytes)>) -> Result<(), FileError> {
-        for files in files.chunks((PART_BYTES_MAX / BUNDLED_BYTES_MAX) as usize) {
-            let parts = files.iter().map(|(label, content)| Part::whole(*label, content.clone()));
-            self.write(address, parts.collect()).await.map_err(FileError::blaming_the_disk)?;
         }
         Ok(())
     }

@@ -20,7 +20,8 @@ use super::growth::Meter;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
 use crate::calls::{Fault, fault_of_files};
-use crate::pipe::{AttemptSpec, Event};
+use crate::file_error;
+use crate::pipe::{AttemptSpec, Bundled, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
 const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
@@ -50,7 +51,8 @@ struct Worker {
 impl ClusterHost {
     /// Opens the segments to start with, and starts a writer for each worker.
     pub fn new(spec: &AttemptSpec, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
-        let start = open_segments(spec, store).map_err(|error| fault_of_files(spec.member(), &error))?;
+        let bundled = parent.wait_to_begin();
+        let start = open_segments(spec, bundled, store).map_err(|it| fault_of_files(spec.member(), &it))?;
         let worker = |worker| {
             let writer = Writer::new(spec, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })
@@ -83,17 +85,30 @@ impl ClusterHost {
 }
 
 /// Each partition's segments. Their tables of contents take long enough to read that all cores should.
-fn open_segments(spec: &AttemptSpec, store: &FileStore) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
+fn open_segments(
+    spec: &AttemptSpec,
+    bundled: Vec<Bundled>,
+    store: &FileStore,
+) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
     let room = CacheRoom::new(spec.cache_bytes());
     let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_in(&room));
     let open = |labels: &[Label]| labels.iter().map(cached).collect();
-    std::thread::scope(|scope| {
+    let mut partitions: Vec<Vec<_>> = std::thread::scope(|scope| {
         let threads =
             spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
         let threads: Vec<_> = threads.collect();
         let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
-        threads.into_iter().map(|thread| thread.map_or(Ok(Vec::new()), join)).collect()
-    })
+        threads
+            .into_iter()
+            .map(|thread| thread.map_or(Ok(Vec::new()), join))
+            .collect::<Result<_, FileError>>()
+    })?;
+    for Bundled { partition, content } in bundled {
+        let segment =
+            Segment::from_bytes(&content, &spec.config.data).map_err(|it| file_error(store, &it))?;
+        partitions[partition as usize].push(Arc::new(segment));
+    }
+    Ok(partitions)
 }
 
 impl Host for ClusterHost {

@@ -73,7 +73,6 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
         let told = |fault: &Fault| parent.tell(&Event::Failed(fault.clone()));
         let network = &network;
         let sockets = scope.spawn(move || sockets::connect(spec, network, parent).inspect_err(told));
-        parent.wait_to_begin();
         let host = ClusterHost::new(spec, parent, &store).inspect_err(told);
         (sockets.join().expect("connecting does not panic"), host)
     });

@@ -13,7 +13,7 @@ use tessera_store::disk;
 
 use crate::calls::Fault;
 use crate::pipe;
-use crate::pipe::{AttemptSpec, Event, Order};
+use crate::pipe::{AttemptSpec, Bundled, Event, Order};
 
 /// The node, as any thread may talk to it.
 #[derive(Clone)]
@@ -30,7 +30,7 @@ struct Shared {
 /// What the node has said so far.
 #[derive(Default)]
 struct ReceivedOrders {
-    begin: bool,
+    begin: Option<Vec<Bundled>>,
     changesets: VecDeque<Option<(Changeset, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
     next_turn: Option<usize>,
@@ -71,9 +71,9 @@ impl Parent {
         }
     }
 
-    /// Waits until the segments to start with are on the disk.
-    pub fn wait_to_begin(&self) {
-        self.wait(|heard| heard.begin.then_some(()));
+    /// Waits until the files to start with are on the disk, and returns the segments that follow them.
+    pub fn wait_to_begin(&self) -> Vec<Bundled> {
+        self.wait(|heard| heard.begin.take())
     }
 
     /// A changeset and how many of its chunks this process has to load, if there is one.
@@ -120,7 +120,7 @@ impl Parent {
         while let Ok(order) = pipe::read(&mut io::stdin()) {
             let mut heard = self.0.heard.lock();
             match order {
-                Order::Begin => heard.begin = true,
+                Order::Begin(bundled) => heard.begin = Some(bundled),
                 Order::Changeset(chunks) => heard.changesets.push_back(chunks),
                 Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),
                 Order::Turn(bytes) => heard.next_turn = Some(bytes),

@@ -1,6 +1,7 @@
 //! Writes one worker's new segments while that worker goes on to the next round.
 //!
-//! A segment is written once, however many checkpoints it is part of.
+//! A segment gets a file once, however many checkpoints it is part of. The newest small ones wait for that until they have
+//! been merged, or until a fixpoint. Meanwhile they go into each round's [bundle](tessera_catalog::Bundle).
 
 use std::collections::HashMap;
 use std::sync::mpsc::Sender;
@@ -8,7 +9,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::Instant;
 
-use tessera_catalog::{Change, FileId, Label, NodeId, Patch};
+use tessera_catalog::{Change, Label, NodeId, Patch};
 use tessera_engine::RoundEnd;
 use tessera_node::files::{FileError, FileStore};
 use tessera_rdf::Kind;
@@ -16,8 +17,11 @@ use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
 use super::parent::Parent;
 use crate::calls::{RoundState, fault_of_files};
-use crate::pipe::{AttemptSpec, Event, Written};
+use crate::pipe::{AttemptSpec, Bundled, Event, FileNames, Written};
 use crate::{file_error, stage};
+
+/// A larger segment gets a file at once, since it would be written again with every bundle.
+const BUNDLED_BYTES_MAX: u64 = 16 << 10;
 
 /// A worker's state after a round, on its way to the disk.
 pub struct Unwritten {
@@ -30,9 +34,7 @@ pub struct Writer {
     member: NodeId,
     worker: usize,
     store: FileStore,
-    /// Workers number their files in turn, so no two of an attempt use the same number.
-    next_file: FileId,
-    all_workers: u64,
+    file_names: FileNames,
     /// The header of the round before, if that was in this attempt.
     header: Vec<u8>,
     /// Each of the worker's partitions as of the round before.
@@ -67,8 +69,7 @@ impl Writer {
             member: spec.member(),
             worker,
             store,
-            next_file: FileId { job: spec.attempt, number: owner as u64 },
-            all_workers: (spec.members.len() * spec.workers) as u64,
+            file_names: spec.file_names(Some(worker)),
             header: Vec::new(),
             partitions: owned.map(|partition| (partition, filed(partition))).collect(),
         }
@@ -98,9 +99,17 @@ impl Writer {
             "a round ends in all of a worker's partitions"
         );
         let started = Instant::now();
-        let (mut changes, mut new) = (Vec::new(), Vec::new());
-        for partition in &end.partitions {
-            changes.extend(self.write_partition(partition, &mut new)?);
+        let (mut changes, mut new, mut bundled) = (Vec::new(), Vec::new(), Vec::new());
+        for Partition { index, segments, .. } in &end.partitions {
+            let waits = |segment| !end.header.fixpoint && self.may_wait(*index, segment);
+            let waiting = segments.iter().rev().take_while(|segment| waits(segment)).count();
+            let (filed, waiting) = segments.split_at(segments.len() - waiting);
+            changes.extend(self.write_partition(*index, filed, &mut new)?);
+            for segment in waiting {
+                let mut content = Vec::new();
+                segment.write_to(&mut content)?;
+                bundled.push(Bundled { partition: *index as u32, content: content.into() });
+            }
         }
         let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
         let header = postcard::to_stdvec(&end.header).expect("a vector takes any header");
@@ -113,6 +122,7 @@ impl Writer {
             state: RoundState { header: patch, fixpoint: end.header.fixpoint, changesets_taken },
             changes,
             new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
+            bundled,
             statistics: end.statistics,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
@@ -120,37 +130,43 @@ impl Writer {
         })
     }
 
+    /// Terms always get a file, in which the coordinator can look them up to explain a run that has got out of hand.
+    fn may_wait(&self, partition: usize, segment: &Arc<Segment>) -> bool {
+        let has_file = self.partitions[&partition].iter().any(|file| file.is(segment));
+        !has_file && segment.bytes() <= BUNDLED_BYTES_MAX && segment.dictionary.sequences().is_empty()
+    }
+
     fn write_partition(
         &mut self,
-        partition: &Partition,
+        partition: usize,
+        segments: &[Arc<Segment>],
         new: &mut Vec<(u32, WrittenSegment)>,
     ) -> Result<Option<Change>, FileError> {
-        let mut files = self.partitions.remove(&partition.index).expect("a partition of this worker");
-        let keep = files.iter().zip(&partition.segments).take_while(|(file, it)| file.is(it)).count();
+        let mut files = self.partitions.remove(&partition).expect("a partition of this worker");
+        let keep = files.iter().zip(segments).take_while(|(file, it)| file.is(it)).count();
         let replaced = files.split_off(keep);
-        for segment in &partition.segments[keep..] {
+        for segment in &segments[keep..] {
             files.push(match replaced.iter().find(|file| file.is(segment)) {
                 Some(moved) => moved.clone(),
                 None => {
                     let file = self.write_segment(segment)?;
-                    new.push((partition.index as u32, file.clone()));
+                    new.push((partition as u32, file.clone()));
                     file
                 }
             });
         }
         let change = (keep < files.len() || !replaced.is_empty()).then(|| Change {
-            partition: partition.index as u32,
+            partition: partition as u32,
             keep: keep as u32,
             segments: files[keep..].iter().map(|file| file.label).collect(),
             holders: Vec::new(),
         });
-        self.partitions.insert(partition.index, files);
+        self.partitions.insert(partition, files);
         Ok(change)
     }
 
     fn write_segment(&mut self, segment: &Arc<Segment>) -> Result<WrittenSegment, FileError> {
-        let id = self.next_file;
-        self.next_file.number += self.all_workers;
+        let id = self.file_names.next();
         Ok(WrittenSegment { segment: Arc::downgrade(segment), label: stage(&self.store, id, segment)? })
     }
 }

@@ -138,7 +138,7 @@ impl Member {
             self.fetch_segments(),
             self.supply_chunks(changesets_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
-            self.save_rounds(spec.workers, unsaved),
+            self.save_rounds(&spec, unsaved),
             self.follow_checkpoints(),
             self.watch_links(),
             self.keep_reporting_growth(),

@@ -5,29 +5,47 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt, stream};
-use tessera_catalog::{Catalog, FileId, Label, NodeId};
+use tessera_catalog::{Bundle, Catalog, FileId, Label, NodeId};
 use tessera_failpoints::{failpoint, is_armed};
-use tessera_node::files::{FileError, FileStore};
+use tessera_node::files::{FileError, label_of};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Member;
 use crate::calls::{Costs, Fault, RoundState, Saved, SavedRound, fault_of_files};
-use crate::pipe::{Order, Written};
+use crate::pipe::{AttemptSpec, Order, Written};
 
 /// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
 const SYNC_BYTES_PER_SECOND_MIN: u64 = 5_000_000;
 
+/// What one home is to sync of a round.
+#[derive(Default)]
+struct Unsynced {
+    segments: Vec<Label>,
+    bundle: Option<(Label, Bytes)>,
+}
+
+/// The bundle for a round and its content, unless every segment has a file.
+fn bundle_of(parts: &[Written], name: FileId) -> Option<(Bundle, Bytes)> {
+    let segments = Vec::from_iter(parts.iter().flat_map(|part| &part.bundled));
+    let mut partitions = Vec::from_iter(segments.iter().map(|segment| segment.partition));
+    partitions.dedup();
+    let content = Bytes::from(postcard::to_stdvec(&segments).expect("a vector takes any segments"));
+    (!segments.is_empty()).then(|| (Bundle { label: label_of(name, &content), partitions }, content))
+}
+
 impl Member {
-    /// Saves each round that all `workers` have written. The rounds that lack a checkpoint are few, and
+    /// Saves each round that all workers have written. The rounds that lack a checkpoint are few, and
     /// are saved side by side.
     pub(super) async fn save_rounds(
         &self,
-        workers: usize,
+        spec: &AttemptSpec,
         mut written: UnboundedReceiver<Written>,
     ) -> Result<(), Fault> {
+        let (workers, mut file_names) = (spec.workers, spec.file_names(None));
         let mut rounds = BTreeMap::<u32, Vec<Written>>::new();
         let whole_rounds = stream::poll_fn(|context| written.poll_recv(context).map(|part| part.map(Ok)));
         let whole_rounds = whole_rounds.try_filter_map(|part| {
@@ -35,12 +53,13 @@ impl Member {
             rounds.entry(round).or_default().push(part);
             std::future::ready(Ok(if rounds[&round].len() == workers { rounds.remove(&round) } else { None }))
         });
-        whole_rounds.try_for_each_concurrent(None, |parts| self.save_round(parts)).await
+        whole_rounds.try_for_each_concurrent(None, |parts| self.save_round(parts, file_names.next())).await
     }
 
-    async fn save_round(&self, mut parts: Vec<Written>) -> Result<(), Fault> {
+    async fn save_round(&self, mut parts: Vec<Written>, bundle_name: FileId) -> Result<(), Fault> {
         parts.sort_by_key(|part| part.worker);
-        let copies = self.make_durable(&parts).await?;
+        let bundle = bundle_of(&parts, bundle_name);
+        let copies = self.make_durable(&parts, bundle.as_ref()).await?;
         failpoint("checkpoint-after-copies");
 
         let (round, state) = (parts[0].round, parts[0].state.clone());
@@ -53,70 +72,71 @@ impl Member {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
         let RoundState { header, fixpoint, changesets_taken } = state;
-        let saved = Saved { member: self.id, round, changesets_taken, fixpoint, header, changes, lines };
+        let bundle = bundle.map(|(bundle, _)| bundle);
+        let saved =
+            Saved { member: self.id, round, changesets_taken, fixpoint, header, changes, bundle, lines };
         self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
         Ok(())
     }
 
-    /// Has every home sync the new segments, and returns how long each took. Small ones are sent while this node syncs
-    /// its own, since short rounds go no faster than their checkpoints.
-    async fn make_durable(&self, parts: &[Written]) -> Result<Vec<(NodeId, f64)>, Fault> {
-        let (started, new) = (Instant::now(), parts.iter().flat_map(|part| &part.new));
-        let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
-        let labels = Vec::from_iter(new.clone().map(|(_, label)| *label));
-        if labels.is_empty() {
-            failpoint("checkpoint-before-copies");
-            return Ok(vec![(self.id, write_seconds)]);
+    /// Has every home sync the new segments and the bundle, and returns how long each took. A bundle is sent while this
+    /// node syncs its own copy, since short rounds go no faster than their checkpoints.
+    async fn make_durable(
+        &self,
+        parts: &[Written],
+        bundle: Option<&(Bundle, Bytes)>,
+    ) -> Result<Vec<(NodeId, f64)>, Fault> {
+        let homes = |partition: u32| self.placement.homes[partition as usize].iter().copied();
+        let mut by_home = BTreeMap::from([(self.id, Unsynced::default())]);
+        for &(partition, label) in parts.iter().flat_map(|part| &part.new) {
+            homes(partition).for_each(|home| by_home.entry(home).or_default().segments.push(label));
         }
-        let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
-        for &(partition, label) in new {
-            for backup in &self.placement.homes[partition as usize][1..] {
-                by_backup.entry(*backup).or_default().push(label);
+        if let Some((Bundle { label, partitions }, content)) = bundle {
+            for home in homes(partitions[0]) {
+                by_home.entry(home).or_default().bundle = Some((*label, content.clone()));
             }
         }
-        let small = &self.on_own_disk(labels.clone(), FileStore::read_small_staged).await?;
+        let (files, own) = (&self.node.files, by_home.remove(&self.id).unwrap_or_default());
+        let put = async |home, bundle: Option<(Label, Bytes)>| match bundle {
+            Some((label, content)) => files.put(self.address(home), label, content).await,
+            None => Ok(()),
+        };
         let adopted = async {
-            self.on_own_disk(labels, FileStore::adopt).await?;
+            let (started, bytes) = (Instant::now(), own.segments.iter().map(|label| label.bytes).sum());
+            let adopt = files.on_disk(move |store| store.adopt(&own.segments));
+            self.on_own_disk(bytes, try_join(adopt, put(self.id, own.bundle))).await?;
             failpoint("checkpoint-before-copies");
+            let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
             Ok((self.id, write_seconds + started.elapsed().as_secs_f64()))
         };
-        let (adopted, files) = (&adopted.shared(), &self.node.files);
-        let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
-            let contents = labels.iter().map(|label| Some((*label, small.get(&label.id)?.clone())));
-            let (address, contents) = (self.address(backup), contents.collect::<Option<Vec<_>>>());
-            if contents.is_none() || is_armed("checkpoint-before-copies") {
+        let adopted = &adopted.shared();
+        let copy = async |(backup, Unsynced { segments, bundle }): (NodeId, Unsynced)| {
+            if !segments.is_empty() || is_armed("checkpoint-before-copies") {
                 adopted.clone().await?;
             }
             let started = Instant::now();
-            let copied = match contents {
-                Some(contents) => files.put_small(address, contents).await,
-                None => files.copy(address, labels).await,
-            };
+            let copied = try_join(files.copy(self.address(backup), segments), put(backup, bundle)).await;
             copied.map_err(|error| fault_of_files(backup, &error))?;
             Ok((backup, started.elapsed().as_secs_f64()))
         };
-        let (own, mut homes) =
-            tokio::try_join!(adopted.clone(), try_join_all(by_backup.into_iter().map(copy)))?;
+        let (own, mut homes) = try_join(adopted.clone(), try_join_all(by_home.into_iter().map(copy))).await?;
         homes.push(own);
         Ok(homes)
     }
 
     /// Nobody else would notice a disk that hangs here. It is waited for only if the run needs this node.
-    async fn on_own_disk<T: Send + 'static>(
+    async fn on_own_disk<T>(
         &self,
-        labels: Vec<Label>,
-        work: fn(&FileStore, &[Label]) -> Result<T, FileError>,
+        bytes: u64,
+        work: impl Future<Output = Result<T, FileError>>,
     ) -> Result<T, Fault> {
-        let bytes: u64 = labels.iter().map(|label| label.bytes).sum();
         let hangs = async {
             tokio::time::sleep(SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN)).await;
             let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
             self.catalog.machines(others) >= self.catalog.copies.segment
         };
         tokio::select! {
-            done = self.node.files.on_disk(move |store| work(store, &labels)) => {
-                done.map_err(|error| fault_of_files(self.id, &error))
-            }
+            done = work => done.map_err(|error| fault_of_files(self.id, &error)),
             true = hangs => Err(Fault::Disk(self.id, "it hangs".into())),
         }
     }

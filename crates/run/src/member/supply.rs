@@ -1,5 +1,6 @@
 //! Brings a member's process what it needs: the segments to start from, the chunks of each changeset, and turns to send.
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
 use tessera_engine::Changeset;
@@ -8,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Member, spec};
 use crate::calls::{Fault, NextShare, Share, fault_of_files};
-use crate::pipe::Order;
+use crate::pipe::{Bundled, Order};
 
 /// How many chunks are read or fetched before a worker asks for them.
 const CHUNKS_AHEAD: usize = 4;
@@ -20,8 +21,22 @@ impl Member {
     /// fetches those that it backs up, which only publication has to wait for.
     pub(super) async fn fetch_segments(&self) -> Result<(), Fault> {
         self.fetch_partitions(|position| position == 0).await?;
-        self.order(Order::Begin);
+        self.order(Order::Begin(self.read_bundles().await?));
         self.fetch_partitions(|position| position > 0).await
+    }
+
+    /// The segments that the checkpoint has in bundles, of the partitions that this node works on.
+    async fn read_bundles(&self) -> Result<Vec<Bundled>, Fault> {
+        let is_own = |partition: &u32| self.placement.homes[*partition as usize][0] == self.id;
+        let bundles = spec::start(&self.catalog).bundles.iter().filter(|it| it.partitions.iter().any(is_own));
+        let contents = try_join_all(bundles.map(|bundle| self.node.read_file(bundle.label.id))).await;
+        let mut own = Vec::new();
+        for content in contents.map_err(|error| Fault::Lacks(error.to_string()))? {
+            let all: Vec<Bundled> =
+                postcard::from_bytes(&content).map_err(|it| Fault::Stopped(it.to_string()))?;
+            own.extend(all.into_iter().filter(|segment| is_own(&segment.partition)));
+        }
+        Ok(own)
     }
 
     /// `wanted` is asked about this node's position among a partition's homes.

@@ -188,19 +188,6 @@ impl Cluster {
         entries.map(|entry| entry.path()).collect()
     }
 
-    /// The bundles on a node's disk, which hold its newest small segments a second time.
-    pub fn bundles(&self, node: usize) -> Vec<PathBuf> {
-        let entries = fs::read_dir(self.data(node).join("bundles")).into_iter().flatten().flatten();
-        entries.map(|entry| entry.path()).collect()
-    }
-
-    /// Removes every node's bundles, so that they cannot undo the damage that a test does to segments.
-    pub fn remove_bundles(&self) {
-        (0..self.processes.len())
-            .flat_map(|node| self.bundles(node))
-            .for_each(|path| _ = fs::remove_file(path));
-    }
-
     /// All that a node has logged.
     pub fn log(&self, node: usize) -> String {
         fs::read_to_string(self.log_path(node)).unwrap_or_default()
