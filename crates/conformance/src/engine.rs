@@ -73,7 +73,7 @@ impl Setting {
         Self { workers, processes: 1, placement: 0, tuning: Tuning::default() }
     }
 
-    /// Limits so low that a few dozen triples take the paths that otherwise need millions.
+    /// Limits so low that a few dozen triples take the paths that otherwise need millions. It never gives way to a rebuild.
     pub fn cramped(workers: usize, rng: &mut Rng) -> Self {
         let usual = Tuning::default();
         let tuning = Tuning {
@@ -87,6 +87,7 @@ impl Setting {
             rounds_before_doubling: rng.u64(..4),
             round_cost_triples: [0, usual.round_cost_triples][rng.usize(..2)],
             hub_subject_entries_min: [1, 1, 2, 3, 8, usual.hub_subject_entries_min][rng.usize(..6)],
+            deletion_work_max: f64::INFINITY,
             ..usual
         };
         let placement = rng.u64(..);

@@ -69,8 +69,7 @@ fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
         let mut changesets = vec![history.changeset()];
         let setting = loop {
-            let mut setting = cramped(case, workers(&mut rng), &mut rng);
-            setting.tuning.deletion_work_max = f64::INFINITY;
+            let setting = cramped(case, workers(&mut rng), &mut rng);
             let mut checkpoints = setting.run_changesets(&rules, &closure, &changesets)?;
             let last = checkpoints.len() - 1;
             let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };

@@ -192,3 +192,14 @@ fn a_deletion_whose_searches_are_dear_gives_way() {
         delete_among(&[RuleFile { name: "ways.n3".into(), text }], &String::from_iter(ways), statements);
     assert!(outcome.gave_way || outcome.share_of_build < 1.0, "{:?}", outcome.statistics);
 }
+
+/// One triple lets 1,500 people see 1,500 others.
+#[test]
+fn the_upper_layer_gives_way_before_it_retires_most_of_its_facts() {
+    let text =
+        "PREFIX : <x:> RULE { ?a :sees ?b } WHERE { ?a :in ?room . ?room :faces ?other . ?b :in ?other }";
+    let people = (0..3000).map(|it| (format!(":p{it} :in :room{}", it % 2), false));
+    let statements = people.chain([(":room0 :faces :room1".to_owned(), true)]);
+    let outcome = delete_among(&[RuleFile { name: "rooms.srl".into(), text: text.into() }], "", statements);
+    assert!(outcome.gave_way && outcome.share_of_build < 0.05, "{}", outcome.share_of_build);
+}

@@ -90,7 +90,9 @@ impl PyClosure {
             let source = Source::open(&files, BadLines::Refuse)?.without_patches()?;
             let source = source.after_files(this.files_read).in_graph(graph.as_deref())?;
             this.note(&files);
-            let tuning = Tuning { compress_terms: false, ..Tuning::default() };
+            // Nobody is there to start a rebuild.
+            let tuning =
+                Tuning { compress_terms: false, deletion_work_max: f64::INFINITY, ..Tuning::default() };
             let input = || Ok(if stop.load(Relaxed) { None } else { source.next_chunk()? });
             let workers = this.workers();
             match this.stored.extend_until(stop, &this.rules, workers, tuning, input, |_, _, _| {}) {

@@ -43,8 +43,8 @@ pub struct Tuning {
     pub schema_triples_min: u64,
     /// What an index for one join costs however small it is, in look-ups.
     pub index_cost: f64,
-    /// A deletion gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
-    /// about twice as long for the same work.
+    /// Retiring triples gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
+    /// up to three times as long for the same work.
     pub deletion_work_max: f64,
     /// A group with fewer members than this is aggregated afresh when it changes, and stores nothing but its result.
     pub tallied_members_min: u64,
@@ -74,7 +74,7 @@ impl Default for Tuning {
             plain_matches_max: 4.0,
             schema_triples_min: 1 << 14,
             index_cost: 10_000.0,
-            deletion_work_max: 0.2,
+            deletion_work_max: 0.125,
             tallied_members_min: 32,
             few_groups_max: 64,
             describe_plans: false,

@@ -5,6 +5,6 @@ mod deletion;
 mod upper;
 
 pub(crate) use self::{
-    deletion::{Context, Deletion, Retirements},
+    deletion::{Allowance, Context, Deletion, Input, Retirements},
     upper::Upper,
 };

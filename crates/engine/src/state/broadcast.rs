@@ -79,7 +79,7 @@ pub(crate) struct Broadcast {
     allowances: [usize; 2],
     /// If they are wanted: the births of the fetched triples that are not asserted, under their entries by subject.
     births: Option<HashMap<Entry, u32>>,
-    /// The tables that have changed since this was last taken.
+    /// The tables that have changed since this was last taken. While births are kept, losing a derived triple does not count.
     pub changed: BTreeSet<Selection>,
 }
 
@@ -283,7 +283,13 @@ impl Broadcast {
         for updates in updates.chunk_by(|a, b| group(a).is_some() && group(a) == group(b)) {
             let (Update::Change { table, .. } | Update::Drop { table, .. }) = updates[0];
             let table = &mut self.tables[table as usize];
-            self.changed.insert(table.selection);
+            let is_derived = |update: &Update| match (update, &self.births) {
+                (&Update::Change { entry, .. }, Some(births)) => {
+                    births.contains_key(&by_subject(entry, table.selection.order))
+                }
+                _ => false,
+            };
+            self.changed.extend((!updates.iter().all(is_derived)).then_some(table.selection));
             table.apply(updates);
             for update in updates {
                 if let (&Update::Change { entry, birth: Some(birth), .. }, Some(births)) =

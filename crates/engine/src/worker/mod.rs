@@ -19,7 +19,7 @@ use crate::{
     dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
-    maintain::{Context, Deletion, Retirements, Upper},
+    maintain::{Allowance, Context, Deletion, Input, Retirements, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
     state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
@@ -69,11 +69,13 @@ pub(crate) struct Worker<'a> {
     run_ahead: RunAhead,
     sent: SentFilter,
     upper: UpperProgress,
+    allowance: Allowance,
     statistics: Statistics,
     /// The present round, and when it began.
     round: u32,
     started: Instant,
-    /// The triples that the execution began with, on all workers, and this worker's work in its rounds so far.
+    /// The triples that the execution began with, on all workers, and this worker's work in its rounds so far. That
+    /// leaves out the triples that it derived, which mostly come in sets and take next to no time.
     first_triples: u64,
     earlier_work: u64,
 }
@@ -99,6 +101,7 @@ impl<'a> Worker<'a> {
             Cardinalities::of(store.stored(), store.generation, &mut exchange)
         };
         let first_triples = cardinalities.total.all();
+        let allowance = Allowance::new(Input::default(), &store, &cardinalities);
         let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
 
@@ -115,6 +118,7 @@ impl<'a> Worker<'a> {
             run_ahead,
             sent,
             upper: execution.start.upper.clone(),
+            allowance,
             statistics,
             round: execution.first_round,
             started,
@@ -158,8 +162,9 @@ impl<'a> Worker<'a> {
             let candidates = match self.timed(LOAD, |worker| worker.load(changeset))? {
                 Loaded::Gained(candidates) => candidates,
                 Loaded::Lost { triples, on_all_workers } => {
-                    let deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, it));
-                    let lost = self.lend(LOAD, |it| deletion.start(&triples, on_all_workers, it))?;
+                    let deletion =
+                        self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
+                    let lost = self.lend(LOAD, |it| deletion.start(&triples, it))?;
                     self.retract(deletion, lost)?
                 }
             };
@@ -172,7 +177,7 @@ impl<'a> Worker<'a> {
     fn resume(&mut self) -> Result<(), Error> {
         let candidates = match self.store.deleting_from {
             Some(from) => {
-                let mut deletion = self.lend(LOAD, |it| Deletion::begin(from, it));
+                let mut deletion = self.lend(LOAD, |it| Deletion::begin(from, 0, it));
                 let next = self.lend(JOIN, |it| deletion.resume(it))?;
                 self.retract(deletion, next)?
             }
@@ -218,14 +223,14 @@ impl<'a> Worker<'a> {
         if !self.execution.rules.upper.is_empty() {
             let (mut progress, mut saved) =
                 (mem::take(&mut self.upper), self.replicated.cardinalities.total.all());
-            let mut upper = self.lend(UPKEEP, |it| Upper::begin(&mut progress, it));
+            let mut upper = self.lend(UPKEEP, |it| Upper::begin(&mut progress, it))?;
             while progress.is_under_way() {
                 let entries = self.replicated.cardinalities.total.all();
                 if entries - saved > self.execution.tuning.round_cost_triples {
                     (self.upper, saved) = (progress.clone(), entries);
                     self.end_round(false)?;
                 }
-                self.lend(JOIN, |it| upper.step(&mut progress, it));
+                self.lend(JOIN, |it| upper.step(&mut progress, it))?;
             }
             self.upper = progress;
             // The last steps may have had nothing to exchange, and no worker may be a whole round ahead of another.
@@ -236,6 +241,7 @@ impl<'a> Worker<'a> {
 
     fn load(&mut self, changeset: Option<Changeset>) -> Result<Loaded, Error> {
         (self.doubling, self.run_ahead) = Default::default();
+        self.allowance = Allowance::new(Input::default(), &self.store, &self.replicated.cardinalities);
         let has_input = changeset.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
         let Self { program, store, exchange, statistics, .. } = self;
@@ -251,17 +257,16 @@ impl<'a> Worker<'a> {
     /// Lends the worker's state to a step that plans or joins.
     fn lend<T>(&mut self, phase: Phase, step: impl FnOnce(&mut Context<'_, 'a>) -> T) -> T {
         self.timed(phase, |it| {
-            let &mut Self { host, earlier_work, .. } = it;
-            let Self { store, replicated, program, degrees, exchange, statistics, .. } = it;
+            let Self { host, store, replicated, program, degrees, exchange, statistics, allowance, .. } = it;
             step(&mut Context {
-                host,
+                host: *host,
                 store,
                 replicated,
                 program,
                 degrees,
                 exchange,
                 statistics,
-                earlier_work,
+                allowance,
             })
         })
     }
@@ -271,8 +276,7 @@ impl<'a> Worker<'a> {
         let fixpoint = !changed && unsettled.is_empty() && !self.upper.is_under_way();
         let triples = self.replicated.cardinalities.total.all();
         if fixpoint && triples > 2 * self.first_triples {
-            let work = self.earlier_work + self.statistics.work + self.statistics.derived;
-            let all = self.exchange.complete(Sum(work));
+            let all = self.exchange.complete(Sum(self.earlier_work + self.statistics.work));
             self.store.work_per_triple = all / (triples - self.first_triples + FIXED_COST_TRIPLES);
         }
         // An execution with more memory would take the schema triples in this delta for rows that are settled.
@@ -311,7 +315,7 @@ impl<'a> Worker<'a> {
             busy_seconds: elapsed.saturating_sub(traffic.waited).as_secs_f64(),
             ..mem::take(&mut self.statistics)
         };
-        self.earlier_work += statistics.work;
+        self.earlier_work += statistics.work - statistics.derived;
         let partitions = self.store.stored().cloned().collect();
         let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
         self.host.round_ended(end).map_err(Error::Host)?;

@@ -116,6 +116,11 @@ fn graph_bit(graph: Id) -> u64 {
 }
 
 impl QuadRun {
+    /// How many quads its blocks have room for. All but the last are full.
+    pub fn len_at_most(&self) -> u64 {
+        (self.firsts.len() * BLOCK_QUADS) as u64
+    }
+
     /// The run of `quads`, which must be in order. With a `scratch` directory, it is written to a nameless file there.
     pub fn of_sorted(quads: impl IntoIterator<Item = Quad>, scratch: Option<&Path>) -> Self {
         let mut writer = QuadWriter::new(scratch);

@@ -20,13 +20,18 @@ pub struct Reader<'a> {
     cursors: Vec<Cursor<'a>>,
     /// If it shows the upper layer's facts among the others, and there are any: a reader for them.
     upper: Option<Box<Self>>,
+    blocks_per_read: usize,
 }
 
 impl<'a> Reader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a SortedRun>) -> Self {
         let runs = runs.into_iter().filter(|run| !run.is_empty());
-        Self { cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect(), upper: None }
+        Self {
+            cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect(),
+            upper: None,
+            blocks_per_read: BLOCKS_PER_READ,
+        }
     }
 
     /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.
@@ -43,6 +48,12 @@ impl<'a> Reader<'a> {
     pub fn requiring(mut self, flags: Flags) -> Self {
         self.cursors.iter_mut().for_each(|cursor| cursor.needed = cursor.needed | flags);
         self
+    }
+
+    /// Has each [`Reader::read`] take only a few hundred entries, for a caller that seldom wants more.
+    #[must_use]
+    pub fn in_small_portions(self) -> Self {
+        Self { blocks_per_read: 1, ..self }
     }
 
     /// Replaces `entries` with the next few thousand of `span`, in order, and takes them off its start.
@@ -63,7 +74,7 @@ impl<'a> Reader<'a> {
             let (mut end, mut sources) = (span.end, 0);
             for cursor in &mut self.cursors {
                 if cursor.seek(span.start) < end {
-                    end = end.min(cursor.horizon(BLOCKS_PER_READ));
+                    end = end.min(cursor.horizon(self.blocks_per_read));
                     sources += 1;
                 }
             }

@@ -1,45 +1,75 @@
-//! When a deletion gives way to a rebuild.
+//! When taking triples back gives way to a rebuild.
 //!
-//! Nothing tells a dying tail from a wave that goes on for 40 rounds. So a deletion may do a fixed share of a rebuild's work,
-//! which is all that is lost if it does not finish. One worker that has used up its part is enough, since all wait for it.
+//! Nothing tells a dying tail from a wave that goes on for 40 rounds. So a changeset may spend a fixed share of a rebuild's work on
+//! retiring, in both layers together, which is all that is lost if it does not finish. What it adds is not counted, since a rebuild
+//! would have to add that too. One worker that has used up its part is enough, since all wait for it.
 
-use super::context::Context;
+use crate::state::{Cardinalities, Store};
 
-/// So many rounds are not held against a deletion, since a rebuild would take its own.
+/// So many rounds are not held against a changeset, since a rebuild would take its own. It may also do a share of their work.
 const FREE_ROUNDS: u64 = 64;
-/// The work that a triple takes at the least, to be derived or to have a join start from it.
-const TRIPLE_WORK: u64 = 8;
 /// An empty round takes as long as this much work for each of [`Tuning::round_cost_triples`](crate::Tuning::round_cost_triples).
 const ROUND_WORK: u64 = 4;
+/// The work that a triple takes at the least, to be derived or to be retired.
+const TRIPLE_WORK: u64 = 6;
+/// What a plan takes before it has read anything.
+const PLAN_WORK: u64 = 64;
+/// A rebuild that takes over has no terms to number and no quads to net. That makes up for so much work for each quad.
+const QUAD_WORK: u64 = 16;
+/// If one in so many triples of the input goes, the old closure no longer tells what a rebuild would derive.
+const INPUT_PER_LOST_MIN: u64 = 12;
 
-pub(super) struct Allowance {
-    /// For the worker's [work so far](Context::work).
-    work_max: u64,
-    last_free_round: u64,
+/// What one worker may still spend.
+pub(crate) struct Allowance {
+    work: u64,
+    work_at_first: u64,
+    rounds: u64,
+    round_work: u64,
+}
+
+/// The input of all workers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Input {
+    pub quads: u64,
+    pub lost_triples: u64,
 }
 
 impl Allowance {
-    pub const UNLIMITED: Self = Self { work_max: u64::MAX, last_free_round: u64::MAX };
-
-    /// For a deletion that began after generation `from`.
-    pub fn new(from: u64, worker: &Context) -> Self {
-        let execution = worker.store.execution;
-        let rebuild =
-            worker.replicated.cardinalities.total.all() * worker.store.work_per_triple.max(TRIPLE_WORK);
-        let own = rebuild / execution.owning_workers() as u64 + FREE_ROUNDS * round_work(worker);
-        let work_max =
-            worker.work().saturating_add((execution.tuning.deletion_work_max * own.max(1) as f64) as u64);
-        Self { work_max, last_free_round: from + FREE_ROUNDS }
+    pub fn new(input: Input, store: &Store, cardinalities: &Cardinalities) -> Self {
+        let (tuning, workers) = (&store.execution.tuning, store.execution.owning_workers() as u64);
+        let round_work = ROUND_WORK * tuning.round_cost_triples;
+        let doubt = (input.lost_triples * INPUT_PER_LOST_MIN) as f64 / input.quads.max(1) as f64;
+        let deriving = (cardinalities.total.all() * store.work_per_triple.max(TRIPLE_WORK)) as f64;
+        let rebuild = (deriving * (1.0 - doubt)) as u64 + QUAD_WORK * input.quads;
+        let own = (rebuild / workers + FREE_ROUNDS * round_work).max(1);
+        let work = (tuning.deletion_work_max * own as f64) as u64;
+        Self { work, work_at_first: work, rounds: 0, round_work }
     }
 
-    /// The work that a step may take. It is none if the step cannot get through the `triples` that all workers have for it.
-    pub fn left_for(&self, triples: u64, worker: &Context) -> u64 {
-        let rounds = worker.store.generation.saturating_sub(self.last_free_round);
-        let left = self.work_max.saturating_sub(worker.work() + rounds * round_work(worker));
-        if triples * TRIPLE_WORK / worker.store.execution.owning_workers() as u64 > left { 0 } else { left }
+    /// Returns false if too little is left for the join that has to start from these `triples` next.
+    pub fn spend_on_retiring(&mut self, triples: u64) -> bool {
+        self.spend(triples * TRIPLE_WORK) > triples * TRIPLE_WORK
     }
-}
 
-fn round_work(worker: &Context) -> u64 {
-    ROUND_WORK * worker.store.execution.tuning.round_cost_triples
+    /// The work that a join of so many `plans` may take. It is none if that would not get it through its `given` triples.
+    pub fn for_join(&mut self, plans: usize, given: u64) -> u64 {
+        let left = self.spend(plans as u64 * PLAN_WORK);
+        if given * TRIPLE_WORK > left { 0 } else { left }
+    }
+
+    /// For a deletion's last join. By then giving way saves little, so it gets half of the whole at least.
+    pub fn top_up(&mut self) {
+        self.work = self.work.max(self.work_at_first / 2);
+    }
+
+    pub fn spend_on_round(&mut self) {
+        self.rounds += 1;
+        self.spend(if self.rounds > FREE_ROUNDS { self.round_work } else { 0 });
+    }
+
+    /// Returns what is left.
+    pub fn spend(&mut self, work: u64) -> u64 {
+        self.work = self.work.saturating_sub(work);
+        self.work
+    }
 }

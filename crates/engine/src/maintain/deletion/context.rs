@@ -6,7 +6,7 @@ use tessera_store::Id;
 
 use super::{allowance::Allowance, triples::Triples};
 use crate::{
-    dataflow::Exchange,
+    dataflow::{Any, Exchange},
     execution::{Error, Host, Statistics},
     operators::{Candidates, Derivations, Doubling, Input, SentFilter, join},
     plan::{GivenJoins, Plan, Planner, Program, Task, questions_for},
@@ -28,14 +28,14 @@ pub(crate) struct Context<'c, 'a> {
     pub degrees: &'c mut Degrees,
     pub exchange: &'c mut Exchange<'a>,
     pub statistics: &'c mut Statistics,
-    /// In the execution's rounds before this one.
-    pub earlier_work: u64,
+    pub allowance: &'c mut Allowance,
 }
 
 impl Context<'_, '_> {
-    /// All that the worker has done in this execution.
-    pub(super) fn work(&self) -> u64 {
-        self.earlier_work + self.statistics.work + self.statistics.derived
+    /// Fails if some worker's allowance is not enough to retire `triples`, of which each has its own. Takes an exchange.
+    pub fn afford(&mut self, triples: u64) -> Result<(), Error> {
+        let is_exhausted = !self.allowance.spend_on_retiring(triples);
+        if self.exchange.complete(Any(is_exhausted)) { Err(Error::NeedsRebuild) } else { Ok(()) }
     }
 
     /// False only if no two terms have ever been equal.
@@ -44,7 +44,7 @@ impl Context<'_, '_> {
     }
 
     /// Plans `joins` that start from the `given` triples.
-    pub(super) fn plan(
+    pub fn plan(
         &mut self,
         joins: &GivenJoins,
         given: &Triples,
@@ -70,17 +70,19 @@ impl Context<'_, '_> {
         plans
     }
 
-    /// Runs `plans` from the `given` triples, and fails if that takes more than the `allowance`.
-    pub(super) fn join(
+    /// Runs `plans` from the `given` triples, and fails if that takes more than the [`Allowance`].
+    pub fn join(
         &mut self,
         plans: &[Rc<Plan>],
         given: &Triples,
         earlier: Option<&Earlier>,
-        allowance: &Allowance,
     ) -> Result<Candidates, Error> {
-        let work_max = self.statistics.work.saturating_add(allowance.left_for(given.len(), self));
+        let Statistics { work, derived, .. } = *self.statistics;
+        let work_max = work.saturating_add(self.allowance.for_join(plans.len(), given.own_len()));
         // The filter is new, since a suspect that was spared has to be sent again when it loses another reason.
-        self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max).ok_or(Error::NeedsRebuild)
+        let candidates = self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max);
+        self.allowance.spend(self.statistics.work - work + self.statistics.derived - derived);
+        candidates.ok_or(Error::NeedsRebuild)
     }
 
     /// Runs `plans`, unless some worker reaches its `work_max`. Every candidate goes straight to the partition that decides on it,

@@ -26,18 +26,18 @@ use std::mem;
 use tessera_failpoints::planted;
 use tessera_store::SortedRun;
 
-use self::{
-    allowance::Allowance,
-    cliques::Dissolved,
-    support::{Support, Suspects},
-};
 pub(crate) use self::{
+    allowance::{Allowance, Input},
     context::{Context, Earlier},
     retirements::Retirements,
     support::unsupported,
     triples::Triples,
 };
-use crate::{execution::Error, operators::Candidates, plan::GivenJoins, state::Broadcast};
+use self::{
+    cliques::Dissolved,
+    support::{Support, Suspects},
+};
+use crate::{dataflow::Sum, execution::Error, operators::Candidates, plan::GivenJoins, state::Broadcast};
 
 /// A deletion that is still retiring triples.
 pub(crate) struct Deletion<'a> {
@@ -47,12 +47,14 @@ pub(crate) struct Deletion<'a> {
     /// The suspects that stay unless they turn out to have a clique among their terms.
     spared: Triples,
     dissolved: Dissolved,
-    allowance: Allowance,
 }
 
 impl<'a> Deletion<'a> {
     /// Of the closure as it was after generation `from`, which the worker's program and broadcast tables must reflect.
-    pub fn begin(from: u64, worker: &mut Context<'_, 'a>) -> Self {
+    pub fn begin(from: u64, lost_triples: u64, worker: &mut Context<'_, 'a>) -> Self {
+        let quads = worker.store.stored().flat_map(|it| &it.segments).map(|it| it.quads.len_at_most()).sum();
+        let input = Input { quads: worker.exchange.complete(Sum(quads)), lost_triples };
+        *worker.allowance = Allowance::new(input, worker.store, &worker.replicated.cardinalities);
         worker.store.keep_apart(from);
         worker.store.deleting_from = Some(from);
         let with_births = Broadcast::with_births(worker.store.execution);
@@ -63,16 +65,12 @@ impl<'a> Deletion<'a> {
             support: Support::default(),
             spared: Triples::none(worker.store),
             dissolved: Dissolved::default(),
-            allowance: Allowance::new(from, worker),
         }
     }
 
-    /// What has to go first: the triples that each of this worker's partitions found to be `lost`, of so many `in_all`.
-    pub fn start(&self, lost: &[SortedRun], in_all: u64, worker: &mut Context) -> Result<Retirements, Error> {
-        // All workers have the same allowance, and have used none of it.
-        if self.allowance.left_for(in_all, worker) == 0 {
-            return Err(Error::NeedsRebuild);
-        }
+    /// What has to go first: the triples that each of this worker's partitions found to be `lost`.
+    pub fn start(&self, lost: &[SortedRun], worker: &mut Context) -> Result<Retirements, Error> {
+        worker.afford(lost.iter().map(SortedRun::len).sum())?;
         Ok(input::retract(lost, worker))
     }
 
@@ -91,10 +89,11 @@ impl<'a> Deletion<'a> {
 
     /// What has to go because these triples were `retired`.
     pub fn consequences(&mut self, retired: &Triples, worker: &mut Context) -> Result<Retirements, Error> {
+        worker.allowance.spend_on_round();
         let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
-        let derived = worker.join(&plans, retired, Some(&self.before), &self.allowance)?;
+        let derived = worker.join(&plans, retired, Some(&self.before))?;
         let Suspects { asserted, derived, hopeless } = Suspects::among(derived, worker);
-        let [supported, unsupported] = self.support.divide(derived, &self.allowance, worker)?;
+        let [supported, unsupported] = self.support.divide(derived, worker)?;
         self.spared.extend([asserted, supported]);
 
         let mut retirements = Retirements::none(worker.store);
@@ -105,13 +104,13 @@ impl<'a> Deletion<'a> {
 
     /// Makes the round's delta of the `retirements`, and returns it.
     pub fn retire(&mut self, retirements: Retirements, worker: &mut Context) -> Result<Triples, Error> {
-        retirements.file(&self.allowance, worker)?;
+        retirements.file(worker)?;
         // This takes up to three exchanges, so it is done ever more seldom, and at the end.
         let is_last = worker.replicated.cardinalities.total.delta == 0;
         if is_last || (worker.store.generation - self.before.store.generation).is_power_of_two() {
             let spared = mem::replace(&mut self.spared, Triples::none(worker.store));
             if let Some(more) = cliques::find_among(&spared, &self.before.store, worker) {
-                more.file(&self.allowance, worker)?;
+                more.file(worker)?;
             }
         }
         Ok(Triples::delta(worker))
@@ -121,8 +120,9 @@ impl<'a> Deletion<'a> {
     /// what is left.
     pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, joins) = (self.retired(worker), GivenJoins::rederiving(worker.program));
+        worker.allowance.top_up();
         let plans = worker.plan(&joins, &retired, None);
-        let mut candidates = worker.join(&plans, &retired, None, &self.allowance)?;
+        let mut candidates = worker.join(&plans, &retired, None)?;
         input::reassert(&retired, &self.before.store, &mut candidates, worker);
         Ok(candidates)
     }

@@ -2,7 +2,7 @@
 
 use tessera_store::{Entry, Flags};
 
-use super::{allowance::Allowance, context::Context, triples::Triples};
+use super::{context::Context, triples::Triples};
 use crate::{
     dataflow::{Arrivals, Channel},
     execution::Error,
@@ -32,12 +32,9 @@ impl Retirements {
         self.add([Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry))]);
     }
 
-    /// Adds them to the delta, unless they are more than the `allowance` is enough for.
-    pub(super) fn file(self, allowance: &Allowance, worker: &mut Context) -> Result<(), Error> {
-        let own =
-            self.0.partitions.iter().flat_map(|it| &it.segments).map(|it| it.by_subject.len()).sum::<u64>();
-        let is_exhausted =
-            allowance.left_for(own * worker.store.execution.owning_workers() as u64, worker) == 0;
+    /// Adds them to the delta, unless they are more than the allowance is enough for.
+    pub(super) fn file(self, worker: &mut Context) -> Result<(), Error> {
+        let is_exhausted = !worker.allowance.spend_on_retiring(self.0.own_len());
         let mut retired = 0;
         let retire = |entry: Entry| {
             retired += u64::from(entry.is_live() && entry.predicate().is_resource());

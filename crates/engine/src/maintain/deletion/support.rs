@@ -10,7 +10,6 @@ use tessera_failpoints::planted;
 use tessera_store::{Births, Flags, Order, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
-    allowance::Allowance,
     context::Context,
     triples::{Triples, find, for_each_portion},
 };
@@ -72,18 +71,13 @@ impl Suspects {
 /// The search for older reasons.
 #[derive(Default)]
 pub(super) struct Support {
-    /// Made when they are first needed, and again when the schema has lost a triple.
+    /// Made when they are first needed, and again when the schema has lost an asserted triple.
     joins: Option<GivenJoins>,
 }
 
 impl Support {
     /// Returns the `suspects` that have an older reason, and the others.
-    pub fn divide(
-        &mut self,
-        suspects: Triples,
-        allowance: &Allowance,
-        worker: &mut Context,
-    ) -> Result<[Triples; 2], Error> {
+    pub fn divide(&mut self, suspects: Triples, worker: &mut Context) -> Result<[Triples; 2], Error> {
         if suspects.is_empty() {
             return Ok([Triples::none(worker.store), suspects]);
         }
@@ -94,25 +88,24 @@ impl Support {
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
         let joins = self.joins.get_or_insert_with(|| GivenJoins::supporting(worker.program, broadcast));
 
-        divide(suspects, joins, allowance, worker)
+        divide(suspects, joins, worker)
     }
 }
 
 /// Those of the stored triples among the `candidates` for which the upper layer's `joins` find no older reason.
-pub(crate) fn unsupported(candidates: Candidates, joins: &GivenJoins, worker: &mut Context) -> Triples {
+pub(crate) fn unsupported(
+    candidates: Candidates,
+    joins: &GivenJoins,
+    worker: &mut Context,
+) -> Result<Triples, Error> {
     let suspects = Suspects::among(candidates, worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
-    let [_, unsupported] = divide(suspects, joins, &Allowance::UNLIMITED, worker).expect("it has no limit");
+    let [_, unsupported] = divide(suspects, joins, worker)?;
     worker.replicated.broadcast = own;
-    unsupported
+    Ok(unsupported)
 }
 
-fn divide(
-    mut suspects: Triples,
-    joins: &GivenJoins,
-    allowance: &Allowance,
-    worker: &mut Context,
-) -> Result<[Triples; 2], Error> {
+fn divide(mut suspects: Triples, joins: &GivenJoins, worker: &mut Context) -> Result<[Triples; 2], Error> {
     // Most suspects have many reasons, and those that lie elsewhere cannot be tried one after the other. So if that is worth
     // the further exchanges, one is tried for each, and then all for those that are left.
     let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
@@ -124,7 +117,7 @@ fn divide(
     }
     let mut supported = Triples::none(worker.store);
     for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
-        let derived = worker.join(plans, &suspects, None, allowance)?;
+        let derived = worker.join(plans, &suspects, None)?;
         let mut found = Triples::none(worker.store);
         for_each_portion(derived.by_partition, worker, |place, entries, store| {
             found.push(place, SortedRun::of_sorted(&entries), store);

@@ -79,6 +79,11 @@ impl Triples {
         self.counts.total.all()
     }
 
+    /// On this worker. A triple that is in several runs counts for each.
+    pub fn own_len(&self) -> u64 {
+        self.partitions.iter().flat_map(|it| &it.segments).map(|it| it.by_subject.len()).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

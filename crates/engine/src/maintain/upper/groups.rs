@@ -18,6 +18,7 @@ use super::State;
 use crate::{
     algorithms::for_each_key,
     dataflow::{Any, Item},
+    execution::Error,
     load::number_made_terms,
     maintain::deletion::{Context, Triples},
     operators::{Candidates, MemberCount, Members, fetch_texts},
@@ -69,17 +70,18 @@ impl Item for GroupState {}
 impl Item for Departure {}
 
 impl State {
-    pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) {
+    pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) -> Result<(), Error> {
         if self.complete_in.is_none() {
             let members = self.join_all(&groups.clauses, worker);
             let mut tallies = self.tally(members, groups, worker);
             let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && tallies.is_empty();
             tallies.extend(groups.only_key.filter(is_own).map(|key| (key, GroupState::new(groups))));
-            return self.store(&[], tallies, groups, worker);
+            self.store(&[], tallies, groups, worker);
+            return Ok(());
         }
-        let Some(changes) = self.changes(&groups.clauses, worker) else { return };
+        let Some(changes) = self.changes(&groups.clauses, worker) else { return Ok(()) };
         let mut departures = Vec::new();
-        if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker) {
+        if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker)? {
             for_each_value(lost.members, groups, worker, |key, value, times| {
                 departures
                     .push((key, Departure { value: value.map(|it| it.borrowed().into_owned()), times }));
@@ -93,7 +95,7 @@ impl State {
         keys.sort_unstable_by_key(|&key| (key.partition(), key));
         keys.dedup();
         if !worker.exchange.complete(Any(!keys.is_empty())) {
-            return;
+            return Ok(());
         }
         let mut tallies = read_tallies(&keys, groups, worker);
         for (key, more) in arrivals {
@@ -110,10 +112,11 @@ impl State {
         let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !tallies.contains_key(key)));
         let joins = GivenJoins::of_keys(groups, &worker.replicated.cardinalities);
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
-        let members = self.join_given(&joins, &given, worker);
+        let members = self.join_again(&joins, &given, worker)?;
         tallies.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
         tallies.extend(self.tally(members, groups, worker));
         self.store(&keys, Vec::from_iter(tallies), groups, worker);
+        Ok(())
     }
 
     /// The tallies of the members that a join has `found`, at the owners of their keys.

@@ -6,6 +6,7 @@ use tessera_store::Flags;
 
 use super::State;
 use crate::{
+    execution::Error,
     maintain::deletion::{Context, Earlier, Triples},
     operators::{Candidates, Portion, SentFilter},
     plan::{Clause, GivenJoins, PairTests, Plan, Start, Task},
@@ -52,16 +53,29 @@ impl State {
         run(joins.tasks(&worker.replicated.cardinalities, &given.counts), Some(given), &mut None, worker)
     }
 
-    /// The same in the closure as it was after `generation`. The candidates retire their triples.
+    /// Finds which of the `given` triples or groups still hold. Like the next, it is part of retiring, and so has a limit.
+    pub(super) fn join_again(
+        &mut self,
+        joins: &GivenJoins,
+        given: &Triples,
+        worker: &mut Context,
+    ) -> Result<Option<Candidates>, Error> {
+        let plans = worker.plan(joins, given, None);
+        (!plans.is_empty()).then(|| worker.join(&plans, given, None)).transpose()
+    }
+
+    /// Joins in the closure as it was after `generation`. The candidates retire their triples.
     pub(super) fn join_earlier(
         &mut self,
         joins: &GivenJoins,
         given: &Triples,
         generation: u64,
         worker: &mut Context,
-    ) -> Option<Candidates> {
-        let tasks =
-            Some(joins.tasks(&worker.replicated.cardinalities, &given.counts)).filter(|it| !it.is_empty())?;
+    ) -> Result<Option<Candidates>, Error> {
+        let tasks = joins.tasks(&worker.replicated.cardinalities, &given.counts);
+        if tasks.is_empty() {
+            return Ok(None);
+        }
         let broadcast = self
             .earlier_broadcasts
             .remove(&generation)
@@ -70,10 +84,9 @@ impl State {
         let mut earlier = Earlier { store: worker.store.as_of(generation), broadcast };
         let retiring = |plan: Rc<Plan>| Rc::new(Plan { head_flags: Flags::RETIRED, ..Plan::clone(&plan) });
         let plans = Vec::from_iter(worker.plan_tasks(tasks, Some(&mut earlier)).into_iter().map(retiring));
-        let candidates =
-            worker.run(&plans, Some(given), Some(&earlier), &mut SentFilter::default(), u64::MAX);
+        let candidates = worker.join(&plans, given, Some(&earlier))?;
         self.earlier_broadcasts.insert(generation, earlier.broadcast);
-        candidates
+        Ok(Some(candidates))
     }
 }
 

@@ -9,6 +9,7 @@
 //!    Then it joins each delta, until there is none.
 //!
 //! One that aggregates keeps its [`groups`] up to date instead. A fact is stored in this layer only while the lower one lacks it.
+//! If retiring takes more than is left of the changeset's [`Allowance`](super::Allowance), it fails, and the closure is rebuilt.
 //!
 //! The closure as it was is the segments up to a generation, and each step ends with a delta. So a checkpoint needs only the
 //! [`UpperProgress`].
@@ -20,12 +21,12 @@ mod joins;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use self::changes::NetChange;
 use super::deletion::{Context, Triples, unsupported};
 use crate::{
-    execution::{UpperPhase, UpperPosition, UpperProgress},
+    execution::{Error, UpperPhase, UpperPosition, UpperProgress},
     operators::{CandidateOutbox, Candidates, SentFilter, insert},
     plan::{Clause, Component, GivenJoins, Start, UpperProgram},
     state::{Broadcast, OwnedPartition},
@@ -52,7 +53,7 @@ struct State {
 
 impl Upper {
     /// Begins a pass, or takes up the one that is under way.
-    pub fn begin(progress: &mut UpperProgress, worker: &mut Context) -> Self {
+    pub fn begin(progress: &mut UpperProgress, worker: &mut Context) -> Result<Self, Error> {
         let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
         let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
         let since =
@@ -66,7 +67,7 @@ impl Upper {
         };
         if !progress.is_under_way() {
             if program.reads_ahead || aliases != progress.aliases {
-                state.forget_all(worker);
+                state.forget_all(worker)?;
             }
             state.yield_to_lower_layer(worker);
             *progress = UpperProgress {
@@ -75,21 +76,24 @@ impl Upper {
                 next: Some(UpperPosition { component: 0, phase: UpperPhase::Starting }),
             };
         }
-        Self { program, state }
+        Ok(Self { program, state })
     }
 
     /// Takes the next step, which may be to note that the layer is complete.
-    pub fn step(&mut self, progress: &mut UpperProgress, worker: &mut Context) {
+    pub fn step(&mut self, progress: &mut UpperProgress, worker: &mut Context) -> Result<(), Error> {
         let UpperPosition { component, phase } = progress.next.expect("a pass is under way");
         let next = match self.program.components.get(component) {
-            Some(Component::Clauses { clauses, rivals }) => self.state.apply(clauses, rivals, phase, worker),
+            Some(Component::Clauses { clauses, rivals }) => {
+                self.state.apply(clauses, rivals, phase, worker)?
+            }
             Some(Component::Groups(groups)) => {
-                self.state.aggregate(groups, worker);
+                self.state.aggregate(groups, worker)?;
                 None
             }
             None => {
                 (progress.next, progress.complete_in) = (None, Some(worker.store.generation));
-                return worker.store.keep_apart(worker.store.generation);
+                worker.store.keep_apart(worker.store.generation);
+                return Ok(());
             }
         };
         if next != Some(phase) {
@@ -99,6 +103,7 @@ impl Upper {
             Some(phase) => UpperPosition { component, phase },
             None => UpperPosition { component: component + 1, phase: UpperPhase::Starting },
         });
+        Ok(())
     }
 }
 
@@ -110,7 +115,7 @@ impl State {
         rivals: &[Clause],
         phase: UpperPhase,
         worker: &mut Context,
-    ) -> Option<UpperPhase> {
+    ) -> Result<Option<UpperPhase>, Error> {
         let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
             GivenJoins::of_clauses(
                 clauses.iter().filter(keep),
@@ -120,18 +125,18 @@ impl State {
         };
         let (suspects, began) = match phase {
             UpperPhase::Starting if self.complete_in.is_none() => {
-                let candidates = self.join_all(clauses, worker)?;
-                return self.file(candidates, worker).then_some(UpperPhase::Deriving);
+                let candidates = self.join_all(clauses, worker);
+                return Ok(self.derive(candidates, worker));
             }
             UpperPhase::Deriving => {
                 self.repeated.get_or_insert_with(|| joins(worker, |clause| clause.repeats));
-                let candidates = self.join_delta(worker)?;
-                return self.file(candidates, worker).then_some(UpperPhase::Deriving);
+                let candidates = self.join_delta(worker);
+                return Ok(self.derive(candidates, worker));
             }
             UpperPhase::Starting => {
-                let changes = self.changes(clauses, worker)?;
+                let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
                 (
-                    self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker),
+                    self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker)?,
                     worker.store.generation,
                 )
             }
@@ -139,35 +144,51 @@ impl State {
             UpperPhase::Retiring(began) => {
                 let repeated =
                     self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
-                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), began, worker);
+                let suspects = self.join_earlier(&repeated, &Triples::delta(worker), began, worker)?;
                 self.repeated = Some(repeated);
                 (suspects, began)
             }
         };
-        if suspects.is_some_and(|suspects| self.retire(suspects, clauses, began, worker)) {
-            return Some(UpperPhase::Retiring(began));
+        if let Some(suspects) = suspects
+            && self.retire(suspects, clauses, began, worker)?
+        {
+            return Ok(Some(UpperPhase::Retiring(began)));
         }
 
-        let changes = self.changes(clauses, worker)?;
+        let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
         let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
         let heads = GivenJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
-        let rederived = self.join_given(&heads, &changes.removed, worker);
-        let candidates =
-            self.gained(clauses, &changes, worker).into_iter().chain(rederived).reduce(Candidates::with)?;
-        self.file(candidates, worker).then_some(UpperPhase::Deriving)
+        let rederived = self.join_again(&heads, &changes.removed, worker)?;
+        let candidates = self.gained(clauses, &changes, worker).into_iter().chain(rederived);
+        Ok(self.derive(candidates.reduce(Candidates::with), worker))
+    }
+
+    /// Files the `candidates`, and goes on deriving if any is new.
+    fn derive(&mut self, candidates: Option<Candidates>, worker: &mut Context) -> Option<UpperPhase> {
+        self.file(candidates?, worker).then_some(UpperPhase::Deriving)
     }
 
     /// Returns whether any of the `suspects` has been retired, by `clauses` that `began` after that generation.
-    fn retire(&mut self, suspects: Candidates, clauses: &[Clause], began: u64, worker: &mut Context) -> bool {
+    fn retire(
+        &mut self,
+        suspects: Candidates,
+        clauses: &[Clause],
+        began: u64,
+        worker: &mut Context,
+    ) -> Result<bool, Error> {
         worker.store.keep_apart(began);
-        if !clauses.iter().any(Clause::reads_own_component) {
-            return self.file(suspects, worker);
-        }
-        let reasons = GivenJoins::of_reasons(clauses, &worker.replicated.cardinalities);
-        let unspared = unsupported(suspects, &reasons, worker);
-        self.file_each(worker, |_, propose| {
-            unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
-        })
+        let any = if clauses.iter().any(Clause::reads_own_component) {
+            worker.allowance.spend_on_round();
+            let reasons = GivenJoins::of_reasons(clauses, &worker.replicated.cardinalities);
+            let unspared = unsupported(suspects, &reasons, worker)?;
+            self.file_each(worker, |_, propose| {
+                unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
+            })
+        } else {
+            self.file(suspects, worker)
+        };
+        worker.allowance.spend_on_retiring(Triples::delta(worker).own_len());
+        Ok(any)
     }
 
     /// What followed from the `clauses` before the `changes`, by a match that those have undone.
@@ -176,14 +197,15 @@ impl State {
         clauses: impl Iterator<Item = &'c Clause> + Clone,
         changes: &NetChange,
         worker: &mut Context,
-    ) -> Option<Candidates> {
+    ) -> Result<Option<Candidates>, Error> {
         let negations = if planted("keep-negated-facts") { Start::Replacements } else { Start::Negations };
-        let found = [(Start::Atoms, &changes.removed), (negations, &changes.added)].map(|(start, given)| {
+        let (complete_in, mut found) = (self.complete_in.expect("there are changes"), Vec::new());
+        for (start, given) in [(Start::Atoms, &changes.removed), (negations, &changes.added)] {
             let starts = [start, Start::Replacements];
             let joins = GivenJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
-            self.join_earlier(&joins, given, self.complete_in?, worker)
-        });
-        found.into_iter().flatten().reduce(Candidates::with)
+            found.extend(self.join_earlier(&joins, given, complete_in, worker)?);
+        }
+        Ok(found.into_iter().reduce(Candidates::with))
     }
 
     /// What follows from them now, by a match that the `changes` have brought about.
@@ -228,8 +250,10 @@ impl State {
     }
 
     /// Retires all that the layer has.
-    fn forget_all(&mut self, worker: &mut Context) {
+    fn forget_all(&mut self, worker: &mut Context) -> Result<(), Error> {
         if self.complete_in.take().is_some() {
+            let count = |it: &Partition| it.stored_reader(Order::BySubject).count(Span::UPPER_LAYER);
+            worker.afford(worker.store.stored().map(count).sum())?;
             self.file_each(worker, |partitions, propose| {
                 for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject))
                 {
@@ -240,6 +264,7 @@ impl State {
                 }
             });
         }
+        Ok(())
     }
 
     /// Retires the facts that the lower layer has gained too.

@@ -306,6 +306,7 @@ impl<'a> Lookup<'a> {
         let Some(mut span) = self.rest.take() else { return };
         let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
         let (reader, matches_max) = (self.reader(site, probe), site.store.execution.tuning.matches_max);
+        let matches_max = if probe.one_is_enough.is_some() { 1 } else { matches_max };
         if reader.read(&mut span, &mut matches) {
             matches.retain(|entry| entry.is_live());
             while matches.len() < matches_max && reader.read(&mut span, &mut buffer) {
@@ -319,7 +320,10 @@ impl<'a> Lookup<'a> {
     #[inline]
     fn reader(&mut self, site: &Site<'a>, probe: &Probe) -> &mut Reader<'a> {
         let (_, reader, _) = self.current.as_mut().expect("a look-up is aimed first");
-        reader.get_or_insert_with(|| site.reader(probe.order, probe.age).requiring(probe.flags | self.flags))
+        reader.get_or_insert_with(|| {
+            let reader = site.reader(probe.order, probe.age).requiring(probe.flags | self.flags);
+            if probe.one_is_enough.is_some() { reader.in_small_portions() } else { reader }
+        })
     }
 
     /// From now on, finds only the stored entries that have `flags`.
