@@ -1,13 +1,44 @@
 //! What several targets share.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use tessera_rdf::{Format, Kind, parse_document};
+use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_query::sparql::{Dataset, Limits, Query, Shape};
+use tessera_query::{Closure, Error, View};
+use tessera_rdf::{Chunk, Format, Kind, parse_document};
+use tessera_rules::RuleSet;
 use tessera_store::{Change, Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, Span, Stamp};
 
-/// A small graph with many sorts of term, as the one segment of partition 0.
+/// What a text that is being fuzzed need not declare.
+pub const PREFIXES: &str = "PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+
+/// A small graph with many sorts of term.
+pub fn graph() -> Chunk {
+    parse_document(include_str!("../seeds/rdf/turtle"), Format::Turtle).unwrap()
+}
+
+/// The engine's closure of [`graph`], in three partitions.
+pub fn close(rules: &RuleSet) -> Checkpoint {
+    Setting::usual(1).finish(rules, &Checkpoint::empty(3), &[vec![graph()]]).unwrap()
+}
+
+/// The answer as tab-separated values or N-Triples, unless it takes over 50 ms.
+pub fn ask(closure: &Closure, query: &str) -> Result<String, Error> {
+    let deadline = Instant::now() + Duration::from_millis(50);
+    let proceed = || if Instant::now() < deadline { Ok(()) } else { Err(Error::Cancelled) };
+    let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
+    let has_lines = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
+    let choose = |shape: Shape| Ok::<_, Error>(shape.formats().iter().find(|it| has_lines(it.0)).unwrap().1);
+    let (text, mut answer) = (&format!("{PREFIXES}{query}"), Vec::new());
+    let query = Query { text, base_iri: None, view: View::Expanded, dataset: &Dataset::default() };
+    query.answer(closure, limits, choose, &mut answer)?;
+    Ok(String::from_utf8(answer).unwrap())
+}
+
+/// The [`graph`] as the one segment of partition 0.
 pub fn segment(compress: bool) -> Segment {
-    let chunk = parse_document(include_str!("../seeds/rdf/turtle"), Format::Turtle).unwrap();
+    let chunk = graph();
     let terms: Vec<_> = chunk.terms.iter().collect();
     let id = |position: u32| Id::new(Kind::of(terms[position as usize]), 0, position);
     let run = |[predicate, key, value]: [usize; 3]| {
@@ -17,7 +48,11 @@ pub fn segment(compress: bool) -> Segment {
     };
     // Only so much text is compressed.
     let long = [b'a'; 16 << 10];
-    let dictionary = Dictionary::new(0, &[&terms[..], &[&long[..if compress { long.len() } else { 1 }]]].concat(), compress);
+    let dictionary = Dictionary::new(
+        0,
+        &[&terms[..], &[&long[..if compress { long.len() } else { 1 }]]].concat(),
+        compress,
+    );
     let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
     let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::new(1, Change::Added) };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);

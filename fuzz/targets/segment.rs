@@ -1,4 +1,4 @@
-//! A damaged segment, or message of entries, is refused or can be read to its end, though no
+//! A damaged segment, or message of entries or of quads, is refused or can be read to its end, though no
 //! checksum notices the damage. What is read may then be nonsense.
 #![no_main]
 
@@ -8,10 +8,10 @@ use std::sync::{Arc, LazyLock};
 
 use tessera_fuzz::damaged;
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span, guarded};
+use tessera_store::{Births, Entry, Id, Order, Partition, Quad, QuadReader, Reader, Segment, Span, guarded};
 
 static FILE: LazyLock<File> = LazyLock::new(|| tempfile::tempfile().unwrap());
-static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
+static SOUND: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
     let file = |compress| {
         let mut bytes = Vec::new();
         tessera_fuzz::segment(compress).write_to(&mut bytes).unwrap();
@@ -19,12 +19,14 @@ static SOUND: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
     };
     let mut entries = Vec::new();
     Reader::new([&tessera_fuzz::segment(false).by_subject]).for_each(Span::ALL, |entry| entries.push(entry));
-    [file(false), file(true), Entry::pack(&entries)]
+    let quads = Vec::from_iter(QuadReader::new([&tessera_fuzz::segment(false).quads]).history(Span::ALL));
+    [file(false), file(true), Entry::pack(&entries), Quad::pack(&quads)]
 });
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
-    let [plain, compressed, message] = SOUND.each_ref().map(|sound| damaged(sound, edits));
-    Entry::unpack(&message);
+    let [plain, compressed, entries, quads] = SOUND.each_ref().map(|sound| damaged(sound, edits));
+    Entry::unpack(&entries);
+    Quad::unpack(&quads, &mut Vec::new());
     for bytes in [plain, compressed] {
         FILE.write_all_at(&bytes, 0).unwrap();
         if let Ok(segment) =
@@ -41,6 +43,11 @@ fn read(segment: Segment) {
     let partition = Partition::new(0, vec![Arc::new(segment)]);
     read_entries(partition.reader(Order::BySubject));
     read_entries(partition.reader(Order::ByObject));
+    read_entries(partition.term_index());
+    let mut births = Births::new(&partition, Order::BySubject);
+    partition.reader(Order::BySubject).for_each(Span::ALL, |entry| _ = births.get(entry));
+    partition.quads().history(Span::ALL).for_each(drop);
+    partition.quads_of(&ids[..ids.len() / 2]).within(Span::ALL).for_each(drop);
     let mut terms = Terms::default();
     partition.texts(&ids, |position, text| {
         if position == 0 {

@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let proceed = || if Instant::now() < deadline { Ok(()) } else { Err(Error::Cancelled) };
     let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
     let choose = |shape: Shape| Ok::<_, Error>(shape.formats()[text.len() % shape.formats().len()].1);
-    let text = &format!("PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> {text}");
+    let text = &format!("{}{text}", tessera_fuzz::PREFIXES);
     let (view, dataset) = (View::Expanded, &Dataset::default());
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
     let update = Update { text, base_iri: None, view, dataset, deletes_only_unnamed: false };
