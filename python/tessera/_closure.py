@@ -38,11 +38,11 @@ class Closure(ABC):
             raise InputError("that is no ASK query: use query()")
         return answer == "true"
 
-    def explain(self, subject: str, predicate: str, object: str) -> Proof:
+    def explain(self, subject: str, predicate: str, object: object) -> Proof:
         """Why a fact holds. Raises `InputError` if it does not.
 
         Each term is an IRI, a name whose prefix is well known or was in a file, a term as in N-Triples,
-        or one of rdflib's.
+        or one of rdflib's. The object may also be a number, a boolean or a date.
         """
         return Proof.from_json(self._explain([to_text(term) for term in (subject, predicate, object)]))
 
@@ -114,7 +114,10 @@ def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
     return path
 
 
-def to_text(term: str) -> str:
+def to_text(term: object) -> str:
+    if not isinstance(term, str):
+        # A frame gives its numbers as numpy's.
+        term = rdflib.Literal(term.item() if hasattr(term, "item") else term)
     if isinstance(term, rdflib.Literal):
         # Its own n3() may write Turtle's long strings.
         graph = rdflib.Graph().add((rdflib.RDF.nil, rdflib.RDF.value, term))

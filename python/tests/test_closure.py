@@ -100,6 +100,7 @@ def test_graphs_are_kept(closure: tessera.Closure) -> None:
     named = closure.query("SELECT ?g ?o { GRAPH ?g { ?s ?p ?o } FILTER (?o > 1) } ORDER BY ?o")
     assert named.values.tolist() == [["e:g", 2], ["e:h", 3]] and len(closure) == 3
     assert closure.explain("<e:a>", "<e:p>", rdflib.Literal(1)).graphs == [None]
+    assert closure.explain("<e:b>", "<e:p>", named["o"][0]).graphs == ["e:g"]
 
 
 def test_imports_are_followed_or_warned_of(closure: tessera.Closure, tmp_path: Path) -> None:
