@@ -10,7 +10,7 @@ use crate::columns::{ROWS_MAX, id, read_columns, read_entries, take, upper, writ
 
 pub(super) const BLOCK_QUADS: usize = ROWS_MAX;
 
-/// Appends to `out` the block of 1 to [`BLOCK_QUADS`] quads, which are sorted by their triples.
+/// Appends to `out` the block of 1 to [`BLOCK_QUADS`] quads.
 pub(super) fn pack(quads: &[Quad], out: &mut Vec<u8>) {
     write_entries(&Vec::from_iter(quads.iter().map(|quad| quad.triple)), out);
     let label = |quad: &Quad| (quad.graph, quad.stamp.0);

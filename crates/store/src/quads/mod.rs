@@ -39,7 +39,7 @@ pub enum Change {
 }
 
 /// A change and its time, which in a segment is the sequence number of its batch. Later ones sort after earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(u64);
 
 impl Stamp {
@@ -81,18 +81,27 @@ impl Quad {
         Self { triple, graph: Id::UNNAMED_GRAPH, stamp: Stamp::new(0, Change::Added) }
     }
 
-    /// Quads that are sorted by their triples, as a message.
-    pub fn pack(quads: &[Self]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        quads.chunks(BLOCK_QUADS).for_each(|quads| block::pack(quads, &mut bytes));
-        bytes.shrink_to_fit();
-        bytes
+    /// Quads as a message. Those that follow one another under one predicate must be in the order of their subjects.
+    pub fn pack(mut quads: impl Iterator<Item = Self>) -> Vec<u8> {
+        let (mut bytes, mut block) = (Vec::new(), Vec::with_capacity(BLOCK_QUADS));
+        loop {
+            block.clear();
+            block.extend(quads.by_ref().take(BLOCK_QUADS));
+            if block.is_empty() {
+                bytes.shrink_to_fit();
+                return bytes;
+            }
+            block::pack(&block, &mut bytes);
+        }
     }
 
-    /// Appends what [`Quad::pack`] wrote to `all`, unless the bytes are plainly something else.
-    pub fn unpack(mut bytes: &[u8], all: &mut Vec<Self>) -> Option<()> {
+    /// Hands over what [`Quad::pack`] wrote, a block at a time, unless the bytes are plainly something else.
+    pub fn unpack(mut bytes: &[u8], mut take: impl FnMut(&[Self])) -> Option<()> {
+        let mut block = Vec::with_capacity(BLOCK_QUADS);
         while !bytes.is_empty() {
-            block::unpack(&mut bytes, all)?;
+            block.clear();
+            block::unpack(&mut bytes, &mut block)?;
+            take(&block);
         }
         Some(())
     }

@@ -79,12 +79,28 @@ impl<'a> QuadReader<'a> {
     /// All additions and deletions of those triples.
     #[inline]
     pub fn history(&mut self, span: Span) -> impl Iterator<Item = Quad> {
-        if span.start < self.untouched {
-            self.cursors.iter_mut().for_each(|cursor| cursor.rewind(span.start));
-        }
-        (self.start, self.untouched) = (span.start, span.start);
+        self.go_to(span.start);
         let all = std::iter::from_fn(move || self.next_before(span.end));
         all.filter(|quad| quad.stamp.change() != Change::Forgotten)
+    }
+
+    /// No triple from `start` up to the one returned has a quad. This reads only the blocks that may have one of `start`.
+    pub fn first_possible(&mut self, start: Entry) -> Entry {
+        self.go_to(start);
+        let first = |cursor: &mut QuadCursor| {
+            cursor.head(start, start.successor());
+            let unread = cursor.run.firsts.get(cursor.next_block).copied();
+            cursor.quads.get(cursor.passed).map(|quad| quad.triple).or(unread)
+        };
+        self.cursors.iter_mut().filter_map(first).min().unwrap_or(Entry::END)
+    }
+
+    #[inline]
+    fn go_to(&mut self, start: Entry) {
+        if start < self.untouched {
+            self.cursors.iter_mut().for_each(|cursor| cursor.rewind(start));
+        }
+        (self.start, self.untouched) = (start, start);
     }
 
     #[inline]

@@ -12,6 +12,7 @@ mod messages;
 mod net;
 mod outbox;
 mod received;
+mod short;
 
 pub(crate) use self::{
     messages::ALIASES,

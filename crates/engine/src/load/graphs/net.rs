@@ -28,19 +28,29 @@ pub(super) fn net(
 ) -> Netted {
     let (mut quads, mut lost) = (QuadWriter::new(scratch), SortedRunWriter::new(scratch));
     let (mut changes, mut history) = (changes.peekable(), History::default());
+    // No triple from the present one up to this has stored quads.
+    let mut next_stored = Entry::default();
+    // The last label that added a new triple, and its stamp in a segment.
+    let mut adding = None;
     while let Some(first @ Quad { triple, graph, stamp }) = changes.next() {
-        let mut old = stored.history(Span::triple(triple)).peekable();
-        // Nearly every change adds a triple that is new.
-        let is_alone = old.peek().is_none() && changes.peek().is_none_or(|next| next.triple != triple);
-        if is_alone && stamp.change() == Change::Added && is_after_clearings(first, clearings) {
-            quads.push(Quad {
-                triple,
-                graph,
-                stamp: Stamp::new(changeset.sequence_at(stamp.time()), Change::Added),
-            });
-            gain(triple);
-            continue;
+        if triple >= next_stored {
+            next_stored = stored.first_possible(triple);
         }
+        // Nearly every change adds a triple that is new.
+        if triple < next_stored && changes.peek().is_none_or(|next| next.triple != triple) {
+            if adding.is_none_or(|(label, _)| label != (graph, stamp)) {
+                let adds = stamp.change() == Change::Added && is_after_clearings(first, clearings);
+                adding = adds.then(|| {
+                    ((graph, stamp), Stamp::new(changeset.sequence_at(stamp.time()), Change::Added))
+                });
+            }
+            if let Some((_, stamp)) = adding {
+                quads.push(Quad { triple, graph, stamp });
+                gain(triple);
+                continue;
+            }
+        }
+        let mut old = stored.history(Span::triple(triple)).peekable();
         let same = iter::from_fn(|| changes.next_if(|change| change.triple == triple));
         let mut changes = iter::once(first).chain(same).peekable();
         let (mut was_asserted, mut is_asserted) = (false, false);

@@ -3,14 +3,19 @@
 use tessera_rdf::Action;
 use tessera_store::{Change, Entry, Id, Layout, Quad, QuadWriter, Segment, Span, Stamp};
 
-use super::messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED};
+use super::{
+    messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
+    short::{Abbreviations, ShortQuad},
+};
 use crate::{
-    algorithms::sort_by_bits,
     dataflow::{Address, Channel, Exchange, Outbox},
     execution::Changeset,
     load::numbering::NumberedChunk,
     state::Store,
 };
+
+/// With so many predicates or labels, a sender begins its lists anew.
+const PLACES_MAX: usize = 1 << 17;
 
 /// Changes on their way out. It must be flushed before the next barrier.
 pub(crate) struct ChangeOutbox<'a> {
@@ -93,27 +98,31 @@ pub(crate) fn move_quads<'a>(
     }
 }
 
-/// Unlike an [`Outbox`], it also packs what stays in this process, which is then a sixth of the size.
+/// Unlike an [`Outbox`], it also packs what stays in this process, which is then a quarter of the size.
 struct QuadOutbox<'a> {
     channel: Channel<Changes>,
     layout: &'a Layout,
-    by_partition: Vec<Vec<Quad>>,
+    by_partition: Vec<Vec<ShortQuad>>,
+    abbreviations: Abbreviations,
     /// How many are gathered for one partition before they are sent.
     gathered_max: usize,
 }
 
 impl<'a> QuadOutbox<'a> {
     fn new(channel: Channel<Changes>, layout: &'a Layout, exchange: &Exchange) -> Self {
-        let gathered_max = exchange.budget.wave_bytes / size_of::<Quad>() / layout.partitions;
-        Self { channel, layout, by_partition: vec![Vec::new(); layout.partitions], gathered_max }
+        let gathered_max = exchange.budget.wave_bytes / size_of::<ShortQuad>() / layout.partitions;
+        let by_partition = vec![Vec::new(); layout.partitions];
+        Self { channel, layout, by_partition, abbreviations: Abbreviations::default(), gathered_max }
     }
 
     /// Returns the partition that `quad` goes to.
     #[inline]
     fn push(&mut self, exchange: &mut Exchange, quad: Quad) -> usize {
         let partition = self.layout.graphs_partition(quad.triple);
-        self.by_partition[partition].push(quad);
-        if self.by_partition[partition].len() >= self.gathered_max {
+        self.by_partition[partition].push(self.abbreviations.shorten(quad));
+        if self.abbreviations.places() == PLACES_MAX {
+            self.flush(exchange);
+        } else if self.by_partition[partition].len() >= self.gathered_max {
             self.send(exchange, partition);
         }
         partition
@@ -121,13 +130,16 @@ impl<'a> QuadOutbox<'a> {
 
     fn flush(&mut self, exchange: &mut Exchange) {
         (0..self.by_partition.len()).for_each(|partition| self.send(exchange, partition));
+        self.abbreviations = Abbreviations::default();
     }
 
+    #[inline(never)]
     fn send(&mut self, exchange: &mut Exchange, partition: usize) {
         let quads = &mut self.by_partition[partition];
         if !quads.is_empty() {
-            sort_by_bits(quads, |quad| quad.triple.bits());
-            let message = Changes { count: quads.len(), packed: Quad::pack(quads) };
+            ShortQuad::group(quads);
+            let packed = Quad::pack(quads.iter().map(|&quad| self.abbreviations.expand(quad)));
+            let message = Changes { count: quads.len(), packed };
             exchange.send(self.channel, Address::Partition(partition), message);
             quads.clear();
         }

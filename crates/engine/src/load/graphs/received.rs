@@ -10,9 +10,10 @@ use super::{
     Clearings, Netted,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
     net::net,
+    short::{Abbreviations, PLACES_MAX, ShortQuad},
 };
 use crate::{
-    algorithms::{consolidate, sort_by_bits},
+    algorithms::consolidate,
     dataflow::{Address, Delivery, Inbox},
     execution::{Changeset, Execution},
     state::{SPILLED_BYTES_MIN, Store},
@@ -21,11 +22,13 @@ use crate::{
 /// How many sorted portions of like size are merged, which keeps the number of open files low.
 const MERGE_FAN_IN: usize = 12;
 /// A larger portion sorts no faster, and the memory for it has to be touched first.
-const PORTION_QUADS_MAX: usize = 4 << 20;
+const PORTION_QUADS_MAX: usize = 16 << 20;
+/// A place in the lists of abbreviations takes as much memory as so many quads.
+const PLACE_QUADS: usize = 6;
 
-/// A packed change takes less than half as much as one that is being sorted.
-fn packed_bytes(changes: usize) -> u64 {
-    (changes * size_of::<Quad>() / 2) as u64
+/// About the most that the changes in `messages` take in a run.
+fn packed_bytes(messages: &[Delivery<Changes>]) -> u64 {
+    messages.iter().map(|message| (message.items * size_of::<ShortQuad>()) as u64).sum()
 }
 
 /// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
@@ -47,9 +50,12 @@ impl<'a> Received<'a> {
     /// Stores the quads that have [moved](super::move_quads) to the partition at `place`.
     pub fn store_moved(&mut self, place: usize, store: &mut Store) {
         let messages = self.inbox.take(MOVED, Address::Partition(store.partitions[place].stored.index));
+        if messages.is_empty() {
+            return;
+        }
+        let scratch = self.scratch_for(packed_bytes(&messages));
         let (runs, last_portion) = self.sort(messages);
-        let last = (!last_portion.is_empty()).then(|| QuadRun::of_sorted(last_portion, None));
-        for mut quads in runs.into_iter().chain(last) {
+        for mut quads in runs.into_iter().chain([QuadRun::of_sorted(last_portion, scratch)]) {
             store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
             store.push_loaded(place, Segment { quads, ..Segment::default() });
         }
@@ -64,17 +70,16 @@ impl<'a> Received<'a> {
             (!changeset.forgotten.is_empty()).then(|| stored.quads().only_at(&changeset.forgotten)),
         ];
         let mut changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
-        let (runs, last_portion) = self.sort(messages);
+        let scratch =
+            self.scratch_for(changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(&messages));
+        let (changeset, (runs, unpacked)) = ((changeset, &self.clearings), self.sort(messages));
         changes.extend(runs);
-        let bytes = changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(last_portion.len());
-        let (changeset, scratch, mut unpacked) =
-            ((changeset, &self.clearings), self.scratch_for(bytes), last_portion.into_iter());
         if changes.is_empty() {
             return net(unpacked, changeset, stored.quads(), scratch, gain);
         }
-        let mut packed = QuadReader::new(&changes).peekable();
+        let (mut packed, mut unpacked) = (QuadReader::new(&changes).peekable(), unpacked.peekable());
         let merged = iter::from_fn(|| {
-            let next = unpacked.as_slice().first();
+            let next = unpacked.peek();
             packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
         });
         net(merged, changeset, stored.quads(), scratch, gain)
@@ -99,24 +104,28 @@ impl<'a> Received<'a> {
     }
 
     /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
-    fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, Vec<Quad>) {
-        let count = messages.iter().map(|message| message.items).sum::<usize>();
-        let scratch = self.scratch_for(packed_bytes(count));
-        let mut portion = Vec::with_capacity(self.portion_quads().min(count));
+    fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, impl Iterator<Item = Quad> + use<>) {
+        let (scratch, room) = (self.scratch_for(packed_bytes(&messages)), self.portion_quads());
+        let mut left = messages.iter().map(|message| message.items).sum::<usize>();
         let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
-        while let Some(message) = messages.next() {
-            Quad::unpack(&message.open().packed, &mut portion).expect("changes as they were packed");
-            if messages.peek().is_some_and(|next| portion.len() + next.items <= self.portion_quads()) {
-                continue;
+        loop {
+            let (mut portion, mut abbreviations) =
+                (Vec::with_capacity(left.min(room)), Abbreviations::default());
+            let fits = |quads: usize, places: usize, more: usize| {
+                quads == 0 || (quads + more + places * PLACE_QUADS <= room && places + more <= PLACES_MAX)
+            };
+            while let Some(next) =
+                messages.next_if(|it| fits(portion.len(), abbreviations.places(), it.items))
+            {
+                let take = |quads: &[Quad]| portion.extend(quads.iter().map(|&it| abbreviations.shorten(it)));
+                Quad::unpack(&next.open().packed, take).expect("changes as they were packed");
             }
-            // Few triples have several changes, and to compare only triples is much quicker.
-            sort_by_bits(&mut portion, |change| change.triple.bits());
-            portion.chunk_by_mut(|a, b| a.triple == b.triple).for_each(<[Quad]>::sort_unstable);
-            portion.dedup();
-            if messages.peek().is_none() {
-                break;
+            left -= portion.len();
+            let sorted = abbreviations.sort(portion);
+            if left == 0 {
+                return (runs, sorted);
             }
-            runs.push(QuadRun::of_sorted(portion.drain(..), scratch));
+            runs.push(QuadRun::of_sorted(sorted, scratch));
             if let Some(range) =
                 segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
             {
@@ -124,7 +133,6 @@ impl<'a> Received<'a> {
                 runs.splice(range, [merged]);
             }
         }
-        (runs, portion)
     }
 
     /// A change that does nothing for each triple and graph of some `stored` quads, so that netting looks at them.
@@ -137,7 +145,7 @@ impl<'a> Received<'a> {
     }
 
     fn portion_quads(&self) -> usize {
-        (self.execution.budget().portion_bytes / size_of::<Quad>()).min(PORTION_QUADS_MAX)
+        (self.execution.budget().portion_bytes / size_of::<ShortQuad>()).min(PORTION_QUADS_MAX)
     }
 
     /// Where to write runs that may take `bytes`, if not to memory. Up to four such lots exist at once.
