@@ -59,7 +59,9 @@ impl<'a> Packer<'a> {
 /// The code of the namespace of `term`, and what follows that.
 fn split<'t>(term: &'t [u8], codes: &HashMap<&[u8], u8>) -> (u8, &'t [u8]) {
     let namespace = namespace(term);
-    codes.get(namespace).map_or((0, term), |&code| (code, &term[namespace.len()..]))
+    // To compare two empty slices is very slow on some processors, as their addresses are not mapped.
+    let code = if namespace.is_empty() { None } else { codes.get(namespace) };
+    code.map_or((0, term), |&code| (code, &term[namespace.len()..]))
 }
 
 fn namespace(term: &[u8]) -> &[u8] {

@@ -112,17 +112,6 @@ impl Inbox {
     pub(super) fn is_empty(&self) -> bool {
         self.by_channel.is_empty()
     }
-
-    pub fn take<T>(&mut self, channel: Channel<T>, address: Address) -> Vec<Delivery<T>> {
-        let mut arrivals = self.arrivals(channel);
-        let taken = arrivals.take(address);
-        self.by_channel.insert(channel.id, arrivals.by_address);
-        taken
-    }
-
-    pub fn take_items<T: Item>(&mut self, channel: Channel<Vec<T>>, address: Address) -> Vec<T> {
-        self.take(channel, address).into_iter().flat_map(Delivery::open).collect()
-    }
 }
 
 /// The messages that one worker was sent on one channel, in one exchange.

@@ -192,12 +192,6 @@ impl<'a> Exchange<'a> {
         (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}")))
     }
 
-    /// A [barrier](Self::barrier) without votes.
-    #[track_caller]
-    pub fn receive_all(&mut self) -> Inbox {
-        self.barrier(Votes::default()).0
-    }
-
     /// Leaves the dataflow, once every worker does.
     pub fn finish(mut self) {
         self.ship(None, END);

@@ -7,7 +7,7 @@ use tessera_rdf::{Chunk, Interner, Terms};
 use tessera_store::{Id, Layout};
 
 use crate::{
-    dataflow::{Address, Channel, Exchange, Inbox, Outbox},
+    dataflow::{Channel, Exchange, Outbox},
     execution::Execution,
     state::hubs::SUBJECT_SHARE_OF_PARTITION,
 };
@@ -19,7 +19,7 @@ const SAMPLES_MIN: usize = 16;
 const SUBJECTS: Channel<Vec<u8>> = Channel::new("sampled subjects");
 pub(super) const INPUT_HUBS: Channel<Vec<Id>> = Channel::new("hubs of the input");
 
-/// Sends every so many subjects to their owners. Its outbox must be flushed before the next barrier.
+/// Sends every so many subjects to their owners.
 pub(super) struct Sampler {
     pub outbox: Outbox<u8>,
     /// The position in the next chunk of the next triple to sample.
@@ -47,10 +47,10 @@ fn stride(execution: &Execution) -> usize {
     execution.tuning.hub_subject_entries_min.div_ceil(SAMPLES_MIN)
 }
 
-/// The subjects that are frequent in the sample for one `partition`.
-pub(super) fn frequent_subjects(inbox: &mut Inbox, partition: usize, execution: &Execution) -> Terms {
+/// The subjects that are frequent among the `lines` that one partition was sent.
+pub(super) fn frequent_subjects(lines: &[u8], execution: &Execution) -> Terms {
     let (mut subjects, mut frequent) = (Interner::default(), Terms::default());
-    let mut sample = subjects.intern_lines(&inbox.take_items(SUBJECTS, Address::Partition(partition)));
+    let mut sample = subjects.intern_lines(lines);
     sample.sort_unstable();
     let threshold = (sample.len() / SUBJECT_SHARE_OF_PARTITION)
         .max(execution.tuning.hub_subject_entries_min / stride(execution));
@@ -60,9 +60,9 @@ pub(super) fn frequent_subjects(inbox: &mut Inbox, partition: usize, execution: 
     frequent
 }
 
-/// Enters those that were announced in the `layout`.
-pub(super) fn receive(inbox: &mut Inbox, layout: &mut Layout) {
-    for subject in inbox.take_items(INPUT_HUBS, Address::Everyone) {
+/// Enters the subjects that were `announced` in the `layout`.
+pub(super) fn receive(announced: Vec<Id>, layout: &mut Layout) {
+    for subject in announced {
         layout.input_hubs.insert(subject);
         layout.hub_subjects.entry(subject).or_insert(layout.hubs.len());
     }

@@ -9,10 +9,10 @@ mod numbering;
 
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
-use tessera_store::{Entry, Flags, Id, Partition, QuadReader, SortedRun, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, Span};
 
 pub(crate) use self::{
-    graphs::{ALIASES, Received},
+    graphs::{ALIASES, take_aliases},
     numbering::{Numbered, number, number_made_terms},
 };
 use self::{
@@ -20,7 +20,7 @@ use self::{
     numbering::NumberedChunk,
 };
 use crate::{
-    dataflow::{Exchange, Votes},
+    dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Statistics},
     operators::{CandidateOutbox, Candidates},
     plan::Constants,
@@ -45,20 +45,18 @@ pub(crate) fn load(
 ) -> Result<Loaded, Error> {
     let earlier_hubs = store.layout.input_hubs.clone();
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
-    let (mut loaded, mut votes, layout) = (0, Votes::default(), store.layout.clone());
+    let (mut loaded, layout, is_new) = (0, store.layout.clone(), store.generation == 0);
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
     let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
-    let is_new = store.generation == 0;
     if store.execution.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
-        changes.flush(exchange);
         move_quads(layout.input_hubs.difference(&earlier_hubs), store, exchange);
-        let mut received = Received::new(store.execution, exchange.receive_all());
+        let mut received = changes.finish(exchange);
         for place in 0..store.partitions.len() {
             received.store_moved(place, store);
             let stored = &store.partitions[place].stored;
-            let aliases = received.aliases(stored.index);
+            let aliases = take_aliases(&mut received.aliases, stored.index, store.execution);
             let send = |triple, exchange: &mut Exchange| assert_triple(triple, &mut candidates, exchange);
             let Netted { mut quads, lost } = for_each_numbered(&aliases, exchange, send, |take| {
                 if !is_new || stored.quads().within(Span::ALL).next().is_none() {
@@ -70,7 +68,6 @@ pub(crate) fn load(
                 loaded += quads.within(Span::ALL).map(|quad| take(quad.triple)).count() as u64;
                 netted
             });
-            votes.lost += lost.len();
             losses.push(lost);
             store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
             store.partitions[place].new_quads = quads;
@@ -88,12 +85,13 @@ pub(crate) fn load(
     statistics.derived += loaded;
     statistics.shipped += loaded;
     candidates.flush(exchange);
-    let (inbox, votes) = exchange.barrier(votes);
+    let lost = Sum(losses.iter().map(SortedRun::len).sum());
+    let (candidates, lost) = exchange.complete((Candidates::port(), lost));
     // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
-    Ok(if !is_new && (votes.lost > 0 || !changeset.forgotten.is_empty()) {
-        Loaded::Lost { triples: losses, on_all_workers: votes.lost }
+    Ok(if !is_new && (lost > 0 || !changeset.forgotten.is_empty()) {
+        Loaded::Lost { triples: losses, on_all_workers: lost }
     } else {
-        Loaded::Gained(Candidates::from_inbox(inbox, store))
+        Loaded::Gained(candidates)
     })
 }
 
@@ -105,9 +103,11 @@ pub(crate) fn for_each_numbered<T>(
     find: impl FnOnce(&mut dyn FnMut(Entry)) -> T,
 ) -> T {
     let mut take = with_asserted(&exchange.execution.rules, take);
+    if aliases.segments.is_empty() {
+        return find(&mut |triple| take(triple.triple(Order::BySubject).map(|id| (id, id)), exchange));
+    }
     // Each look-up of representatives goes through all the aliases, so it is made for many triples at once.
-    let ids_max =
-        if aliases.segments.is_empty() { 1 << 10 } else { exchange.budget.wave_bytes / size_of::<Id>() };
+    let ids_max = exchange.budget.wave_bytes / size_of::<Id>();
     let mut hand_over = |ids: &mut Vec<Id>| {
         let representatives = aliases.representatives(ids);
         for (own, others) in ids.as_chunks::<3>().0.iter().zip(representatives.as_chunks::<3>().0) {

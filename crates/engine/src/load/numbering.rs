@@ -113,14 +113,13 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         subjects.sample(&chunk, &store.layout, exchange);
         waiting.push(request(&mut requests, chunk, &store.layout, exchange));
     }
-    requests.flush(exchange);
-    subjects.outbox.flush(exchange);
 
-    let (mut inbox, mut distinct) = (exchange.receive_all(), Interner::default());
-    for place in 0..store.partitions.len() {
-        let stored = &store.partitions[place].stored;
-        let mut requests = inbox.take(TERMS, Address::Partition(stored.index)).into_iter();
-        let frequent = hubs::frequent_subjects(&mut inbox, stored.index, store.execution);
+    let (mut requests, mut subjects) = exchange.complete((requests, subjects.outbox));
+    let mut distinct = Interner::default();
+    for (place, (index, requests)) in requests.by_partition().enumerate() {
+        let (stored, mut requests) = (&store.partitions[place].stored, requests.into_iter());
+        let frequent =
+            hubs::frequent_subjects(&subjects.take_items(Address::Partition(index)), store.execution);
         if store.generation == 0 {
             exchange.broadcast(INPUT_HUBS, stored.input_hubs());
         }
@@ -136,10 +135,10 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         }
     }
 
-    let mut inbox = exchange.receive_all();
-    hubs::receive(&mut inbox, &mut store.layout);
+    let (mut ids, announced) = exchange.complete((IDS, INPUT_HUBS));
+    hubs::receive(announced.into_items(), &mut store.layout);
     let answers = |partition| {
-        let messages = inbox.take(IDS, Address::Partition(partition));
+        let messages = ids.take(Address::Partition(partition));
         messages.into_iter().flat_map(move |message| message.open().numbered(partition))
     };
     let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();

@@ -29,4 +29,14 @@ impl Payload for Changes {
     fn items(&self) -> usize {
         self.count
     }
+
+    /// To compress it too would gain little.
+    fn encode(&mut self) -> Vec<u8> {
+        [&self.packed[..], &(self.count as u32).to_le_bytes()].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
+        let (packed, count) = bytes.split_last_chunk().expect("changes as they were encoded");
+        Self { count: u32::from_le_bytes(*count) as usize, packed: packed.to_vec() }
+    }
 }

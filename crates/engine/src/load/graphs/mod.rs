@@ -14,11 +14,12 @@ mod outbox;
 mod received;
 mod short;
 
+use self::received::Received;
 pub(crate) use self::{
     messages::ALIASES,
     net::Netted,
     outbox::{ChangeOutbox, move_quads},
-    received::Received,
+    received::take_aliases,
 };
 
 /// The places in the changeset at which each graph is cleared, in order.

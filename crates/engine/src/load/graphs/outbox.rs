@@ -4,6 +4,7 @@ use tessera_rdf::Action;
 use tessera_store::{Change, Entry, Id, Layout, Quad, QuadWriter, Segment, Span, Stamp};
 
 use super::{
+    Received,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
     short::{Abbreviations, ShortQuad},
 };
@@ -17,7 +18,7 @@ use crate::{
 /// With so many predicates or labels, a sender begins its lists anew.
 const PLACES_MAX: usize = 1 << 17;
 
-/// Changes on their way out. It must be flushed before the next barrier.
+/// Changes on their way out.
 pub(crate) struct ChangeOutbox<'a> {
     quads: QuadOutbox<'a>,
     /// A partition needs the representatives of the terms that it is sent, to pass the new triples on.
@@ -65,10 +66,17 @@ impl<'a> ChangeOutbox<'a> {
         }
     }
 
-    pub fn flush(mut self, exchange: &mut Exchange) {
+    /// Ends the exchange, and returns what all workers have sent this one.
+    pub fn finish<'e>(mut self, exchange: &mut Exchange<'e>) -> Received<'e> {
         self.quads.flush(exchange);
-        self.aliases.flush(exchange);
         exchange.broadcast(CLEARINGS, self.clearings);
+        let (changes, moved, aliases, clearings) =
+            exchange.complete((CHANGES, MOVED, self.aliases, CLEARINGS));
+        let (mut clearings, execution) = (clearings.into_items(), exchange.execution);
+        clearings.sort_unstable();
+        let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
+        let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
+        Received { execution, changes, moved, aliases, clearings }
     }
 }
 

@@ -8,13 +8,13 @@ use tessera_store::{
 
 use super::{
     Clearings, Netted,
-    messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
+    messages::Changes,
     net::net,
     short::{Abbreviations, PLACES_MAX, ShortQuad},
 };
 use crate::{
     algorithms::consolidate,
-    dataflow::{Address, Delivery, Inbox},
+    dataflow::{Address, Arrivals, Delivery},
     execution::{Changeset, Execution},
     state::{SPILLED_BYTES_MIN, Store},
 };
@@ -33,23 +33,17 @@ fn packed_bytes(messages: &[Delivery<Changes>]) -> u64 {
 
 /// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
 pub(crate) struct Received<'a> {
-    execution: &'a Execution,
-    inbox: Inbox,
-    clearings: Clearings,
+    pub(super) execution: &'a Execution,
+    pub(super) changes: Arrivals<Changes>,
+    pub(super) moved: Arrivals<Changes>,
+    pub(super) clearings: Clearings,
+    pub aliases: Arrivals<Vec<Entry>>,
 }
 
 impl<'a> Received<'a> {
-    pub fn new(execution: &'a Execution, mut inbox: Inbox) -> Self {
-        let mut clearings = inbox.take_items(CLEARINGS, Address::Everyone);
-        clearings.sort_unstable();
-        let by_graph = clearings.chunk_by(|a, b| a.0 == b.0);
-        let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
-        Self { execution, inbox, clearings }
-    }
-
     /// Stores the quads that have [moved](super::move_quads) to the partition at `place`.
     pub fn store_moved(&mut self, place: usize, store: &mut Store) {
-        let messages = self.inbox.take(MOVED, Address::Partition(store.partitions[place].stored.index));
+        let messages = self.moved.take(Address::Partition(store.partitions[place].stored.index));
         if messages.is_empty() {
             return;
         }
@@ -63,7 +57,7 @@ impl<'a> Received<'a> {
 
     /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.
     pub fn net(&mut self, changeset: &Changeset, stored: &Partition, gain: &mut dyn FnMut(Entry)) -> Netted {
-        let messages = self.inbox.take(CHANGES, Address::Partition(stored.index));
+        let messages = self.changes.take(Address::Partition(stored.index));
         let cleared = Vec::from_iter(self.clearings.keys().copied());
         let touched = [
             (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
@@ -83,24 +77,6 @@ impl<'a> Received<'a> {
             packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
         });
         net(merged, changeset, stored.quads(), scratch, gain)
-    }
-
-    /// The representatives of the terms in the changes to a partition, as [`Partition::representatives`] reads them.
-    pub fn aliases(&mut self, index: usize) -> Partition {
-        let mut messages = self.inbox.take(ALIASES, Address::Partition(index)).into_iter();
-        let (mut segments, mut aliases) = (Vec::new(), Vec::new());
-        while let Some(message) = messages.next() {
-            aliases.extend(message.open());
-            if messages.len() == 0 || aliases.len() >= self.portion_quads() {
-                consolidate(&mut aliases);
-                let mut by_subject = SortedRun::of_sorted(&mem::take(&mut aliases));
-                if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
-                    by_subject.spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
-                }
-                segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
-            }
-        }
-        Partition::new(index, segments)
     }
 
     /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
@@ -153,4 +129,26 @@ impl<'a> Received<'a> {
         let room_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64 / 4);
         (bytes > room_bytes).then_some(&*self.execution.tuning.scratch)
     }
+}
+
+/// The aliases that the partition with this `index` was sent, as [`Partition::representatives`] reads them.
+pub(crate) fn take_aliases(
+    arrivals: &mut Arrivals<Vec<Entry>>,
+    index: usize,
+    execution: &Execution,
+) -> Partition {
+    let mut messages = arrivals.take(Address::Partition(index)).into_iter();
+    let (mut segments, mut aliases) = (Vec::new(), Vec::new());
+    while let Some(message) = messages.next() {
+        aliases.extend(message.open());
+        if messages.len() == 0 || aliases.len() >= execution.budget().sorted_entries / 2 {
+            consolidate(&mut aliases);
+            let mut by_subject = SortedRun::of_sorted(&mem::take(&mut aliases));
+            if messages.len() > 0 && by_subject.memory_bytes() > SPILLED_BYTES_MIN {
+                by_subject.spill(&execution.tuning.scratch).unwrap_or_else(|error| error.raise());
+            }
+            segments.push(Arc::new(Segment { by_subject, ..Segment::default() }));
+        }
+    }
+    Partition::new(index, segments)
 }

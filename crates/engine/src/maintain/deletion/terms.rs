@@ -4,7 +4,7 @@ use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use crate::{
     dataflow::{Address, Any, Channel, Exchange, Outbox},
-    load::{ALIASES, Received},
+    load::{ALIASES, take_aliases},
     state::Store,
 };
 
@@ -55,7 +55,6 @@ pub(super) fn ask<'r>(
             }
         }
     }
-    answers.flush(exchange);
-    let mut received = Received::new(store.execution, exchange.receive_all());
-    Some(store.stored().map(|stored| received.aliases(stored.index)).collect())
+    let mut answers = exchange.complete(answers);
+    Some(store.stored().map(|stored| take_aliases(&mut answers, stored.index, store.execution)).collect())
 }

@@ -20,7 +20,7 @@ pub(crate) use self::{
 use super::members::Members;
 use crate::{
     algorithms::UNCONSOLIDATED_ENTRIES_MAX,
-    dataflow::{Address, Delivery, Exchange, Inbox, Port},
+    dataflow::{Address, Delivery, Exchange, Port},
     state::Store,
 };
 
@@ -64,10 +64,6 @@ impl Candidates {
     pub fn none(store: &Store) -> Self {
         let by_partition = store.stored().map(|_| Waiting::default()).collect();
         Self { by_partition, withheld: Waiting::default(), members: Members::default() }
-    }
-
-    pub fn from_inbox(mut inbox: Inbox, _: &Store) -> Self {
-        Self::port().receive(&mut inbox)
     }
 
     pub fn with(mut self, other: Self) -> Self {
