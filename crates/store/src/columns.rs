@@ -58,11 +58,17 @@ pub fn write_entries(rows: &[Entry], out: &mut Vec<u8>) {
         let last = mem::replace(&mut last, entry);
         if last.predicate() == entry.predicate() { upper(entry.key()) - upper(last.key()) } else { 0 }
     });
-    write(rows, out, |entry| entry.key().partition() as u32);
-    write(rows, out, |entry| upper(entry.value()) >> SEQUENCE_BITS);
-    write(rows, out, |entry| upper(entry.value()) % (1 << SEQUENCE_BITS));
-    write(rows, out, |entry| entry.value().partition() as u32);
-    write(rows, out, |entry| entry.flags().0.into());
+    let varying = Entry::from_bits(rows.iter().fold(0, |bits, entry| bits | entry.bits() ^ rows[0].bits()));
+    write_bits(rows, varying, out, |entry| entry.key().partition() as u32);
+    write_bits(rows, varying, out, |entry| upper(entry.value()) >> SEQUENCE_BITS);
+    write_bits(rows, varying, out, |entry| upper(entry.value()) % (1 << SEQUENCE_BITS));
+    write_bits(rows, varying, out, |entry| entry.value().partition() as u32);
+    write_bits(rows, varying, out, |entry| entry.flags().0.into());
+}
+
+/// Writes the column of some `bits` of the entries. If none of those is `varying`, one row gives the same bytes as all.
+fn write_bits(rows: &[Entry], varying: Entry, out: &mut Vec<u8>, bits: impl Fn(&Entry) -> u32) {
+    write(if bits(&varying) == 0 { &rows[..1] } else { rows }, out, bits);
 }
 
 /// Takes one such block off the start of `bytes`, and appends what it holds to `entries`.

@@ -61,7 +61,10 @@ impl Dictionary {
         let mut text = Blocks::with_capacity(if compress { 0 } else { text_bytes });
         text.push(&packer.as_ref().map(Packer::table).unwrap_or_default());
         let (mut firsts, mut block) = (vec![first_sequence], Vec::new());
+        let (mut index, mut valued) = (Vec::with_capacity(terms.len()), Vec::new());
         for (sequence, &term) in sequences.clone().zip(terms) {
+            index.push(u64::from(index_hash(term)) << 32 | u64::from(sequence));
+            valued.extend(ValueKey::of(term).map(|key| by_value(key, sequence)));
             if block.is_empty() {
                 firsts.push(sequence);
             }
@@ -76,15 +79,9 @@ impl Dictionary {
         }
         text.shrink_to_fit();
 
-        let indexed =
-            |(sequence, term): (u32, &&[u8])| u64::from(index_hash(term)) << 32 | u64::from(sequence);
-        let mut index = Vec::from_iter(sequences.clone().zip(terms).map(indexed));
         index.sort_unstable();
         let entry =
             |both: u64| Entry::new(Id::MIN, Id::from_bits(both >> 32), Id::from_bits(both << 32 >> 32));
-        let valued =
-            sequences.clone().zip(terms).filter_map(|(it, term)| Some(by_value(ValueKey::of(term)?, it)));
-        let mut valued = Vec::from_iter(valued);
         valued.sort_unstable();
         let index = index.into_iter().map(entry).chain(valued).collect();
         Self { sequences, firsts, tables: vec![0], text, index }

@@ -86,7 +86,7 @@ fn messages_keep_quads_and_damaged_ones_do_no_harm() {
     for _ in 0..300 {
         let mut quads = Vec::from_iter(ids(rng, 700).windows(3).map(quad));
         quads.sort_by_key(|quad| quad.triple);
-        let (mut bytes, mut unpacked) = (Quad::pack(quads.iter().copied()), Vec::new());
+        let (mut bytes, mut unpacked) = (Quad::pack(&quads), Vec::new());
         assert_eq!(Quad::unpack(&bytes, |block| unpacked.extend_from_slice(block)), Some(()));
         assert_eq!(unpacked, quads);
         bytes.insert(rng.usize(..=bytes.len().min(60)), rng.u8(..));

@@ -82,17 +82,11 @@ impl Quad {
     }
 
     /// Quads as a message. Those that follow one another under one predicate must be in the order of their subjects.
-    pub fn pack(mut quads: impl Iterator<Item = Self>) -> Vec<u8> {
-        let (mut bytes, mut block) = (Vec::new(), Vec::with_capacity(BLOCK_QUADS));
-        loop {
-            block.clear();
-            block.extend(quads.by_ref().take(BLOCK_QUADS));
-            if block.is_empty() {
-                bytes.shrink_to_fit();
-                return bytes;
-            }
-            block::pack(&block, &mut bytes);
-        }
+    pub fn pack(quads: &[Self]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(8 * quads.len());
+        quads.chunks(BLOCK_QUADS).for_each(|quads| block::pack(quads, &mut bytes));
+        bytes.shrink_to_fit();
+        bytes
     }
 
     /// Hands over what [`Quad::pack`] wrote, a block at a time, unless the bytes are plainly something else.

@@ -15,9 +15,6 @@ use crate::{
     state::Store,
 };
 
-/// With so many predicates or labels, a sender begins its lists anew.
-const PLACES_MAX: usize = 1 << 17;
-
 /// Changes on their way out.
 pub(crate) struct ChangeOutbox<'a> {
     quads: QuadOutbox<'a>,
@@ -128,7 +125,7 @@ impl<'a> QuadOutbox<'a> {
     fn push(&mut self, exchange: &mut Exchange, quad: Quad) -> usize {
         let partition = self.layout.graphs_partition(quad.triple);
         self.by_partition[partition].push(self.abbreviations.shorten(quad));
-        if self.abbreviations.places() == PLACES_MAX {
+        if !self.abbreviations.have_room(1, exchange.budget.wave_bytes) {
             self.flush(exchange);
         } else if self.by_partition[partition].len() >= self.gathered_max {
             self.send(exchange, partition);
@@ -146,7 +143,8 @@ impl<'a> QuadOutbox<'a> {
         let quads = &mut self.by_partition[partition];
         if !quads.is_empty() {
             ShortQuad::group(quads);
-            let packed = Quad::pack(quads.iter().map(|&quad| self.abbreviations.expand(quad)));
+            let packed =
+                Quad::pack(&Vec::from_iter(quads.iter().map(|&quad| self.abbreviations.expand(quad))));
             let message = Changes { count: quads.len(), packed };
             exchange.send(self.channel, Address::Partition(partition), message);
             quads.clear();

@@ -10,7 +10,7 @@ use super::{
     Clearings, Netted,
     messages::Changes,
     net::net,
-    short::{Abbreviations, PLACES_MAX, ShortQuad},
+    short::{Abbreviations, ShortQuad},
 };
 use crate::{
     algorithms::consolidate,
@@ -23,8 +23,6 @@ use crate::{
 const MERGE_FAN_IN: usize = 12;
 /// A larger portion sorts no faster, and the memory for it has to be touched first.
 const PORTION_QUADS_MAX: usize = 16 << 20;
-/// A place in the lists of abbreviations takes as much memory as so many quads.
-const PLACE_QUADS: usize = 6;
 
 /// About the most that the changes in `messages` take in a run.
 fn packed_bytes(messages: &[Delivery<Changes>]) -> u64 {
@@ -81,18 +79,17 @@ impl<'a> Received<'a> {
 
     /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
     fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, impl Iterator<Item = Quad> + use<>) {
-        let (scratch, room) = (self.scratch_for(packed_bytes(&messages)), self.portion_quads());
+        let scratch = self.scratch_for(packed_bytes(&messages));
+        let room = self.execution.budget().sorted_entries.min(PORTION_QUADS_MAX);
         let mut left = messages.iter().map(|message| message.items).sum::<usize>();
         let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
         loop {
             let (mut portion, mut abbreviations) =
                 (Vec::with_capacity(left.min(room)), Abbreviations::default());
-            let fits = |quads: usize, places: usize, more: usize| {
-                quads == 0 || (quads + more + places * PLACE_QUADS <= room && places + more <= PLACES_MAX)
-            };
-            while let Some(next) =
-                messages.next_if(|it| fits(portion.len(), abbreviations.places(), it.items))
-            {
+            while let Some(next) = messages.next_if(|next| {
+                let free = room.checked_sub(portion.len() + next.items).map(|it| it * size_of::<ShortQuad>());
+                portion.is_empty() || free.is_some_and(|free| abbreviations.have_room(next.items, free))
+            }) {
                 let take = |quads: &[Quad]| portion.extend(quads.iter().map(|&it| abbreviations.shorten(it)));
                 Quad::unpack(&next.open().packed, take).expect("changes as they were packed");
             }
@@ -118,10 +115,6 @@ impl<'a> Received<'a> {
             quads.history(Span::ALL).map(|quad| Quad { stamp: Stamp::new(0, Change::Forgotten), ..quad });
         let mut last = None;
         QuadRun::of_sorted(marks.filter(|&mark| last.replace(mark) != Some(mark)), scratch)
-    }
-
-    fn portion_quads(&self) -> usize {
-        (self.execution.budget().portion_bytes / size_of::<ShortQuad>()).min(PORTION_QUADS_MAX)
     }
 
     /// Where to write runs that may take `bytes`, if not to memory. Up to four such lots exist at once.

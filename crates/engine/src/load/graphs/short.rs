@@ -1,12 +1,11 @@
-//! Writes a quad as one number, which takes half the memory and sorts more than twice as quickly.
+//! Writes a quad as one number, which takes half the memory, and sorts more quickly.
 //!
 //! From its highest bits down, the number has the predicate's place in a list, the subject, the object, and the place of the
 //! *label* in another list. A label is a graph and a stamp.
 
 use std::hash::Hash;
 
-use hashbrown::DefaultHashBuilder;
-use indexmap::IndexSet;
+use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Quad, Stamp};
 
 use crate::algorithms::sort_by_bits;
@@ -14,8 +13,11 @@ use crate::algorithms::sort_by_bits;
 const PLACE_BITS: u32 = (u128::BITS - 2 * Id::BITS) / 2;
 const SUBJECT_SHIFT: u32 = PLACE_BITS + Id::BITS;
 const PREDICATE_SHIFT: u32 = SUBJECT_SHIFT + Id::BITS;
+const GUESS_BITS: u32 = 10;
 /// How long a list can get.
-pub(super) const PLACES_MAX: usize = 1 << PLACE_BITS;
+const PLACES_MAX: usize = 1 << PLACE_BITS;
+/// With the room that a list and its hash table keep for growing.
+const PLACE_BYTES: usize = 96;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct ShortQuad(u128);
@@ -42,36 +44,35 @@ impl ShortQuad {
 /// The two lists.
 #[derive(Default)]
 pub(super) struct Abbreviations {
-    predicates: IndexSet<Id, DefaultHashBuilder>,
-    labels: IndexSet<(Id, Stamp), DefaultHashBuilder>,
-    last_label: usize,
+    predicates: List<Id>,
+    labels: List<(Id, Stamp)>,
 }
 
 impl Abbreviations {
-    /// The length of the longer list.
-    pub fn places(&self) -> usize {
-        self.predicates.len().max(self.labels.len())
+    /// Whether the lists take no more than `bytes_max`, and so many `more` quads cannot overfill them.
+    #[inline]
+    pub fn have_room(&self, more: usize, bytes_max: usize) -> bool {
+        let places = self.predicates.items.len() + self.labels.items.len();
+        places * PLACE_BYTES <= bytes_max && places + more <= PLACES_MAX
     }
 
     #[inline]
     pub fn shorten(&mut self, Quad { triple, graph, stamp }: Quad) -> ShortQuad {
-        if self.labels.get_index(self.last_label) != Some(&(graph, stamp)) {
-            self.last_label = place(&mut self.labels, (graph, stamp));
-        }
-        let predicate = place(&mut self.predicates, triple.predicate());
-        ShortQuad::new(predicate, [triple.key(), triple.value()], self.last_label)
+        let predicate = self.predicates.place(triple.predicate(), triple.predicate().bits());
+        let label = self.labels.place((graph, stamp), graph.bits() ^ stamp.time());
+        ShortQuad::new(predicate, [triple.key(), triple.value()], label)
     }
 
     #[inline]
     pub fn expand(&self, quad: ShortQuad) -> Quad {
         let (predicate, [subject, object], label) = quad.parts();
-        let (graph, stamp) = self.labels[label];
-        Quad { triple: Entry::new(self.predicates[predicate], subject, object), graph, stamp }
+        let (graph, stamp) = self.labels.items[label];
+        Quad { triple: Entry::new(self.predicates.items[predicate], subject, object), graph, stamp }
     }
 
     /// The `quads` in order, each once.
     pub fn sort(mut self, mut quads: Vec<ShortQuad>) -> impl Iterator<Item = Quad> {
-        let (predicates, labels) = (sort_list(&mut self.predicates), sort_list(&mut self.labels));
+        let (predicates, labels) = (self.predicates.sort(), self.labels.sort());
         for quad in &mut quads {
             let (predicate, ends, label) = quad.parts();
             *quad = ShortQuad::new(predicates[predicate], ends, labels[label]);
@@ -82,17 +83,44 @@ impl Abbreviations {
     }
 }
 
-#[inline]
-fn place<T: Hash + Eq>(list: &mut IndexSet<T, DefaultHashBuilder>, item: T) -> usize {
-    list.get_index_of(&item).unwrap_or_else(|| {
-        assert!(list.len() < PLACES_MAX, "a list is begun anew before it is full");
-        list.insert_full(item).0
-    })
+struct List<T> {
+    items: Vec<T>,
+    places: HashMap<T, u32>,
+    /// The place of the last item that had each short hash. It is tried first.
+    guesses: [u32; 1 << GUESS_BITS],
 }
 
-/// Sorts `list`, and returns the new place for each old one.
-fn sort_list<T: Hash + Ord + Copy>(list: &mut IndexSet<T, DefaultHashBuilder>) -> Vec<usize> {
-    let unsorted = Vec::from_iter(list.iter().copied());
-    list.sort_unstable();
-    unsorted.into_iter().map(|item| place(list, item)).collect()
+impl<T> Default for List<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), places: HashMap::new(), guesses: [0; _] }
+    }
+}
+
+impl<T: Copy + Hash + Ord> List<T> {
+    /// The place of `item`, which is added if it is new. Equal items have equal `bits`.
+    #[inline]
+    fn place(&mut self, item: T, bits: u64) -> usize {
+        let slot = (bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - GUESS_BITS)) as usize;
+        if self.items.get(self.guesses[slot] as usize) != Some(&item) {
+            self.guesses[slot] = self.look_up(item);
+        }
+        self.guesses[slot] as usize
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, item: T) -> u32 {
+        *self.places.entry(item).or_insert_with(|| {
+            assert!(self.items.len() < PLACES_MAX, "a list is begun anew before it is full");
+            self.items.push(item);
+            self.items.len() as u32 - 1
+        })
+    }
+
+    /// Sorts the items, and returns the new place for each old one. No item may be looked up after that.
+    fn sort(&mut self) -> Vec<usize> {
+        self.items.sort_unstable();
+        let mut new_places = vec![0; self.items.len()];
+        (0..).zip(&self.items).for_each(|(place, item)| new_places[self.places[item] as usize] = place);
+        new_places
+    }
 }
