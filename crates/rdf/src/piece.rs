@@ -11,9 +11,6 @@ use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Opening, 
 
 /// About 250,000 triples.
 const PIECE_BYTES: usize = 32 << 20;
-/// The first pieces are smaller, so that even a night's batches have some for every worker.
-const SMALL_PIECES: usize = 6;
-const SMALL_PIECE_BYTES: usize = 12 << 20;
 /// Lines are read this much at a time, which is then looked at while it is in the core's cache.
 const STEP_BYTES: usize = 32 << 10;
 
@@ -21,7 +18,6 @@ const STEP_BYTES: usize = 32 << 10;
 pub struct Pieces<'a> {
     rest: Option<Rest<'a>>,
     piece_bytes: usize,
-    pieces_cut: usize,
     room: Room,
     /// For the prefixes that it declares.
     pub opening: Opening,
@@ -85,7 +81,7 @@ impl<'a> Pieces<'a> {
                 is_cancelled.clone(),
             ))
         };
-        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, pieces_cut: 0, room, opening, is_cancelled }
+        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
 
     /// Cuts after about `bytes` of N-Triples, rather than 32 MiB.
@@ -100,9 +96,7 @@ impl Iterator for Pieces<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut room = self.room.another();
-        self.pieces_cut += 1;
-        let bytes_max = if self.pieces_cut <= SMALL_PIECES { SMALL_PIECE_BYTES } else { usize::MAX };
-        let piece = self.rest.as_mut()?.cut(self.piece_bytes.min(bytes_max), &mut room).transpose();
+        let piece = self.rest.as_mut()?.cut(self.piece_bytes, &mut room).transpose();
         if !matches!(piece, Some(Ok(_))) {
             self.rest = None;
         }
