@@ -53,7 +53,9 @@ use crate::execution::{Budget, Execution};
 /// A timestamp is the exchange, followed by this many bits for the wave.
 const WAVE_BITS: u32 = 28;
 /// So much for other processes leaves before its wave is full. Then the network is busy while the workers are.
-const OUTBOUND_BYTES_MAX: usize = 1 << 20;
+const OUTBOUND_BYTES: usize = 1 << 20;
+/// It is more if there are many of them, since the network charges for each packet.
+const OUTBOUND_BYTES_PER_PROCESS: usize = 32 << 10;
 /// How often a waiting worker looks whether another of its process has failed.
 const ABANDON_CHECK: Duration = Duration::from_millis(50);
 
@@ -202,9 +204,10 @@ impl<'a> Exchange<'a> {
 
     fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {
         let (workers, items) = (self.execution.workers, payload.items());
+        let processes = self.wave.len() / workers;
         let (wave, recipients, other_processes) = match to {
             Some(to) => (&mut self.wave[to], 1, usize::from(to / workers != self.index / workers)),
-            None => (&mut self.wave_for_all, self.wave.len(), self.wave.len() / workers - 1),
+            None => (&mut self.wave_for_all, self.wave.len(), processes - 1),
         };
         let body = if other_processes == 0 {
             MessageBody::plain(payload)
@@ -220,7 +223,7 @@ impl<'a> Exchange<'a> {
             assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
             self.ship(None, next);
             self.wait_for(next.saturating_sub(self.budget.waves_ahead));
-        } else if self.outbound_bytes >= OUTBOUND_BYTES_MAX {
+        } else if self.outbound_bytes >= OUTBOUND_BYTES.max(OUTBOUND_BYTES_PER_PROCESS * processes) {
             self.ship(None, self.outward.time());
         }
     }

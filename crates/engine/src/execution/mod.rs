@@ -59,6 +59,10 @@ pub(crate) struct Budget {
 pub(crate) const BUCKET_CELLS_FACTOR: usize = 4;
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
+/// The same in waves, where those are large.
+const WORKING_WAVES: usize = 7;
+/// A wave is divided among all partitions. With more than so many it grows, since short messages are dear.
+const PARTITIONS_PER_WAVE: usize = 1024;
 /// In a message, and in a hash table.
 const BROADCAST_ENTRY_BYTES: u64 = 64;
 /// Every worker takes in every broadcast triple, so memory is not the only limit.
@@ -88,8 +92,10 @@ impl Execution {
 
     pub(crate) fn budget(&self) -> Budget {
         let share = self.tuning.memory_bytes.unwrap_or(u64::MAX) / self.workers as u64;
-        let wave_bytes = self.tuning.wave_bytes.min((share / 32).max(1 << 20) as usize);
-        let for_data = share.saturating_sub(WORKING_BYTES).max(share / 4);
+        let wanted_bytes = self.tuning.wave_bytes * self.owners.len().div_ceil(PARTITIONS_PER_WAVE);
+        let wave_bytes = wanted_bytes.min((share / 32).max(1 << 20) as usize);
+        let working_bytes = WORKING_BYTES.max((WORKING_WAVES * wave_bytes) as u64);
+        let for_data = share.saturating_sub(working_bytes).max(share / 4);
         let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
         // The last third is for them, and a vector that grows may take twice its length.

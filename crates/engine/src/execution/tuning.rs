@@ -13,7 +13,7 @@ pub struct Tuning {
     pub compress_terms: bool,
     /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added.
     pub keep_graphs: bool,
-    /// How much a worker sends before it lets the others catch up.
+    /// How much a worker sends before it lets the others catch up, for each 1,024 partitions.
     pub wave_bytes: usize,
     /// How often an object must seem to occur in one delta, at the least, to become a hub.
     pub hub_entries_min: usize,
