@@ -215,8 +215,18 @@ impl FileStore {
     /// The part of a file that starts at `offset`, unchecked.
     pub(super) fn read_part(&self, id: FileId, offset: u64, transfer: u64) -> Result<Part, FileError> {
         let (file, label) = self.open_by_name(id)?;
+        self.part_of(&file, label, offset, transfer)
+    }
+
+    /// The same of a file that this node has made, and may not have adopted yet.
+    pub(super) fn read_own_part(&self, label: Label, offset: u64, transfer: u64) -> Result<Part, FileError> {
+        let file = disk::open(&self.path(STAGING, label.id)).or_else(|_| self.open_file(label))?;
+        self.part_of(&file, label, offset, transfer)
+    }
+
+    fn part_of(&self, file: &File, label: Label, offset: u64, transfer: u64) -> Result<Part, FileError> {
         let length = label.bytes.saturating_sub(offset).min(PART_BYTES_MAX);
-        let bytes = disk::read(&file, offset, length as usize).map_err(|error| self.unreadable(id, error))?;
+        let bytes = disk::read(file, offset, length as usize).map_err(|it| self.unreadable(label.id, it))?;
         Ok(Part { label, transfer, offset, bytes: bytes.into() })
     }
 

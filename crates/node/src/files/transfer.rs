@@ -71,7 +71,7 @@ impl Files {
         Ok(())
     }
 
-    /// Makes local files durable on the node at `address`. Small ones share a call, and so a wait for its disk.
+    /// Makes local or staged files durable on the node at `address`. Small ones share a call, and so a wait for its disk.
     pub async fn copy(&self, address: &str, labels: Vec<Label>) -> Result<(), FileError> {
         let transfer = fastrand::u64(..);
         let mut left: Vec<_> = labels.iter().map(|&label| (label, 0)).collect();
@@ -180,10 +180,7 @@ fn next_call(store: &FileStore, mut left: Unsent, transfer: u64) -> Result<(Vec<
     while bytes < PART_BYTES_MAX
         && let Some((label, offset)) = left.pop()
     {
-        let part = store.read_part(label.id, offset, transfer)?;
-        if part.label != label {
-            return Err(store.discard_corrupt(label.id));
-        }
+        let part = store.read_own_part(label, offset, transfer)?;
         if !part.is_last() {
             left.push((label, part.end()));
         }

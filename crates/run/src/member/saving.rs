@@ -79,8 +79,8 @@ impl Member {
         Ok(())
     }
 
-    /// Has every home sync the new segments and the bundle, and returns how long each took. A bundle is sent while this
-    /// node syncs its own copy, since short rounds go no faster than their checkpoints.
+    /// Has every home sync the new segments and the bundle, and returns how long each took. They are sent while this
+    /// node syncs its own copies, since rounds go no faster than their checkpoints.
     async fn make_durable(
         &self,
         parts: &[Written],
@@ -111,11 +111,15 @@ impl Member {
         };
         let adopted = &adopted.shared();
         let copy = async |(backup, Unsynced { segments, bundle }): (NodeId, Unsynced)| {
-            if !segments.is_empty() || is_armed("checkpoint-before-copies") {
+            if is_armed("checkpoint-before-copies") {
                 adopted.clone().await?;
             }
             let started = Instant::now();
             let copied = try_join(files.copy(self.address(backup), segments), put(backup, bundle)).await;
+            if copied.is_err() {
+                // The fault may be this node's.
+                adopted.clone().await?;
+            }
             copied.map_err(|error| fault_of_files(backup, &error))?;
             Ok((backup, started.elapsed().as_secs_f64()))
         };
