@@ -15,8 +15,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::calls::{Derived, Fault, Names, RoundState};
 
-/// The first message to the process: all that it knows of the attempt.
-#[derive(Debug, Serialize, Deserialize)]
+/// All that the process knows of the attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptSpec {
     pub config: Config,
     /// What the node can spare for it.
@@ -71,9 +71,13 @@ impl FileNames {
     }
 }
 
-/// The further messages to the process.
+/// A message to the process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
+    /// An attempt is to come that will need this many bytes of memory.
+    Expect(u64),
+    /// The attempt has come.
+    Attempt(Box<AttemptSpec>),
     /// The files that it starts with are on the disk. These segments follow them.
     Begin(Vec<Bundled>),
     /// Answers [`Event::ChangesetWanted`]: the changeset and how many chunks are in its share, if there is one.

@@ -27,8 +27,8 @@ use super::pipe::{AttemptSpec, Event};
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
     tessera_sandbox::tie_to_parent()?;
-    tessera_node::allow_huge_pages(false);
     let (spec, parent) = Parent::connect()?;
+    tessera_node::allow_huge_pages(false);
     report_panics(parent.clone());
     if let Err(fault) = reason(&spec, &parent) {
         parent.tell(&Event::Failed(fault));

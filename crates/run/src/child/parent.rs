@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::{io, process, thread};
+use std::{hint, io, process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -14,6 +14,9 @@ use tessera_store::disk;
 use crate::calls::Fault;
 use crate::pipe;
 use crate::pipe::{AttemptSpec, Bundled, Event, Order};
+
+/// Memory is taken ahead in blocks, which are small so that an attempt need not wait long for one.
+const BLOCK_BYTES: u64 = 8 << 20;
 
 /// The node, as any thread may talk to it.
 #[derive(Clone)]
@@ -30,6 +33,8 @@ struct Shared {
 /// What the node has said so far.
 #[derive(Default)]
 struct ReceivedOrders {
+    expected_bytes: u64,
+    spec: Option<Box<AttemptSpec>>,
     begin: Option<Vec<Bundled>>,
     changesets: VecDeque<Option<(Changeset, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
@@ -38,21 +43,18 @@ struct ReceivedOrders {
 }
 
 impl Parent {
-    /// Reads the spec, and starts listening and showing signs of life, for as long as the disk does.
+    /// Waits for the spec, and then shows signs of life for as long as the disk does.
     pub fn connect() -> io::Result<(AttemptSpec, Self)> {
-        let spec: AttemptSpec = pipe::read(&mut io::stdin())?;
         let parent = Self(Arc::new(Shared {
             // The standard library's stdout would cut messages at every newline byte.
             events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
-            heard: Mutex::new(ReceivedOrders {
-                first_unsaved_round: spec.first_round,
-                ..ReceivedOrders::default()
-            }),
+            heard: Mutex::default(),
             news: Condvar::new(),
             turn_bytes: Mutex::new(0),
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
         thread::spawn(move || listener.listen());
+        let spec = parent.take_memory_until_spec();
         let member = spec.member();
         thread::spawn(move || {
             while !disk::hangs() {
@@ -63,6 +65,20 @@ impl Parent {
         });
         parent.tell(&Event::TurnWanted);
         Ok((spec, parent))
+    }
+
+    /// The first touch of a page is slow, in a virtual machine by some 3 ns a byte, which was a quarter of a night. So the
+    /// memory is touched ahead. Once it is freed, the allocator keeps it for the workers.
+    fn take_memory_until_spec(&self) -> AttemptSpec {
+        let mut blocks = Vec::new();
+        loop {
+            let taken_bytes = blocks.len() as u64 * BLOCK_BYTES;
+            let is_wanted = |heard: &ReceivedOrders| heard.expected_bytes > taken_bytes;
+            match self.wait(|heard| (heard.spec.is_some() || is_wanted(heard)).then(|| heard.spec.take())) {
+                Some(spec) => return *spec,
+                None => blocks.push(hint::black_box(vec![1_u8; BLOCK_BYTES as usize])),
+            }
+        }
     }
 
     pub fn tell(&self, event: &Event) {
@@ -120,6 +136,10 @@ impl Parent {
         while let Ok(order) = pipe::read(&mut io::stdin()) {
             let mut heard = self.0.heard.lock();
             match order {
+                Order::Expect(bytes) => heard.expected_bytes = bytes,
+                Order::Attempt(spec) => {
+                    (heard.first_unsaved_round, heard.spec) = (spec.first_round, Some(spec))
+                }
                 Order::Begin(bundled) => heard.begin = Some(bundled),
                 Order::Changeset(chunks) => heard.changesets.push_back(chunks),
                 Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),

@@ -9,6 +9,7 @@ mod links;
 mod process;
 mod saving;
 mod spec;
+mod standby;
 mod supply;
 
 use std::convert::Infallible;
@@ -67,7 +68,12 @@ pub async fn take_part(node: Arc<Node>) {
         let is_new = |catalog: &Arc<Catalog>| {
             catalog.attempt().is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
         };
-        let Ok(catalog) = catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) else { return };
+        let mut process = None;
+        let started = async { catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) };
+        let catalog = tokio::select! {
+            Ok(catalog) = started => catalog,
+            never = standby::keep_ready(&node, &mut process) => match never {},
+        };
         let attempt = catalog.attempt().expect("it was waited for").id;
         last = Some(attempt);
         let placement = catalog.layouts[&spec::start(&catalog).layout].clone();
@@ -86,7 +92,6 @@ pub async fn take_part(node: Arc<Node>) {
             is_wary,
         };
 
-        let mut process = None;
         is_wary = false;
         tokio::select! {
             () = attempt_ended(&node, attempt) => {}
@@ -132,7 +137,8 @@ impl Member {
             }
             Ok(())
         };
-        let process = process.insert(Process::start().map_err(|error| Fault::Crashed(error.to_string()))?);
+        let started = process.take_if(Process::is_alive).map_or_else(Process::start, Ok);
+        let process = process.insert(started.map_err(|error| Fault::Crashed(error.to_string()))?);
         tokio::try_join!(
             process.converse(&spec, orders, on_event),
             self.fetch_segments(),

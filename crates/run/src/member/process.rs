@@ -27,6 +27,17 @@ impl Process {
         command.kill_on_drop(true).spawn().map(Self)
     }
 
+    /// Whether it has not ended.
+    pub fn is_alive(&mut self) -> bool {
+        self.0.try_wait().is_ok_and(|status| status.is_none())
+    }
+
+    /// Has a process that waits for its attempt take this much memory.
+    pub async fn expect(&mut self, bytes: u64) {
+        // One that has died is replaced when the attempt comes.
+        _ = self.0.stdin.as_mut().expect("it is piped").write_all(&pipe::frame(&Order::Expect(bytes))).await;
+    }
+
     /// Passes on the spec and the orders, and hands each event to `on_event`, until something fails.
     pub async fn converse(
         &mut self,
@@ -37,7 +48,7 @@ impl Process {
         let stdin = self.0.stdin.as_mut().expect("it is piped");
         let mut stdout = BufReader::new(self.0.stdout.as_mut().expect("it is piped"));
         let speak = async {
-            let mut message = Some(pipe::frame(spec));
+            let mut message = Some(pipe::frame(&Order::Attempt(Box::new(spec.clone()))));
             while let Some(frame) = message
                 && stdin.write_all(&frame).await.is_ok()
             {
