@@ -8,8 +8,8 @@ mod union;
 
 pub(crate) use self::{
     bloom::BloomFilter,
-    leapfrog::{find_keys, for_each_key},
+    leapfrog::{for_each_key, for_each_live},
     sets::{Set, Sets, hash},
-    sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits},
+    sort::{ObjectCounts, UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits},
     union::Union,
 };

@@ -5,6 +5,7 @@
 
 use std::mem;
 
+use hashbrown::HashMap;
 use tessera_store::Entry;
 
 /// Beyond this many entries, duplicates are dropped while a partition's messages are still being opened.
@@ -12,6 +13,8 @@ pub(crate) const UNCONSOLIDATED_ENTRIES_MAX: usize = 8 << 20;
 
 /// Fewer items than this are quicker to compare.
 const RADIX_ITEMS_MIN: usize = 64;
+/// If one in so many items are in order at the start, they are merged with the rest.
+const SORTED_SHARE: usize = 5;
 const RADIX_BYTES_MAX: usize = 512 << 10;
 const DIGIT_BITS_MAX: u32 = 11;
 /// The radix sort goes by this many bits more than could tell the items apart. The rest is left to the ties.
@@ -30,11 +33,47 @@ pub(crate) fn consolidate(entries: &mut Vec<Entry>) {
     });
 }
 
+/// A counting sort that turns sorted entries by subject into sorted entries by object. It suits many entries with few objects.
+#[derive(Default)]
+pub(crate) struct ObjectCounts(HashMap<u128, usize>);
+
+impl ObjectCounts {
+    #[inline]
+    pub fn add(&mut self, entry: Entry) {
+        *self.0.entry(Self::group(entry)).or_default() += 1;
+    }
+
+    /// Takes the `entries` that were added once more.
+    pub fn flip(mut self, entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
+        let mut groups = Vec::from_iter(&mut self.0);
+        groups.sort_unstable();
+        let total = groups.into_iter().fold(0, |start, (_, count)| start + mem::replace(count, start));
+        let mut flipped = vec![Entry::default(); total];
+        for entry in entries.take(total) {
+            let place = self.0.get_mut(&Self::group(entry)).expect("it was added");
+            flipped[*place] = entry.flipped();
+            *place += 1;
+        }
+        flipped
+    }
+
+    #[inline]
+    fn group(entry: Entry) -> u128 {
+        u128::from(entry.predicate().bits()) << u64::BITS | u128::from(entry.value().bits())
+    }
+}
+
 /// Does what `sort_unstable_by_key` does.
 pub(crate) fn sort_by_bits<T: Copy>(items: &mut [T], bits: impl Fn(&T) -> u128 + Copy) {
     if items.len() < RADIX_ITEMS_MIN {
-        items.sort_unstable_by_key(bits);
-    } else if !items.is_sorted_by_key(bits) {
+        return items.sort_unstable_by_key(bits);
+    }
+    let Some(sorted) = items.windows(2).position(|pair| bits(&pair[0]) > bits(&pair[1])) else { return };
+    if sorted >= items.len() / SORTED_SHARE {
+        sort_by_bits(&mut items[sorted + 1..], bits);
+        // The stable sort merges the two sorted stretches.
+        items.sort_by_key(bits);
+    } else {
         let mut spare = items[..items.len().min(RADIX_BYTES_MAX / size_of::<T>())].to_vec();
         split(items, &mut spare, bits);
     }
@@ -118,7 +157,8 @@ fn deal<T: Copy>(from: &[T], to: &mut [T], digit_bits: u32, digit: impl Fn(&T) -
 #[test]
 fn sorts_as_the_standard_sort_does() {
     let random = |number: usize| xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
-    let shapes: [(&str, &dyn Fn(usize) -> u128); 7] = [
+    let shapes: [(&str, &dyn Fn(usize) -> u128); 8] = [
+        ("a few sorted stretches", &|number| (number % 60_001) as u128),
         ("random", &random),
         ("falling", &|number| !(number as u128)),
         ("few distinct", &|number| random(random(number) as usize % 5)),

@@ -153,13 +153,14 @@ impl<T: Item> Arrivals<Vec<T>> {
 }
 
 impl Arrivals<Vec<Entry>> {
-    /// Takes out the entries for one address: sorted, and one for each triple, with the flags of all its copies.
-    pub fn take_entries(&mut self, address: Address) -> Vec<Entry> {
+    /// Takes out the entries for one address, as `change` makes them: sorted, and one for each triple, with the flags of all
+    /// its copies.
+    pub fn take_entries(&mut self, address: Address, change: impl Fn(Entry) -> Entry) -> Vec<Entry> {
         let deliveries = self.take(address);
         let expected = deliveries.iter().map(|delivery| delivery.items).sum::<usize>();
         let (mut entries, mut distinct) = (Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX)), 0);
         for delivery in deliveries {
-            entries.extend(delivery.open());
+            entries.extend(delivery.open().into_iter().map(&change));
             if entries.len() > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct) {
                 consolidate(&mut entries);
                 distinct = entries.len();

@@ -6,15 +6,16 @@
 
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
-use tessera_store::{Id, Span};
+use tessera_store::{Entry, Id, Span};
 
+use super::replacements::by_owner;
 use crate::{
-    algorithms::for_each_key,
+    algorithms::{for_each_key, sort_by_bits},
     dataflow::{Exchange, Item},
     execution::Statistics,
     operators::{Link, Links},
     plan::Functional,
-    state::Store,
+    state::{Age, Store},
 };
 
 /// Tells `term` the value that an equal term has under one of the functional predicates.
@@ -29,6 +30,38 @@ struct Value {
 
 impl Item for Value {}
 
+/// Adds to `links` those between the values that one key has in the delta, under one of the `functionals`. The rules would find
+/// them only after deriving a round's triples for each value, and those would have to be rewritten too.
+pub(crate) fn link_values(
+    links: &mut Links<Id>,
+    functionals: &[Functional],
+    store: &Store,
+    exchange: &mut Exchange,
+    statistics: &mut Statistics,
+) {
+    let mut found = links.find_more(exchange);
+    for &Functional { predicate, order, rule } in functionals {
+        let (mut first, mut count) = (None::<Entry>, 0);
+        for stored in store.stored() {
+            store.reader(stored, order, Age::Delta).for_each(
+                Span::predicate(predicate),
+                |entry| match first {
+                    _ if !entry.is_live() || !entry.value().is_resource() => {}
+                    Some(first) if first.key() == entry.key() => {
+                        found.push((first.value(), entry.value()));
+                        count += 1;
+                    }
+                    _ => first = Some(entry),
+                },
+            );
+        }
+        statistics.derived += count;
+        statistics.rules.entry(rule).or_default().derived += count;
+    }
+    let more = links.send(found, exchange);
+    exchange.complete(more);
+}
+
 /// Adds to `links` those that follow from them by the `functionals`, as far as they fit.
 pub(crate) fn follow(
     links: &mut Links<Id>,
@@ -42,7 +75,7 @@ pub(crate) fn follow(
     while !functionals.is_empty() {
         let mut last = Vec::from_iter(links.around()[followed..].iter().copied().filter(|(a, b)| a < b));
         followed = links.around().len();
-        last.sort_unstable_by_key(|&link| (link.0.partition(), link));
+        sort_by_bits(&mut last, |link| by_owner(link.0));
         let mut told = Vec::new();
         for (functional, predicate) in functionals.iter().enumerate() {
             for_each_value(
@@ -62,7 +95,7 @@ pub(crate) fn follow(
         let Some(mut heard) = exchange.shuffle_if_any(told) else { return };
 
         let mut found = links.find_more(exchange);
-        heard.sort_unstable_by_key(|it| (it.functional, it.term.partition(), it.term));
+        sort_by_bits(&mut heard, |it| (it.functional as u128) << u64::BITS | by_owner(it.term));
         for heard in heard.chunk_by(|a, b| a.functional == b.functional) {
             let predicate = &functionals[heard[0].functional];
             for_each_value(

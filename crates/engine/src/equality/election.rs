@@ -5,13 +5,14 @@
 
 use std::cmp::Reverse;
 
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::{Id, Order, Span};
 
-use super::Replacements;
+use super::replacements::by_owner;
 use crate::{
-    algorithms::for_each_key,
+    algorithms::{for_each_key, sort_by_bits},
     dataflow::{Channel, Exchange, Item, Outbox},
     operators::{Known, Link, Links, components, union_find},
     plan::Constants,
@@ -35,7 +36,7 @@ mod rank {
 }
 
 /// A member's claim to represent the clique that is counted at the owner of `root`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Ballot {
     root: Id,
     member: Id,
@@ -43,6 +44,12 @@ struct Ballot {
 }
 
 impl Item for Ballot {}
+
+impl Ballot {
+    fn order(&self) -> u128 {
+        by_owner(self.root) << Id::BITS | u128::from(self.member.bits())
+    }
+}
 
 fn cliques(ballots: &[Ballot]) -> impl Iterator<Item = &[Ballot]> {
     ballots.chunk_by(|a, b| a.root == b.root)
@@ -72,19 +79,19 @@ pub(super) struct Election<'a, 'e> {
 
 impl Election<'_, '_> {
     /// Returns all the replacements, given all the links. Takes one exchange.
-    pub fn among_few(&mut self, links: Vec<Link<Id>>) -> Replacements {
+    pub fn among_few(&mut self, links: Vec<Link<Id>>) -> Vec<(Id, Id)> {
         *self.work += links.len() as u64;
         let mut members = union_find(links);
         members.retain(|(member, _)| self.store.partition(member.partition()).is_some());
         let own = self.ballots(members);
         let mut ballots = self.exchange.all_gather(own);
-        ballots.sort_unstable();
+        sort_by_bits(&mut ballots, Ballot::order);
         *self.work += ballots.len() as u64;
         cliques(&ballots).flat_map(outcomes).map(|(loser, winner)| (loser.member, winner)).collect()
     }
 
     /// Returns at least the replacements of this worker's terms, and of those that are widely known.
-    pub fn among_many(&mut self, around: Vec<Link<Id>>) -> Replacements {
+    pub fn among_many(&mut self, around: Vec<Link<Id>>) -> Vec<(Id, Id)> {
         let (mut replacements, others) = self.in_stars(around);
         if !others.is_empty() {
             match others.into_known(self.exchange) {
@@ -97,7 +104,7 @@ impl Election<'_, '_> {
 
     /// A leaf has one neighbour, and votes there. A term that hears from all its neighbours is the centre of a
     /// star. Takes two exchanges, and also returns the links of the other components.
-    fn in_stars(&mut self, around: Vec<Link<Id>>) -> (Replacements, Links<Id>) {
+    fn in_stars(&mut self, around: Vec<Link<Id>>) -> (Vec<(Id, Id)>, Links<Id>) {
         *self.work += around.len() as u64;
         let by_term = || around.chunk_by(|a, b| a.0 == b.0);
         let own = self.ballots(by_term().map(|links| (links[0].0, links[0].0)).collect());
@@ -118,20 +125,20 @@ impl Election<'_, '_> {
         }
         let declared = self.declare(stars.into_iter().flat_map(outcomes));
         let (others, replacements) = Links::exchange(others.into(), declared, self.exchange);
-        (replacements.into_items().into_iter().collect(), others)
+        (replacements.into_items(), others)
     }
 
     /// Each worker enters only its best member of a clique, so that nobody has to hold a giant one.
     fn in_components(&mut self, around: Known<Id>) -> Vec<(Id, Id)> {
         let members = components::roots(around, self.exchange, self.work);
         let mut own = self.ballots(members);
-        own.sort_unstable();
+        sort_by_bits(&mut own, Ballot::order);
         let entered = self.cast(cliques(&own).map(best).collect(), Vec::new());
         let told = cliques(&entered).flat_map(|clique| {
             let winner = best(clique).member;
             clique.iter().map(move |ballot| (ballot.member.partition(), (ballot.root, winner)))
         });
-        let winners: Replacements = self.exchange.shuffle(told).into_iter().collect();
+        let winners: HashMap<Id, Id> = self.exchange.shuffle(told).into_iter().collect();
         let declared =
             self.declare(cliques(&own).flat_map(|clique| losers(clique, winners[&clique[0].root])));
         self.exchange.complete(declared).into_items()
@@ -140,7 +147,7 @@ impl Election<'_, '_> {
     /// Ranks this worker's `members`, which come with their roots. Sorted by member within each partition.
     fn ballots(&mut self, mut members: Vec<Link<Id>>) -> Vec<Ballot> {
         *self.work += members.len() as u64;
-        members.sort_unstable_by_key(|&(member, _)| (member.partition(), member));
+        sort_by_bits(&mut members, |&(member, _)| by_owner(member));
         let mut ballots = Vec::with_capacity(members.len());
         for members in members.chunk_by(|a, b| a.0.partition() == b.0.partition()) {
             let terms: Vec<Id> = members.iter().map(|&(member, _)| member).collect();
@@ -156,7 +163,7 @@ impl Election<'_, '_> {
             self.exchange.shuffle(ballots.into_iter().map(|ballot| (ballot.root.partition(), ballot)));
         *self.work += arrived.len() as u64;
         here.extend(arrived);
-        here.sort_by_key(|&ballot| (ballot.root.partition(), ballot));
+        sort_by_bits(&mut here, Ballot::order);
         here
     }
 

@@ -8,16 +8,16 @@
 mod congruence;
 mod election;
 pub(crate) mod equivalence;
+mod replacements;
 mod rewrite;
 
-use hashbrown::HashMap;
 use tessera_store::{Id, Order, Span};
 
-use self::election::Election;
 pub(crate) use self::{
-    congruence::{follow, for_each_value},
+    congruence::{follow, for_each_value, link_values},
     rewrite::for_each_live,
 };
+use self::{election::Election, replacements::Replacements};
 use crate::{
     dataflow::Exchange,
     execution::Statistics,
@@ -25,9 +25,6 @@ use crate::{
     plan::Constants,
     state::{Age, Cardinalities, Store},
 };
-
-/// Each term that stops being a representative, and the one that replaces it.
-type Replacements = HashMap<Id, Id>;
 
 /// Elects a representative for each clique that `links` make, and puts it in place of the others among the rules'
 /// `constants`. Returns the candidates that retire and replace the triples concerned.
@@ -44,9 +41,9 @@ pub(crate) fn merge(
         Known::All(links) => (election.among_few(links), true),
         Known::Around(around) => (election.among_many(around), false),
     };
-    statistics.merged +=
-        replacements.keys().filter(|term| store.partition(term.partition()).is_some()).count() as u64;
-    constants.replace(|constant| replacements.get(&constant).copied().unwrap_or(constant));
+    let replacements = Replacements::new(replacements);
+    statistics.merged += store.stored().flat_map(|it| replacements.in_partition(it.index)).count() as u64;
+    constants.replace(|constant| replacements.of(constant));
     let same_as = constants.same_as().expect("links are triples of sameAs");
     rewrite::rewrite((&replacements, are_all), same_as, store, exchange, statistics)
 }

@@ -5,16 +5,16 @@
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::Replacements;
+use super::replacements::{Replacements, find_from};
 use crate::{
-    algorithms::find_keys,
+    algorithms,
     dataflow::{Address, Channel, Exchange, Outbox},
     execution::Statistics,
     operators::{CandidateOutbox, Candidates},
     state::Store,
 };
 
-/// Stored triples whose object is no longer a representative.
+/// Stored entries, by object, whose object is no longer a representative.
 const RETIRED: Channel<Vec<Entry>> = Channel::new("retired by object");
 /// The same triples with the new object.
 const MOVED: Channel<Vec<Entry>> = Channel::new("moved by object");
@@ -28,32 +28,30 @@ pub(super) fn rewrite(
     statistics: &mut Statistics,
 ) -> Candidates {
     let layout = &store.layout;
-    let mut replaced = vec![Vec::new(); layout.partitions];
-    replacements.keys().for_each(|term| replaced[term.partition()].push(*term));
     let [hub_objects, hub_subjects] = [&layout.hubs, &layout.hub_subjects]
-        .map(|hubs| Vec::from_iter(hubs.keys().copied().filter(|hub| replacements.contains_key(hub))));
+        .map(|hubs| Vec::from_iter(hubs.keys().copied().filter(|&hub| replacements.of(hub) != hub)));
     // The replaced terms that may be keys in a partition: its own, and the hubs.
     let keys = |partition: usize, hubs: &[Id]| {
-        let mut keys = [&replaced[partition], hubs].concat();
-        keys.sort_unstable();
+        let mut keys = Vec::from_iter(replacements.in_partition(partition).chain(hubs.iter().copied()));
+        keys.sort();
         keys.dedup();
         keys
     };
 
     let [mut retired, mut moved] = [RETIRED, MOVED].map(|channel| Outbox::new(channel, exchange));
     let candidates = CandidateOutbox::new(layout, exchange);
-    let mut rewriter = Rewriter { replacements, same_as, candidates, exchange, statistics };
+    let mut rewriter =
+        Rewriter { replacements, are_all, same_as, predicate: None, candidates, exchange, statistics };
     for stored in store.stored() {
         for_each_live(stored, Order::ByObject, &keys(stored.index, &hub_objects), |entry| {
             let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
-            let old = Entry::new(predicate, subject, object);
-            let new = Entry::new(predicate, subject, replacements[&object]).with(directness(entry));
+            let new = Entry::new(predicate, subject, replacements.of(object)).with(directness(entry));
             if are_all {
-                rewriter.retire(old);
+                rewriter.retire(entry.flipped());
                 return rewriter.propose(new);
             }
             let holder = if entry.flags().has(Flags::KEPT) { stored.index } else { subject.partition() };
-            retired.push(rewriter.exchange, holder, old);
+            retired.push(rewriter.exchange, holder, entry.bare());
             moved.push(rewriter.exchange, holder, new);
         });
     }
@@ -61,8 +59,9 @@ pub(super) fn rewrite(
 
     for stored in store.stored() {
         let here = Address::Partition(stored.index);
-        let by_object =
-            told.as_mut().map(|(retired, moved)| [retired, moved].map(|it| it.take_entries(here)));
+        let by_object = told.as_mut().map(|(retired, moved)| {
+            [retired.take_entries(here, Entry::flipped), moved.take_entries(here, |entry| entry)]
+        });
         rewriter.rewrite_partition(stored, &keys(stored.index, &hub_subjects), by_object.unwrap_or_default());
     }
     rewriter.candidates.deliver(rewriter.exchange)
@@ -70,7 +69,10 @@ pub(super) fn rewrite(
 
 struct Rewriter<'a, 'e> {
     replacements: &'a Replacements,
+    are_all: bool,
     same_as: Id,
+    /// The last one that was replaced, and what came of it.
+    predicate: Option<(Id, Id)>,
     candidates: CandidateOutbox<'a>,
     exchange: &'a mut Exchange<'e>,
     statistics: &'a mut Statistics,
@@ -86,9 +88,15 @@ impl Rewriter<'_, '_> {
         by_object.iter().for_each(|&triple| self.retire(triple));
         moved.into_iter().for_each(|entry| self.propose(entry));
 
-        let replacements = self.replacements;
+        let (replacements, mut passed) = (self.replacements, 0);
         let mut replace = |entry: Entry| {
-            if !replacements.contains_key(&entry.value()) && by_object.binary_search(&entry.bare()).is_err() {
+            let is_done = if self.are_all {
+                replacements.of(entry.value()) != entry.value()
+            } else {
+                passed = find_from(passed, &by_object, |&other| other < entry.bare());
+                by_object.get(passed) == Some(&entry.bare())
+            };
+            if !is_done {
                 self.retire(entry);
                 self.propose(entry);
             }
@@ -106,9 +114,9 @@ impl Rewriter<'_, '_> {
                 }
             });
         }
-        for subject in subjects.iter().filter(|subject| subject.partition() == stored.index) {
-            let winner = replacements[subject];
-            self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, *subject, winner));
+        for subject in replacements.in_partition(stored.index) {
+            let winner = replacements.of(subject);
+            self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, subject, winner));
             // A link that was followed is no triple that could be rewritten to this.
             self.candidates.push(self.exchange, Entry::new(self.same_as, winner, winner).with(Flags::DIRECT));
         }
@@ -123,8 +131,10 @@ impl Rewriter<'_, '_> {
     /// Proposes a triple whose object is a representative, with its subject and predicate replaced.
     fn propose(&mut self, entry: Entry) {
         self.statistics.work += 1;
-        let predicate = replace_predicate(entry.predicate(), self.replacements);
-        let subject = self.replacements.get(&entry.key()).copied().unwrap_or(entry.key());
+        self.predicate.take_if(|(last, _)| *last != entry.predicate());
+        let replaced = || (entry.predicate(), replace_predicate(entry.predicate(), self.replacements));
+        let (predicate, subject) =
+            (self.predicate.get_or_insert_with(replaced).1, self.replacements.of(entry.key()));
         // Under another predicate, the chain that the triple came from may not apply.
         let flags = if predicate == entry.predicate() { directness(entry) } else { Flags::DIRECT };
         // It insists, since it may meet a triple that was carried along a chain from this very one.
@@ -135,10 +145,9 @@ impl Rewriter<'_, '_> {
 
 /// Of a ternary helper relation, it is the argument that is replaced.
 fn replace_predicate(predicate: Id, replacements: &Replacements) -> Id {
-    let replace = |term| replacements.get(&term).copied().unwrap_or(term);
     match predicate.helper_argument() {
-        Some((relation, argument)) => Id::helper_of(relation, replace(argument)),
-        None => replace(predicate),
+        Some((relation, argument)) => Id::helper_of(relation, replacements.of(argument)),
+        None => replacements.of(predicate),
     }
 }
 
@@ -147,14 +156,8 @@ fn directness(entry: Entry) -> Flags {
 }
 
 /// Hands over the live entries that have one of the sorted representatives as their key.
-pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], mut take: impl FnMut(Entry)) {
-    let (mut reader, mut entries) = (stored.stored_reader(order), Vec::new());
+pub(crate) fn for_each_live(stored: &Partition, order: Order, keys: &[Id], take: impl FnMut(Entry)) {
     // A representative is no one's alias.
     let predicates = if order == Order::BySubject { Span::FACTS_AND_HELPERS } else { Span::LOWER_LAYER };
-    for (predicate, key) in find_keys(stored, order, predicates, keys) {
-        let mut span = Span::key(predicate, key);
-        while reader.read(&mut span, &mut entries) {
-            entries.iter().copied().filter(|entry| entry.is_live()).for_each(&mut take);
-        }
-    }
+    algorithms::for_each_live(&mut stored.stored_reader(order), predicates, keys, take);
 }

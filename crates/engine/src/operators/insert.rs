@@ -16,13 +16,14 @@ use super::{
     components::{FoundLinks, Links},
 };
 use crate::{
-    dataflow::{Address, Any, Arrivals, Channel, Exchange, Outbox},
+    algorithms::ObjectCounts,
+    dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Statistics,
     state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, Update, hubs},
 };
 
 const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
-/// New entries for the by-object order.
+/// New entries for the by-object order. They travel by subject, since they are sorted that way already.
 const BY_OBJECT: Channel<Vec<Entry>> = Channel::new("entries by object");
 /// Amendments to the by-subject order, from the partitions of a hub subject's objects.
 const BY_SUBJECT: Channel<Vec<Entry>> = Channel::new("entries by subject");
@@ -51,11 +52,11 @@ pub(crate) fn insert(
         pass.release(released);
         released = mem::take(&mut candidates.withheld);
         let lists = candidates.by_partition.iter_mut().enumerate();
-        let by_subject: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
+        let added: Vec<Added> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
         pass.is_pending |= any_left;
 
-        let outcome = pass.finish(by_subject, &mut inserted.links);
+        let outcome = pass.finish(added, &mut inserted.links);
         candidates.append(outcome.passed_on);
         inserted.changed |= outcome.changed;
         if !outcome.is_pending {
@@ -79,20 +80,28 @@ pub(crate) fn amend(
     loop {
         let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
         pass.is_exhausted = is_exhausted;
-        let (mut by_subject, mut read) = (Vec::new(), Vec::new());
+        let (mut added, mut read) = (Vec::new(), Vec::new());
         for (place, (reader, span)) in unread.iter_mut().enumerate() {
             let mut entries = Vec::new();
             while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
                 entries.extend(read.iter().copied().map(&mut change));
             }
             pass.is_pending |= !span.is_empty();
-            by_subject.push(pass.add(entries, place));
+            added.push(pass.add(entries, place));
         }
-        let outcome = pass.finish(by_subject, &mut links);
+        let outcome = pass.finish(added, &mut links);
         if !outcome.is_pending || outcome.is_exhausted {
             return outcome.is_exhausted;
         }
     }
+}
+
+/// The entries that a partition adds to itself in a [`Pass`].
+#[derive(Default)]
+struct Added {
+    by_subject: SortedRun,
+    /// By object, and sorted.
+    of_hubs: Option<Delivery<Vec<Entry>>>,
 }
 
 /// What all workers together made of a [`Pass`].
@@ -161,10 +170,10 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         }
     }
 
-    /// Returns the entries that a portion of the `waiting` candidates adds, by subject, to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> SortedRun {
+    /// Returns the entries that a portion of the `waiting` candidates adds to the partition at `place`.
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> Added {
         if waiting.is_empty() {
-            return SortedRun::default();
+            return Added::default();
         }
         let index = self.store.partitions[place].stored.index;
         let portion = waiting.take_portion(self.exchange);
@@ -186,7 +195,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
     }
 
     /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
-    fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> SortedRun {
+    fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> Added {
         self.changed |= !entries.is_empty();
         for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
             self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
@@ -195,29 +204,40 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
                 entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
             }
         }
-        self.send_twins(&mut entries, self.store.partitions[place].stored.index);
-        self.statistics.work += entries.len() as u64;
-        self.store.pack(&entries)
+        let of_hubs = self.send_twins(&mut entries, self.store.partitions[place].stored.index);
+        self.statistics.work += (entries.len() + of_hubs.len()) as u64;
+        let of_hubs = (!of_hubs.is_empty()).then(|| self.exchange.keep(of_hubs));
+        Added { by_subject: self.store.pack(&entries, &[]), of_hubs }
     }
 
-    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`.
-    fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) {
-        entries.retain_mut(|entry| {
-            let (subject, object) = (entry.key(), entry.value());
-            if subject.partition() == here && !self.store.hub_objects.contains(&object) {
-                *entry = entry.without(Flags::KEPT);
+    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`. Returns the twins
+    /// that stay because their object is a hub.
+    fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) -> Vec<Entry> {
+        let is_own = |entry: Entry| entry.key().partition() == here;
+        let is_kept = |entry: Entry| entry.flags().has(Flags::KEPT);
+        let mut of_hubs = ObjectCounts::default();
+        for stored in entries.iter_mut() {
+            let (mut entry, object) = (*stored, stored.value());
+            if is_own(entry) && is_kept(entry) && self.store.hub_objects.contains(&object) {
+                of_hubs.add(entry);
+                continue;
             }
-            let place = |term: Id| if entry.flags().has(Flags::KEPT) { here } else { term.partition() };
-            self.by_object.push(self.exchange, place(object), entry.flipped());
-            if place(subject) != here {
-                self.by_subject.push(self.exchange, place(subject), *entry);
+            if is_own(entry) {
+                entry = entry.without(Flags::KEPT);
+                *stored = entry;
             }
-            place(subject) == here
-        });
+            self.by_object.push(self.exchange, if is_kept(entry) { here } else { object.partition() }, entry);
+        }
+        if !self.store.layout.hub_subjects.is_empty() {
+            for entry in entries.extract_if(.., |entry| !is_own(*entry) && !is_kept(*entry)) {
+                self.by_subject.push(self.exchange, entry.key().partition(), entry);
+            }
+        }
+        of_hubs.flip(entries.iter().copied().filter(|&entry| is_own(entry) && is_kept(entry)))
     }
 
-    /// Trades with the other workers, and files the entries that stay here, `by_subject`, with those that come.
-    fn finish(mut self, by_subject: Vec<SortedRun>, links: &mut Links<Id>) -> PassOutcome {
+    /// Trades with the other workers, and files the entries that were `added` here with those that come.
+    fn finish(mut self, added: Vec<Added>, links: &mut Links<Id>) -> PassOutcome {
         let (exchange, Replicated { cardinalities, broadcast }) = (self.exchange, self.replicated);
         self.passed_on.flush(exchange);
         let entries = (self.by_object, self.by_subject, Candidates::port());
@@ -233,7 +253,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         let ((by_object, amended, passed_on), (hubs, updates, counts_are_pending, ())) = (entries, news);
         hubs::receive(hubs.into_items(), self.store);
         self.statistics.work += broadcast.receive(updates.into_items());
-        file(by_subject, [by_object, amended], self.store, self.statistics);
+        file(added, [by_object, amended], self.store, self.statistics);
         PassOutcome { passed_on, changed, is_pending: is_pending || counts_are_pending, is_exhausted }
     }
 }
@@ -246,19 +266,19 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 
 /// Makes segments of a pass's entries.
 fn file(
-    by_subject: Vec<SortedRun>,
-    mut arrivals: [Arrivals<Vec<Entry>>; 2],
+    added: Vec<Added>,
+    [mut twins, mut amendments]: [Arrivals<Vec<Entry>>; 2],
     store: &mut Store,
     statistics: &mut Statistics,
 ) {
     let (generation, retracts) = (store.generation, store.deleting_from.is_some());
-    for (place, by_subject) in by_subject.into_iter().enumerate() {
+    for (place, Added { by_subject, of_hubs }) in added.into_iter().enumerate() {
         let address = Address::Partition(store.partitions[place].stored.index);
-        let [by_object, amended] = arrivals.each_mut().map(|arrivals| {
-            let entries = arrivals.take_entries(address);
-            statistics.work += entries.len() as u64;
-            store.pack(&entries)
-        });
+        let (twins, amendments) =
+            (twins.take_entries(address, Entry::flipped), amendments.take_entries(address, |entry| entry));
+        statistics.work += (twins.len() + amendments.len()) as u64;
+        let by_object = store.pack(&twins, &of_hubs.map(Delivery::open).unwrap_or_default());
+        let amended = store.pack(&amendments, &[]);
         let (dictionary, quads) =
             (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));
         let segments = [

@@ -236,7 +236,16 @@ impl Broadcast {
 
     /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
     pub fn send_changes(&mut self, changes: &[Entry], updates: &mut Vec<Update>) {
-        for number in self.tables_of(changes[0].predicate()).to_vec() {
+        let numbers = self.tables_of(changes[0].predicate()).to_vec();
+        // The schema has a table for each of several classes, and they share one pass over the changes.
+        let object_of = |number: usize| match self.tables[number].selection {
+            Selection { order: Order::ByObject, keys: Keys::One(object), .. } => Some(object),
+            _ => None,
+        };
+        let objects = Vec::from_iter(numbers.iter().filter_map(|&number| object_of(number)));
+        let scanned = if objects.is_empty() { &[] } else { changes };
+        let with_objects = Vec::from_iter(scanned.iter().copied().filter(|it| objects.contains(&it.value())));
+        for number in numbers {
             let table = &self.tables[number];
             let Selection { order, keys, .. } = table.selection;
             let is_by_key = matches!(keys, Keys::Hubs | Keys::HubSubjects);
@@ -244,6 +253,11 @@ impl Broadcast {
             if (is_by_key && hubs.is_empty()) || table.dropped.contains(&None) {
                 continue;
             }
+            let changes = if order == Order::ByObject && matches!(keys, Keys::One(_)) {
+                &with_objects
+            } else {
+                changes
+            };
             let keyed =
                 changes.iter().map(|&entry| if order == Order::BySubject { entry } else { entry.flipped() });
             let mut held: Vec<Entry> = keyed.filter(|entry| self.holds(table, entry.key())).collect();

@@ -13,8 +13,8 @@ use std::{
 use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
-    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
-    segments_to_merge,
+    Dictionary, Entry, Flags, HASHES_PER_SEARCH, Id, Layout, Order, Partition, QuadRun, Reader, Segment,
+    SortedRun, segments_to_merge,
 };
 
 use super::made_terms::{MadeTerms, SPILLED_BYTES_MIN};
@@ -30,6 +30,8 @@ const SPARED_SEARCHES_MIN: i64 = 2;
 /// While its filter stops all but one in so many triples, the segments are seldom searched, and so many times more are merged at once.
 const STOPPED_PER_PASSED_MIN: i64 = 4;
 const FILTERED_FAN_IN_FACTOR: usize = 3;
+/// So many triples are found by one pass over the segments, however many those are. The new ones then count as stopped.
+const DENSE_ENTRIES_MIN: usize = 1 << 16;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,14 +94,23 @@ impl OwnedPartition {
     /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
         self.spared_searches.update(|spared| spared - entries.len() as i64);
-        let Some((first, filter)) = &self.filter else { return self.stored.find_stored(entries) };
+        let note_passed = |passed: usize| {
+            self.stopped_surplus
+                .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * passed as i64)
+        };
+        let Some((first, filter)) = &self.filter else {
+            let found = self.stored.find_stored(entries);
+            if entries.len() >= DENSE_ENTRIES_MIN {
+                note_passed(found.iter().flatten().count());
+            }
+            return found;
+        };
         let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
         let mut found = Partition::new(index, segments).find_stored(entries);
         // The triples of hub subjects are found by object.
         let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
         let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
-        self.stopped_surplus
-            .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * positions.len() as i64);
+        note_passed(positions.len());
         let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
         positions
             .into_iter()
@@ -249,12 +260,9 @@ impl<'a> Store<'a> {
         }
     }
 
-    /// Makes a run of sorted `entries`, in memory if there is room.
-    pub fn pack(&mut self, entries: &[Entry]) -> SortedRun {
-        if entries.is_empty() {
-            return SortedRun::default();
-        }
-        let mut run = SortedRun::of_sorted(entries);
+    /// Makes a run of two sorted lists of entries that share no triple, in memory if there is room.
+    pub fn pack(&mut self, entries: &[Entry], others: &[Entry]) -> SortedRun {
+        let mut run = SortedRun::of_both(entries, others);
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }
@@ -272,7 +280,12 @@ impl<'a> Store<'a> {
     pub fn push(&mut self, place: usize, segment: Segment) {
         let owned = &mut self.partitions[place];
         let height = owned.stored.segments.len() - owned.inherited;
-        *owned.spared_searches.get_mut() += (segment.by_subject.len() * height as u64) as i64;
+        // Where the new triples lie close together in a segment, it is not searched but hashed.
+        let searches = |older: &Arc<Segment>| {
+            segment.by_subject.len().min(older.by_subject.len() / HASHES_PER_SEARCH as u64)
+        };
+        *owned.spared_searches.get_mut() +=
+            owned.stored.segments[owned.inherited..].iter().map(searches).sum::<u64>() as i64;
         if let Some((_, full)) = owned.filter.take_if(|(_, filter)| !filter.add(&segment.by_subject)) {
             self.room_bytes += full.bytes();
         }

@@ -78,8 +78,16 @@ impl Worker<'_> {
     /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
     /// Returns whether the closing added anything.
     pub(super) fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
+        self.update_program();
+        let Self { execution, program, store, replicated, exchange, statistics, .. } = self;
+        let mut grown = program.functionals();
+        grown.retain(|it| {
+            replicated.cardinalities.get(it.predicate).delta > execution.tuning.round_cost_triples
+        });
+        if !grown.is_empty() {
+            equality::link_values(&mut links, &grown, store, exchange, statistics);
+        }
         while !links.is_empty() {
-            self.update_program();
             let Self { program, store, replicated, exchange, statistics, .. } = self;
             let mut functionals = program.functionals();
             functionals.retain(|it| replicated.cardinalities.get(it.predicate).all() > 0);
@@ -96,8 +104,8 @@ impl Worker<'_> {
             if let Some(same_as) = self.program.constants.same_as().filter(|_| some_were_dropped) {
                 links = equality::links_in_delta(same_as, &self.store, &mut self.exchange);
             }
+            self.update_program();
         }
-        self.update_program();
 
         let mut equivalences = self.program.equivalences();
         self.program.set_closed(equivalences.iter().map(|equivalence| equivalence.predicate).collect());

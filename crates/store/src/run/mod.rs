@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, BlockHeader};
-pub use self::{block::gallop, writer::SortedRunWriter};
+pub use self::{block::gallop, cursor::HASHES_PER_SEARCH, writer::SortedRunWriter};
 pub(crate) use self::{
     cursor::Cursor,
     wanted::{WANTED_MAX, WantedTriples},
@@ -57,8 +57,18 @@ impl SortedRun {
 
     /// The run of `entries`, which must be sorted and hold one at most for each triple.
     pub fn of_sorted(entries: &[Entry]) -> Self {
-        let mut writer = SortedRunWriter::default();
-        writer.write_blocks(entries);
+        Self::of_both(entries, &[])
+    }
+
+    /// The same for two such lists that share no triple. It is quickest if they take turns in long stretches.
+    pub fn of_both<'e>(mut entries: &'e [Entry], mut others: &'e [Entry]) -> Self {
+        let mut writer = SortedRunWriter::with_capacity(entries.len() + others.len());
+        while let Some(&other) = others.first() {
+            let (stretch, rest) = entries.split_at(gallop(0, entries.len(), |it| entries[it] <= other));
+            writer.extend(stretch);
+            (entries, others) = (others, rest);
+        }
+        writer.extend(entries);
         writer.finish()
     }
 

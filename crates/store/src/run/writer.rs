@@ -26,6 +26,12 @@ impl SortedRunWriter {
         Self { run: SortedRun { blocks: Blocks::new(scratch), ..SortedRun::default() }, ..Self::default() }
     }
 
+    /// With room in memory for about so many `entries`, since a run that grows is copied.
+    pub(super) fn with_capacity(entries: usize) -> Self {
+        let blocks = Blocks::with_capacity(entries * WORD_BITS_MAX / 8);
+        Self { run: SortedRun { blocks, ..SortedRun::default() }, ..Self::default() }
+    }
+
     /// Appends an entry, whose triple must come after all so far.
     #[inline]
     pub fn push(&mut self, entry: Entry) {
@@ -43,6 +49,15 @@ impl SortedRunWriter {
         self.births.push(birth);
     }
 
+    /// Appends entries without births. Many begin a block of their own.
+    pub(super) fn extend(&mut self, entries: &[Entry]) {
+        if entries.len() < BLOCK_ENTRIES {
+            return entries.iter().for_each(|&entry| self.push(entry));
+        }
+        self.write_pending();
+        self.write_blocks(entries);
+    }
+
     /// The run of all that was pushed.
     pub fn finish(mut self) -> SortedRun {
         self.write_pending();
@@ -57,7 +72,7 @@ impl SortedRunWriter {
         self.pending = pending;
     }
 
-    pub(super) fn write_blocks(&mut self, mut entries: &[Entry]) {
+    fn write_blocks(&mut self, mut entries: &[Entry]) {
         while let Some(first) = entries.first() {
             let next = &entries[..entries.len().min(BLOCK_ENTRIES)];
             let alike = next.partition_point(|entry| entry.predicate() == first.predicate());
@@ -68,16 +83,14 @@ impl SortedRunWriter {
     fn write_block(&mut self, entries: &[Entry]) {
         let (first, last) = (entries[0].columns(), entries[entries.len() - 1].columns());
         let (mut least, mut most, mut varying) = (first, [last[0], first[1], 0], 0);
-        let (mut floor, mut rising) = (self.floor, true);
+        let is_rising = entries.windows(2).fold(true, |all, pair| all & (pair[0].bare() < pair[1].bare()));
+        assert!(is_rising && entries[0] >= self.floor, "a run must be sorted and free of duplicates");
+        self.floor = entries[entries.len() - 1].successor();
         for entry in entries {
             let value = entry.value().bits();
             (least[1], most[1]) = (least[1].min(value), most[1].max(value));
             varying |= entry.bits() ^ entries[0].bits();
-            rising &= *entry >= floor;
-            floor = entry.successor();
         }
-        assert!(rising, "a run must be sorted and free of duplicates");
-        self.floor = floor;
         let varying = Entry::from_bits(varying).columns();
         (least[2], most[2]) = (first[2] & !varying[2], first[2] | varying[2]);
         let count = |flags: Flags| match most[2] & u64::from(flags.0) {
@@ -105,15 +118,18 @@ impl SortedRunWriter {
             word >>= filled & !7;
             filled %= 8;
         };
-        for entry in entries {
-            let fields = entry.columns();
-            let packed = |column: usize| (fields[column] - least[column]) >> shifts[column];
-            let rest = packed(1) | packed(2) << widths[1];
-            if record_bits <= WORD_BITS_MAX {
-                write(packed(0) | rest << widths[0], record_bits as u8);
-            } else {
-                write(packed(0), widths[0]);
-                write(rest, widths[1] + widths[2]);
+        let field = |entry: &Entry, column: usize| entry.columns()[column] - least[column];
+        if record_bits <= WORD_BITS_MAX {
+            // The low bits of a field are 0, so one rotation both drops them and moves it to its place.
+            let offsets = [0, widths[0], widths[0] + widths[1]];
+            let turns = [0, 1, 2].map(|c| u32::from(offsets[c]).wrapping_sub(shifts[c].into()));
+            for entry in entries {
+                let placed = |column: usize| field(entry, column).rotate_left(turns[column]);
+                write(placed(0) | placed(1) | placed(2), record_bits as u8);
+            }
+        } else {
+            for entry in entries {
+                [0, 1, 2].into_iter().for_each(|c| write(field(entry, c) >> shifts[c], widths[c]));
             }
         }
 

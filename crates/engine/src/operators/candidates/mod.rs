@@ -122,8 +122,10 @@ impl Waiting {
     pub fn take_portion(&mut self, exchange: &Exchange) -> Portion {
         let (partitions, room) = (exchange.execution.owners.len(), exchange.budget.sorted_entries);
         let (mut opened, mut unexpanded) = (Vec::new(), 0);
-        let expected = self.triples.iter().map(|delivery| delivery.items).sum::<usize>();
-        let entries = Vec::with_capacity(expected.min(UNCONSOLIDATED_ENTRIES_MAX).min(room));
+        let expected = self.triples.iter().map(|it| it.items).chain(self.products.iter().map(|it| it.items));
+        // Room that is never touched costs nothing, and a list that grows is copied.
+        let entries =
+            Vec::with_capacity(expected.sum::<usize>().min(4 * UNCONSOLIDATED_ENTRIES_MAX).min(room));
         let (mut portion, mut distinct) = (Portion { entries, work: 0 }, 0);
         while distinct <= room / 2 {
             if let Some(delivery) = self.triples.pop() {
@@ -131,9 +133,8 @@ impl Waiting {
                 portion.work += entries.len() as u64;
                 portion.entries.extend(entries);
             } else if let Some(delivery) = self.products.pop() {
-                let rows = opened.push_mut(delivery.open());
-                portion.work += rows.cells.len() as u64;
-                unexpanded += products::triple_count(rows);
+                unexpanded += delivery.items;
+                portion.work += opened.push_mut(delivery.open()).cells.len() as u64;
             } else {
                 break;
             }

@@ -31,6 +31,11 @@ impl Payload for Products {
         self.memory_bytes()
     }
 
+    /// The triples that they stand for, duplicates included.
+    fn items(&self) -> usize {
+        self.cells.iter().map(|cell| self.sets[set_of(cell)].members.len()).sum()
+    }
+
     fn encode(&mut self) -> Vec<u8> {
         let mut entries = self.cells.iter().map(|cell| Entry::from_bits(cell << Flags::BITS)).collect();
         encode(&(self.purpose, ByteBuf::from(Entry::encode(&mut entries)), &self.sets))
@@ -111,11 +116,6 @@ impl ProductOutbox {
 #[inline]
 fn set_of(&cell: &u128) -> usize {
     rows::reference(rows::column(&[cell], 2)).expect("a product has a set")
-}
-
-/// How many triples a message stands for, duplicates included.
-pub(super) fn triple_count(products: &Products) -> usize {
-    products.cells.iter().map(|cell| products.sets[set_of(cell)].members.len()).sum()
 }
 
 /// Takes out the `messages` and expands them into `triples`. Leaves those sorted, with one entry for each.
