@@ -13,7 +13,7 @@ use crate::files::EIO;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Raised whenever anything under the data directory changes its encoding.
-const FORMAT: &str = "tessera data format 12";
+const FORMAT: &str = "tessera data format 13";
 const FORMAT_OF_FIRST_RELEASE: u32 = 7;
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.

@@ -21,7 +21,7 @@ use crate::{
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 const FOOTER_BYTES: u64 = 24;
 
 /// What one step of reasoning added to one partition, or several such steps merged.

@@ -41,7 +41,7 @@ pub(crate) fn for_each_live(reader: &mut Reader, predicates: Span, keys: &[Id], 
             let mut wanted = &keys[next..keys.len().min(next + KEYS_AT_ONCE)];
             if next >= sparse_until
                 && (wanted.len() < KEYS_AT_ONCE
-                    || reader.entries_in_whole_blocks(span_of(wanted)) > ENTRIES_PER_KEY_MAX * KEYS_AT_ONCE)
+                    || reader.entries_at_least(span_of(wanted)) > ENTRIES_PER_KEY_MAX * KEYS_AT_ONCE)
             {
                 sparse_until = next + KEYS_AT_ONCE;
             }

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
-const BLOCKS_PER_READ: usize = 16;
+const BLOCKS_PER_READ: usize = 8;
 
 /// Looks things up in one order of a partition. Any sequence of look-ups is right; a rising one is fastest.
 ///
@@ -146,9 +146,9 @@ impl<'a> Reader<'a> {
         u64::try_from(weights.sum::<i64>()).expect("each amendment follows the entry that it amends")
     }
 
-    /// How many entries, live or not, `span` has in blocks that lie wholly inside it, roughly. Reads none of those blocks.
-    pub fn entries_in_whole_blocks(&mut self, span: Span) -> usize {
-        self.cursors.iter_mut().map(|cursor| cursor.entries_in_whole_blocks(span)).sum()
+    /// How many entries, live or not, `span` has before its last block, roughly, or 0 if they are few. Reads only its first block.
+    pub fn entries_at_least(&mut self, span: Span) -> usize {
+        self.cursors.iter_mut().map(|cursor| cursor.entries_at_least(span)).sum()
     }
 
     /// The predicates in `span` that have entries, live or not, in order.

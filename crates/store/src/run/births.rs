@@ -3,13 +3,13 @@
 //! A deletion spares a triple that still follows from older ones. So merging segments must not lose the births, and
 //! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
 
-use super::{Cursor, SortedRun, block::Block};
+use super::{Cursor, SortedRun, block::Block, writer::write_bits};
 use crate::{Entry, Flags, Id, Order, Partition, blocks::ReadAhead};
 
 /// What an entry has in place of a birth if it is asserted or retired, or amends a triple that was born earlier.
 const NONE: u32 = 0;
 /// How many blocks of each run are merged at a time.
-const BLOCKS_PER_MERGE: usize = 8;
+const BLOCKS_PER_MERGE: usize = 4;
 
 /// Looks up births in one order of a partition. A rising sequence of look-ups is fastest.
 #[derive(Debug)]
@@ -57,16 +57,7 @@ pub(super) fn pack(births: &[u32], block: &mut Vec<u8>) -> (u32, u8) {
     let base = births.iter().map(|birth| birth.wrapping_sub(1)).min().filter(|&it| it < u32::MAX);
     let Some(base) = base else { return (NONE, 0) };
     let width = u32::BITS - (births.iter().fold(NONE, |most, &birth| most.max(birth)) - base).leading_zeros();
-    let (mut word, mut filled) = (0_u64, 0);
-    for birth in births {
-        word |= u64::from(birth.saturating_sub(base)) << filled;
-        filled += width;
-        if filled >= u32::BITS {
-            block.extend((word as u32).to_le_bytes());
-            (word, filled) = (word >> u32::BITS, filled - u32::BITS);
-        }
-    }
-    block.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+    write_bits(births.iter().map(|birth| [birth.saturating_sub(base).into()]), [width as u8], block);
     (base, width as u8)
 }
 

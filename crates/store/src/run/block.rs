@@ -1,8 +1,9 @@
 //! The format of a run's blocks.
 //!
-//! A block holds up to 256 entries of one predicate. Each entry is a record of fixed width: its key, value
+//! A block holds up to 512 entries of one predicate. Each entry is a record of fixed width: its key, value
 //! and flags, each as the distance from the block's least, without the low bits that all of them share.
-//! The entries' [births](super::births) may follow.
+//! The entries' [births](super::births) may follow. If they have few values, such as classes, those are listed last, and a
+//! record has only a place in that list.
 
 use std::{borrow::Cow, hint::select_unpredictable};
 
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::{Entry, Flags, Id, blocks::ReadAhead};
 
-pub(super) const BLOCK_ENTRIES: usize = 256;
+pub(super) const BLOCK_ENTRIES: usize = 512;
 /// A field is read as eight bytes, so the last one needs some after it.
 pub(super) const PADDING_BYTES: usize = 8;
 /// How many bits fit in eight bytes, wherever in the first of them they start.
@@ -29,6 +30,8 @@ pub(super) struct BlockHeader {
     pub shifts: [u8; 3],
     pub widths: [u8; 3],
     pub entries: u16,
+    /// The length of the list of values, or 0 if there is none.
+    pub listed: u8,
     pub birth_base: u32,
     pub birth_width: u8,
     /// The sum of [`Entry::weight`] over this block and all before it.
@@ -39,13 +42,26 @@ impl BlockHeader {
     /// Whether a block of `bytes` can be unpacked with this header, whatever is in it.
     pub fn fits(&self, bytes: u64) -> bool {
         let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
-        let record_bits: usize = self.widths.iter().map(|&width| usize::from(width)).sum();
+        let list_bytes = (usize::from(self.listed) * usize::from(self.widths[1])).div_ceil(8);
         (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
             && self.value_base <= Id::MAX.bits()
             && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
             && u32::from(self.birth_width) <= u32::BITS
-            && (self.bytes_for(record_bits) + self.bytes_for(self.birth_width.into()) + PADDING_BYTES) as u64
-                == bytes
+            && (self.list_start() + list_bytes + PADDING_BYTES) as u64 == bytes
+    }
+
+    /// The bits of each field of a record.
+    #[inline]
+    pub fn field_widths(&self) -> [u8; 3] {
+        let place_width = self.listed.checked_sub(1).map(|last| (u8::BITS - last.leading_zeros()) as u8);
+        [self.widths[0], place_width.unwrap_or(self.widths[1]), self.widths[2]]
+    }
+
+    /// The bytes of the records and the births.
+    #[inline]
+    fn list_start(&self) -> usize {
+        let record_bits = self.field_widths().into_iter().map(usize::from).sum();
+        self.bytes_for(record_bits) + self.bytes_for(self.birth_width.into())
     }
 
     /// The bytes that so many `bits` for each entry take.
@@ -86,13 +102,33 @@ struct Record {
     /// Where each field starts within a record.
     offsets: [usize; 3],
     record_bits: usize,
+    list: Option<ValueList>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ValueList {
+    first_bit: usize,
+    last_place: u64,
+    width: usize,
 }
 
 impl Record {
-    /// The field that `bits` start with.
+    /// The field that `bits` start with, in a block of `bytes`.
     #[inline(always)]
-    fn field(&self, bits: u64, column: usize) -> u64 {
-        self.bases[column] + ((bits & self.masks[column]) << self.shifts[column])
+    fn field(&self, bytes: &[u8], bits: u64, column: usize) -> u64 {
+        self.bases[column] + (self.distance(bytes, bits, column) << self.shifts[column])
+    }
+
+    /// The same as it is stored.
+    #[inline(always)]
+    fn distance(&self, bytes: &[u8], bits: u64, column: usize) -> u64 {
+        let stored = bits & self.masks[column];
+        match self.list {
+            Some(ValueList { first_bit, last_place, width }) if column == 1 => {
+                bits_from(bytes, first_bit + stored.min(last_place) as usize * width) & ((1 << width) - 1)
+            }
+            _ => stored,
+        }
     }
 }
 
@@ -105,14 +141,19 @@ fn bits_from(bytes: &[u8], bit: usize) -> u64 {
 impl<'a> Block<'a> {
     pub fn open(run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) -> Self {
         let (header, first) = (&run.headers[index], run.firsts[index]);
-        let [key_bits, value_bits, flags_bits] = header.widths.map(usize::from);
+        let [key_bits, value_bits, flags_bits] = header.field_widths().map(usize::from);
         let layout = Record {
             predicate: first.predicate(),
             bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
-            masks: header.widths.map(|width| (1 << width) - 1),
+            masks: header.field_widths().map(|width| (1 << width) - 1),
             shifts: header.shifts,
             offsets: [0, key_bits, key_bits + value_bits],
             record_bits: key_bits + value_bits + flags_bits,
+            list: header.listed.checked_sub(1).map(|last| ValueList {
+                first_bit: 8 * header.list_start(),
+                last_place: last.into(),
+                width: header.widths[1].into(),
+            }),
         };
         Self { bytes: run.blocks.get_next(index, ahead), layout, entries: usize::from(header.entries) }
     }
@@ -120,7 +161,7 @@ impl<'a> Block<'a> {
     #[inline(always)]
     fn field(&self, index: usize, column: usize) -> u64 {
         let bit = index * self.layout.record_bits + self.layout.offsets[column];
-        self.layout.field(bits_from(&self.bytes, bit), column)
+        self.layout.field(&self.bytes, bits_from(&self.bytes, bit), column)
     }
 
     #[inline(always)]
@@ -147,15 +188,15 @@ impl<'a> Block<'a> {
         }
         all.extend((from..self.entries).map(move |index| {
             let record = bits_from(bytes, index * layout.record_bits);
-            let field = |column: usize| layout.field(record >> layout.offsets[column], column);
-            Entry::from_columns(layout.predicate, [layout.field(record, 0), field(1), field(2)])
+            let field = |column: usize| layout.field(bytes, record >> layout.offsets[column], column);
+            Entry::from_columns(layout.predicate, [layout.field(bytes, record, 0), field(1), field(2)])
         }));
     }
 
     /// The index and the [`hash`] of each entry from `from` on.
     #[inline(always)]
     pub fn hashes(&self, from: usize) -> impl Iterator<Item = (usize, u64)> {
-        let (bytes, Record { predicate, bases, masks, shifts, offsets, record_bits }) =
+        let (bytes, layout @ Record { predicate, bases, shifts, offsets, record_bits, .. }) =
             (&self.bytes[..], self.layout);
         let base = hash([predicate.bits(), bases[0], bases[1]]);
         let factors = [HASH_FACTORS[1] << shifts[0], HASH_FACTORS[2] << shifts[1]];
@@ -165,9 +206,9 @@ impl<'a> Block<'a> {
                 true => record >> offsets[1],
                 false => bits_from(bytes, index * record_bits + offsets[1]),
             };
-            let terms =
-                [(record & masks[0]).wrapping_mul(factors[0]), (value & masks[1]).wrapping_mul(factors[1])];
-            (index, base.wrapping_add(terms[0]).wrapping_add(terms[1]))
+            let term =
+                |bits, column: usize| layout.distance(bytes, bits, column).wrapping_mul(factors[column]);
+            (index, base.wrapping_add(term(record, 0)).wrapping_add(term(value, 1)))
         })
     }
 

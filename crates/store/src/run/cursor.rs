@@ -152,10 +152,12 @@ impl<'a> Cursor<'a> {
         self.run.firsts.get(self.blocks_begun + blocks).copied().unwrap_or(Entry::END)
     }
 
-    pub fn entries_in_whole_blocks(&mut self, span: Span) -> usize {
+    pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.seek(span.start);
         let ahead = &self.run.firsts[self.blocks_begun..];
-        gallop(0, ahead.len(), |block| ahead[block] < span.end).saturating_sub(1) * BLOCK_ENTRIES
+        let whole_blocks = gallop(0, ahead.len(), |block| ahead[block] < span.end).checked_sub(1);
+        let entries = whole_blocks.map_or(0, |it| it * BLOCK_ENTRIES + self.block.entries - self.index);
+        if entries < BLOCK_ENTRIES / 2 { 0 } else { entries }
     }
 
     /// The sum of [`Entry::weight`] over the entries before the bare `target`.

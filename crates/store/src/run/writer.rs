@@ -5,8 +5,13 @@ use std::path::Path;
 use super::{
     SortedRun, births,
     block::{BLOCK_ENTRIES, BlockHeader, PADDING_BYTES, WORD_BITS_MAX},
+    wanted::HASH_FACTORS,
 };
 use crate::{Entry, Flags, blocks::Blocks};
+
+/// If a block's first so many values all differ, the rest are not looked at.
+const TRIED_VALUES: usize = 40;
+const SLOTS: usize = 2048;
 
 /// Packs a [`SortedRun`].
 #[derive(Debug, Default)]
@@ -15,6 +20,7 @@ pub struct SortedRunWriter {
     pending: Vec<Entry>,
     /// Those of the pending entries, if the run has any.
     births: Vec<u32>,
+    values: FewValues,
     packed: Vec<u8>,
     /// The least entry that may come next.
     floor: Entry,
@@ -105,53 +111,114 @@ impl SortedRunWriter {
         let widths =
             [0, 1, 2].map(|c| (u64::BITS - ((most[c] - least[c]) >> shifts[c]).leading_zeros()) as u8);
 
-        // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
-        let record_bits: usize = widths.iter().map(|&width| usize::from(width)).sum();
-        self.packed.clear();
-        self.packed.resize((record_bits * entries.len()).div_ceil(8) + PADDING_BYTES, 0);
-        let (packed, mut at, mut word, mut filled) = (&mut self.packed[..], 0, 0_u64, 0_u8);
-        let mut write = |bits: u64, width: u8| {
-            word |= bits << filled;
-            filled += width;
-            packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
-            at += usize::from(filled / 8);
-            word >>= filled & !7;
-            filled %= 8;
+        let distance = |entry: &Entry, column: usize| entry.columns()[column] - least[column];
+        let FewValues { listed, places } = self.values.of(entries, widths[1].into());
+        let mut header = BlockHeader {
+            value_base: least[1],
+            flags_base: least[2] as u8,
+            shifts,
+            widths,
+            entries: entries.len() as u16,
+            listed: listed.len() as u8,
+            weight_through,
+            ..BlockHeader::default()
         };
-        let field = |entry: &Entry, column: usize| entry.columns()[column] - least[column];
-        if record_bits <= WORD_BITS_MAX {
-            // The low bits of a field are 0, so one rotation both drops them and moves it to its place.
-            let offsets = [0, widths[0], widths[0] + widths[1]];
-            let turns = [0, 1, 2].map(|c| u32::from(offsets[c]).wrapping_sub(shifts[c].into()));
-            for entry in entries {
-                let placed = |column: usize| field(entry, column).rotate_left(turns[column]);
-                write(placed(0) | placed(1) | placed(2), record_bits as u8);
-            }
+        let ([key_bits, value_bits, flags_bits], packed) = (header.field_widths(), &mut self.packed);
+        let (record_bits, offsets) =
+            (key_bits + value_bits + flags_bits, [0, key_bits, key_bits + value_bits]);
+        // The low bits of a distance are 0, so one rotation both drops them and moves it to its place.
+        let turns = [0, 1, 2].map(|c| u32::from(offsets[c]).wrapping_sub(shifts[c].into()));
+        let placed = |entry, column: usize| distance(entry, column).rotate_left(turns[column]);
+        packed.clear();
+        if !listed.is_empty() {
+            let record = |(entry, &place)| placed(entry, 0) | u64::from(place) << key_bits | placed(entry, 2);
+            write_bits(entries.iter().zip(places).map(|it| [record(it)]), [record_bits], packed);
+        } else if usize::from(record_bits) <= WORD_BITS_MAX {
+            write_bits(
+                entries.iter().map(|it| [placed(it, 0) | placed(it, 1) | placed(it, 2)]),
+                [record_bits],
+                packed,
+            );
         } else {
-            for entry in entries {
-                [0, 1, 2].into_iter().for_each(|c| write(field(entry, c) >> shifts[c], widths[c]));
-            }
+            write_bits(
+                entries.iter().map(|it| [0, 1, 2].map(|c| distance(it, c) >> shifts[c])),
+                widths,
+                packed,
+            );
         }
-
-        self.packed.truncate(self.packed.len() - PADDING_BYTES);
-        let (birth_base, birth_width) = births::pack(&self.births, &mut self.packed);
-        self.packed.extend([0; PADDING_BYTES]);
+        (header.birth_base, header.birth_width) = births::pack(&self.births, packed);
+        write_bits(listed.iter().map(|value| [(value - least[1]) >> shifts[1]]), [widths[1]], packed);
+        packed.extend([0; PADDING_BYTES]);
         self.run.has_births = !self.births.is_empty();
         self.births.clear();
 
         self.run.firsts.push(entries[0].bare());
-        let (value_base, flags_base, entries) = (least[1], least[2] as u8, entries.len() as u16);
-        self.run.headers.push(BlockHeader {
-            value_base,
-            flags_base,
-            shifts,
-            widths,
-            entries,
-            birth_base,
-            birth_width,
-            weight_through,
-        });
-        self.run.blocks.push(&self.packed);
-        self.run.entries += u64::from(entries);
+        self.run.headers.push(header);
+        self.run.blocks.push(packed);
+        self.run.entries += entries.len() as u64;
+    }
+}
+
+/// Appends the fields of all `rows`, none of which is wider than [`WORD_BITS_MAX`].
+#[inline(always)]
+pub(super) fn write_bits<const N: usize>(
+    rows: impl ExactSizeIterator<Item = [u64; N]>,
+    widths: [u8; N],
+    out: &mut Vec<u8>,
+) {
+    let end = out.len() + (rows.len() * widths.into_iter().map(usize::from).sum::<usize>()).div_ceil(8);
+    let (mut at, mut word, mut filled) = (out.len(), 0_u64, 0_u8);
+    out.resize(end + 8, 0);
+    // Bits are written a whole word at a time, and the next word overwrites all that were not needed.
+    let bytes = &mut out[..];
+    for row in rows {
+        for (bits, width) in row.into_iter().zip(widths) {
+            word |= bits << filled;
+            filled += width;
+            bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+            at += usize::from(filled / 8);
+            word >>= filled & !7;
+            filled %= 8;
+        }
+    }
+    out.truncate(end);
+}
+
+/// The distinct values of a block, and the place of each entry's among them.
+#[derive(Debug, Default)]
+struct FewValues {
+    /// Empty if they are too many.
+    listed: Vec<u64>,
+    places: Vec<u8>,
+}
+
+impl FewValues {
+    /// The values of `entries`, if a list of them takes no more than half of what it saves. Each has `width` bits.
+    fn of(&mut self, entries: &[Entry], width: usize) -> &Self {
+        let saved_bits = entries.len() * width.saturating_sub(u8::BITS as usize);
+        let listed_max = (saved_bits / 2 / width.max(1)).min(u8::MAX.into());
+        // A hash table, whose slots have one more than a place.
+        let mut slots = [0_u8; SLOTS];
+        self.listed.clear();
+        self.places.resize(entries.len(), 0);
+        for (position, (entry, place)) in entries.iter().zip(&mut self.places).enumerate() {
+            let value = entry.value().bits();
+            let mut slot = (value.wrapping_mul(HASH_FACTORS[0]) >> (u64::BITS - SLOTS.ilog2())) as usize;
+            while slots[slot] != 0 && self.listed[usize::from(slots[slot] - 1)] != value {
+                slot = (slot + 1) % SLOTS;
+            }
+            if slots[slot] == 0 {
+                if self.listed.len() == listed_max
+                    || (position, self.listed.len()) == (TRIED_VALUES, TRIED_VALUES)
+                {
+                    self.listed.clear();
+                    break;
+                }
+                self.listed.push(value);
+                slots[slot] = self.listed.len() as u8;
+            }
+            *place = slots[slot] - 1;
+        }
+        self
     }
 }

@@ -269,7 +269,7 @@ impl<'a> Lookup<'a> {
         };
         // Blocks do not tell how many of their entries have a flag, but a reader passes over those that have none.
         if let (Route::Here, [predicate, key, _], Flags::NONE) = (self.route, wanted, probe.flags) {
-            let at_least = self.reader(site, probe).entries_in_whole_blocks(Span::key(predicate, key));
+            let at_least = self.reader(site, probe).entries_at_least(Span::key(predicate, key));
             if at_least > 0 {
                 self.counts.insert(wanted, at_least);
                 return false;
