@@ -62,6 +62,7 @@ pub fn segment(compress: bool) -> Segment {
         dictionary,
         quads,
         generation: 1,
+        ranges: run([0, 1, 2]),
         retracts: false,
     }
 }

@@ -66,6 +66,18 @@ impl Case {
         let body = format!("?x <v:p> ?v ; {0} ?z . ?y <v:p> ?w ; {0} ?z", predicate(rng));
         let tests = String::from_iter((0..rng.usize(1..=2)).map(|_| test(&body, rng)));
         case.rules.insert(self.rules.len(), format!("{{ {body}{tests} }} => {{ ?x <v:pair> ?y }} ."));
+        // For the stored indexes of ranges and of prefixes.
+        let [end, group] = [(); 2].map(|()| predicate(rng));
+        let group =
+            |subject| if self.seed % 2 == 0 { format!("{subject} {group} ?z . ") } else { String::new() };
+        let [less, at_most, starts_with] =
+            [Operator::LessThan, Operator::NotGreaterThan, Operator::StartsWith].map(Operator::iri);
+        let tests = match rng.bool() {
+            true => format!("?x {end} ?e . ?y {end} ?f . ?v <{at_most}> ?f . ?w <{less}> ?e"),
+            false => format!("?v <{starts_with}> ?w"),
+        };
+        let body = format!("?x <v:p> ?v . ?y <v:p> ?w . {}{}{tests}", group("?x"), group("?y"));
+        case.rules.insert(self.rules.len(), format!("{{ {body} }} => {{ ?x <v:meets> ?y }} ."));
         case
     }
 }

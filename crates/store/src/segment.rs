@@ -1,6 +1,6 @@
 //! The immutable file that is at once engine state, checkpoint, unit of copying and query index.
 //!
-//! A file is the blocks of its five parts, then a table of contents, then a footer: the table's length and
+//! A file is the blocks of its six parts, then a table of contents, then a footer: the table's length and
 //! checksum, the format version, and a magic word. Opening it reads only the table.
 
 use std::{
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, SortedRun, SortedRunWriter,
+    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SortedRun, SortedRunWriter,
+    Span,
     blocks::{Blocks, OpenFile},
     disk, guarded,
     run::births,
@@ -35,6 +36,8 @@ pub struct Segment {
     pub dictionary: Dictionary,
     /// Changes to which graphs hold which triples.
     pub quads: QuadRun,
+    /// The entries of indexes that the engine keeps for its rules. They are merged, and mean nothing here.
+    pub ranges: SortedRun,
     /// The round that made it, counted over the closure's whole life, by which the delta is recognised.
     pub generation: u64,
     /// Whether it may take [`Flags::ASSERTED`] away from a triple.
@@ -70,12 +73,16 @@ impl Segment {
             });
             writer.finish()
         };
+        let mut ranges =
+            SortedRunWriter::new(scratch.filter(|_| segments.iter().any(|it| !it.ranges.is_empty())));
+        Reader::new(segments.iter().map(|it| &it.ranges)).for_each(Span::ALL, |entry| ranges.push(entry));
         let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
         Self {
             by_subject: merged(Order::BySubject),
             by_object: merged(Order::ByObject),
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
             quads: QuadRun::of_sorted(QuadReader::new(segments.iter().map(|it| &it.quads)), scratch),
+            ranges: ranges.finish(),
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,
         }
@@ -153,7 +160,7 @@ impl Segment {
             .ok()
             .filter(|segment| segment.describes(blocks_bytes))
             .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
-        let Self { by_subject, by_object, dictionary, quads, .. } = &mut segment;
+        let Self { by_subject, by_object, dictionary, quads, ranges, .. } = &mut segment;
         let mut offset = 0;
         for part in [
             &mut by_subject.blocks,
@@ -161,6 +168,7 @@ impl Segment {
             &mut dictionary.index.blocks,
             &mut dictionary.text,
             &mut quads.blocks,
+            &mut ranges.blocks,
         ] {
             part.attach(source.clone(), offset);
             offset += part.bytes();
@@ -181,13 +189,14 @@ impl Segment {
     }
 
     /// The parts in the order in which they lie in the file.
-    fn parts(&self) -> [&Blocks; 5] {
+    fn parts(&self) -> [&Blocks; 6] {
         [
             &self.by_subject.blocks,
             &self.by_object.blocks,
             &self.dictionary.index.blocks,
             &self.dictionary.text,
             &self.quads.blocks,
+            &self.ranges.blocks,
         ]
     }
 
@@ -198,5 +207,6 @@ impl Segment {
             && self.by_object.is_consistent()
             && self.dictionary.is_consistent()
             && self.quads.is_consistent()
+            && self.ranges.is_consistent()
     }
 }

@@ -16,6 +16,8 @@ pub struct Header {
     pub unsettled: Vec<usize>,
     /// The symmetric and transitive predicates that have all their pairs, the delta's included.
     pub equivalences: Vec<Id>,
+    /// The ids of the range indexes that list every live triple, the delta's included.
+    pub range_indexes: Vec<u64>,
     /// While triples are being deleted: the generation of the last fixpoint. All later segments hold what has been retired.
     pub deleting_from: Option<u64>,
     /// How much [work](super::Statistics::work) each stored triple took when the closure last doubled, or 0.
@@ -28,13 +30,15 @@ impl Header {
     /// The header of a closure that has no triples yet. If it is given the segments of another, it takes over their terms
     /// and quads, and so computes that closure anew, under any rules.
     pub fn empty(partitions: usize) -> Self {
-        let (unsettled, equivalences, deleting_from, work_per_triple, upper) = Default::default();
+        let (unsettled, equivalences, range_indexes, deleting_from, work_per_triple, upper) =
+            Default::default();
         Self {
             layout: Layout::new(partitions),
             generation: 0,
             fixpoint: true,
             unsettled,
             equivalences,
+            range_indexes,
             deleting_from,
             work_per_triple,
             upper,

@@ -11,7 +11,8 @@ pub struct Tuning {
     pub scratch: PathBuf,
     /// Whether to compress the text of terms, which pays if segments are to be saved.
     pub compress_terms: bool,
-    /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added.
+    /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added, and no
+    /// index is kept that only a later execution would use.
     pub keep_graphs: bool,
     /// How much a worker sends before it lets the others catch up, for each 1,024 partitions.
     pub wave_bytes: usize,

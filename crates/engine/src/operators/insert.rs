@@ -282,7 +282,7 @@ fn file(
         let (dictionary, quads) =
             (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));
         let segments = [
-            Segment { by_subject, by_object, dictionary, quads, generation, retracts },
+            Segment { by_subject, by_object, dictionary, quads, generation, retracts, ..Segment::default() },
             Segment { by_subject: amended, generation, retracts, ..Segment::default() },
         ];
         for segment in segments.into_iter().filter(|segment| segment.bytes() > 0) {

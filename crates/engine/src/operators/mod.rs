@@ -2,12 +2,14 @@
 //!
 //! A [`join`] carries out plans, and ships partial matches as [`rows`]. It yields [`candidates`], or the [`members`] of groups if it
 //! aggregates. [`insert`] stores the candidates that are new. [`components`] finds the connected components of a graph.
+//! A [`range_index`] lets a join of a few rows find the ranges that meet theirs.
 
 mod candidates;
 pub(crate) mod components;
 mod insert;
 mod join;
 mod members;
+pub(crate) mod range_index;
 mod rows;
 
 #[cfg(feature = "fuzzing")]

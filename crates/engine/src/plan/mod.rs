@@ -31,9 +31,9 @@ pub(crate) use self::{
     program::{Equivalence, Functional, Program},
     steps::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
-        Reduction, RowLayout, Side, Step, Take, Trigger, Visit,
+        Reduction, RowLayout, Seek, Side, Step, Take, Trigger, Visit,
     },
     table::Group,
-    template::{Atom, Comparison, Predicate},
+    template::{Atom, Comparison, Predicate, RangeIndex},
     upper::{Clause, Component, Groups, PairTests, Start, UpperProgram},
 };

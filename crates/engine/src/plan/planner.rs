@@ -34,6 +34,8 @@ pub(crate) struct Planner<'a> {
     pub execution: &'a Execution,
     pub cardinalities: &'a Cardinalities,
     pub degrees: &'a Degrees,
+    /// The [ids](super::RangeIndex::id) of those that are stored.
+    pub range_indexes: &'a [u64],
 }
 
 impl Planner<'_> {
@@ -78,7 +80,7 @@ impl Planner<'_> {
     }
 
     fn order(self, task: &Task) -> Option<JoinOrder> {
-        choose(task, &estimates(task, self.cardinalities, self.degrees), self.execution)
+        choose(task, &estimates(task, self.cardinalities, self.degrees), self)
     }
 
     /// A predicate is worth broadcasting if that moves less than shipping the rows to it would.

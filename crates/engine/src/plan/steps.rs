@@ -22,7 +22,7 @@ use tessera_store::{Flags, Id, Order};
 
 use super::{
     table::Index,
-    template::{Atom, Comparison, Condition, Predicate, Register},
+    template::{Atom, Comparison, Condition, Predicate, RangeIndex, Register},
 };
 use crate::state::{Age, Selection};
 
@@ -116,9 +116,7 @@ pub(crate) enum Operator {
         key: IndexKey,
         outputs: Vec<Register>,
     },
-    /// Goes to every partition, and on with each of its literals between an upper and a lower bound, as the key of the look-up
-    /// that follows. Comparisons then decide on the bounds.
-    Seek(Probe, [Bound; 2]),
+    Seek(Probe, Seek),
     /// Goes to the owner of the tuple with these columns, who numbers it and asserts them.
     MakeTuple {
         columns: Vec<Atom>,
@@ -131,6 +129,17 @@ pub(crate) enum Operator {
     Evaluate(Evaluation),
     /// Ends a plan by taking the match as a member of a group.
     Reduce(Reduction),
+}
+
+/// Goes to every partition, and on with each term that a stored index there lists within some bounds. That term is the key of
+/// the look-up which follows. Comparisons then decide on the bounds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seek {
+    /// As in an [`IndexKey`].
+    pub bounds: [Bound; 2],
+    /// The index that lists subjects, and the register of its group. Without one, the terms are the partition's literals.
+    pub index: Option<RangeIndex>,
+    pub group: Option<Register>,
 }
 
 #[derive(Clone, Debug)]

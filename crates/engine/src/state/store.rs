@@ -140,6 +140,7 @@ pub(crate) struct Store<'a> {
     pub generation: u64,
     /// As in the [`Header`](crate::Header).
     pub deleting_from: Option<u64>,
+    pub range_indexes: Vec<u64>,
     pub work_per_triple: u64,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
@@ -166,6 +167,7 @@ impl<'a> Store<'a> {
             execution,
             generation: execution.start.generation,
             deleting_from: execution.start.deleting_from,
+            range_indexes: execution.start.range_indexes.clone(),
             work_per_triple: execution.start.work_per_triple,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
@@ -184,6 +186,7 @@ impl<'a> Store<'a> {
             generation,
             layout: self.layout.clone(),
             hub_objects: self.hub_objects.clone(),
+            range_indexes: self.range_indexes.clone(),
             partitions: self.stored().map(then).collect(),
             ..*self
         }
@@ -371,6 +374,7 @@ impl<'a> Store<'a> {
         self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
         self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
         self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
+        self.fit(merged.ranges.memory_bytes(), |scratch| merged.ranges.spill(scratch));
         self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
         self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
     }

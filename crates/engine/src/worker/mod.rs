@@ -209,6 +209,7 @@ impl<'a> Worker<'a> {
             self.begin_delta();
             let inserted = self.timed(INSERT, |it| it.insert(candidates));
             let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
+            self.timed(INSERT, Self::index_ranges);
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
             if !changed && self.program.unsettled().is_empty() {
                 return self.follow_with_upper_layer();
@@ -288,6 +289,7 @@ impl<'a> Worker<'a> {
             fixpoint,
             unsettled: Vec::from_iter(unsettled),
             equivalences: self.program.closed().to_vec(),
+            range_indexes: self.store.range_indexes.clone(),
             deleting_from: self.store.deleting_from,
             work_per_triple: self.store.work_per_triple,
             upper: self.upper.clone(),

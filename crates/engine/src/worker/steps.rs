@@ -10,7 +10,7 @@ use crate::{
     execution::Error,
     load::number,
     maintain::Context,
-    operators::{Candidates, Derivations, Input, Inserted, RunAhead, insert, join},
+    operators::{Candidates, Derivations, Input, Inserted, RunAhead, insert, join, range_index},
     plan::{Plan, Planner},
     state::{Purpose, Replicated},
 };
@@ -51,7 +51,7 @@ impl Worker<'_> {
         let input = Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX };
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         if runs_ahead {
-            let planner = Planner { execution, cardinalities, degrees: &self.degrees };
+            let planner = Planner { execution, cardinalities, degrees: &self.degrees, range_indexes: &[] };
             let plans_for = |predicate| planner.plans_ahead(self.program.settled(), predicate);
             self.run_ahead.run(plans_for, input, &shared.neighbours, &mut derivations, exchange);
         }
@@ -129,6 +129,14 @@ impl Worker<'_> {
         let changed = self.insert(pairs).changed;
         self.update_program();
         changed
+    }
+
+    /// Adds the delta to the range indexes. They serve only later changesets, so they are kept only if the graphs are.
+    pub(super) fn index_ranges(&mut self) {
+        let indexes =
+            if self.execution.tuning.keep_graphs { self.program.range_indexes() } else { Default::default() };
+        let Self { store, replicated, exchange, statistics, .. } = self;
+        statistics.work += range_index::update(indexes, store, &replicated.cardinalities, exchange);
     }
 
     /// Lets the rules catch up with the schema and with their constants' representatives.

@@ -80,3 +80,53 @@ fn a_night_of_one_range_reads_only_the_values_within_it() {
         assert_eq!(night(":new :of :c0 ; :from 'a' ; :to 'z'").new, 3 + 1);
     }
 }
+
+#[test]
+fn a_night_of_one_period_or_prefix_reads_only_what_is_near_it() {
+    type Record = fn(u64) -> String;
+    let overlap = "?x :on ?w ; :from ?s ; :to ?e . ?y :on ?w ; :from ?t ; :to ?f . ?s math:lessThan ?f . ?t math:lessThan ?e";
+    let prefix = "?x :code ?c . ?y :prefix ?p . ?c <http://www.w3.org/2000/10/swap/string#startsWith> ?p";
+    // The body, the record with each number, a night, and how many triples follow from it.
+    let cases: [(_, Record, _, _); 4] = [
+        // The first period overlaps all.
+        (
+            overlap,
+            |n| format!(":p{n} :on :w{} ; :from {n} ; :to {}", n % 2, if n == 0 { 1 << 20 } else { n + 1 }),
+            ":new :on :w0 ; :from 5000 ; :to 5004",
+            7,
+        ),
+        // All overlap in time, and only the ward tells them apart.
+        (
+            overlap,
+            |n| format!(":p{n} :on :w{} ; :from {n} ; :to {}", n / 2, n + (1 << 20)),
+            ":new :on :w7 ; :from 5000 ; :to 5004",
+            5,
+        ),
+        (
+            prefix,
+            |n| format!(":r{n} :code '{n:05}' . :g{} :prefix 'other'", n % 9),
+            ":new :prefix '0123'",
+            10,
+        ),
+        (
+            prefix,
+            |n| format!(":r{n} :code 'a long start {n:05}' . :g{} :prefix 'other'", n % 9),
+            ":new :prefix 'a long start 0123'",
+            10,
+        ),
+    ];
+    for (body, record, night, new) in cases {
+        let (rule, input) =
+            (format!("{MATH} {{ {body} }} => {{ ?x :with ?y }} ."), graph(&[lines(4 * COUNT, record)]));
+        for shape in [ONE_PROCESS, FOUR_PROCESSES] {
+            let (rebuild, night) = (Run::new(&rule, &input, &setting(shape)), turtle(night));
+            let total = Run::after(&rebuild.closure, &rule, &night, &setting(shape)).total;
+            assert_eq!(total.new, night.triples.len() as u64 + new, "{body}");
+            assert!(
+                200 * total.work < rebuild.total.work,
+                "{body}: {total:?} against {}",
+                rebuild.total.work
+            );
+        }
+    }
+}

@@ -61,7 +61,12 @@ impl Context<'_, '_> {
             earlier.map_or((&*self.store, broadcast), |it| (&it.store, &mut it.broadcast));
         degrees.measure(questions_for(&tasks, cardinalities), cardinalities, store, exchange);
 
-        let planner = Planner { execution: store.execution, cardinalities, degrees };
+        let planner = Planner {
+            execution: store.execution,
+            cardinalities,
+            degrees,
+            range_indexes: &store.range_indexes,
+        };
         let describes = store.execution.tuning.describe_plans && exchange.index() == 0;
         let plan = |task| planner.plan(task, describes.then_some(&mut statistics.plans));
         let plans = Vec::from_iter(tasks.into_iter().map(plan));

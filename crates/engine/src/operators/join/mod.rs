@@ -41,14 +41,13 @@ pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
     sink::ROWS,
-    texts::fetch_texts,
+    texts::{Texts, fetch_texts},
 };
 use self::{
     costs::Costs,
     index::{IndexRows, JoinIndex},
     lookup::{Progress, Site},
     sink::{Sink, StepId},
-    texts::Texts,
     triggers::{Accounting, Triggers},
     values::SetValues,
 };

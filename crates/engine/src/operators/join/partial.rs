@@ -127,14 +127,14 @@ impl<'a> PartialMatch<'a> {
                 };
                 until_enough(step, at.step, lookup.found.iter().map(try_row))
             }
-            Operator::Seek(probe, bounds) if at.has_arrived => {
-                let text = |literal| &sink.text(literal).expect("it came with the row")[..];
-                let literals = seek::literals(self.site, (probe, bounds), &self.registers, text);
-                let try_literal = |literal| {
-                    self.registers[probe.registers[1]] = literal;
+            Operator::Seek(probe, seek) if at.has_arrived => {
+                let text = |literal| sink.text(literal).expect("it came with the row");
+                let keys = seek::keys(self.site, probe, seek, &self.registers, text);
+                let try_key = |key| {
+                    self.registers[probe.registers[1]] = key;
                     go_on(self, sink)
                 };
-                until_enough(step, at.step, literals.into_iter().map(try_literal))
+                until_enough(step, at.step, keys.into_iter().map(try_key))
             }
             Operator::MakeTuple { columns, rule } if at.has_arrived => {
                 if self.plan.head_flags.is_live() {

@@ -1,37 +1,53 @@
-//! Finds a partition's literals between two bounds, in its index of values.
+//! Carries out a [`Seek`] in one partition.
 
 use tessera_expression::Value;
+use tessera_rules::Operand;
 use tessera_store::{Id, Order, Span};
 
 use super::lookup::Site;
-use crate::plan::{Bound, Probe};
+use crate::{
+    operators::range_index,
+    plan::{Probe, Seek},
+};
 
-/// The literals that `probe` may have as its key, if that lies within `bounds`. Some of them it will not have.
-pub(super) fn literals<'t>(
+/// The sorted keys that `probe` may have within the bounds. Some of them it will not have.
+pub(super) fn keys<'t>(
     site: &Site,
-    (probe, [upper, lower]): (&Probe, &[Bound; 2]),
+    probe: &Probe,
+    seek: &Seek,
     registers: &[Id],
-    text: impl Fn(Id) -> &'t [u8],
+    text: impl Fn(Id) -> &'t Operand,
 ) -> Vec<Id> {
-    let Some(predicate) = probe.kind.stored(registers[probe.registers[0]]) else { return Vec::new() };
-    let around = |bound: &Bound| Value::parse(text(registers[bound.given])).range();
-    let range = || Some(Span::values(around(upper)?.or_less()?.intersection(around(lower)?.or_more()?)));
+    let bounds = seek.bounds.map(|bound| text(registers[bound.given]));
+    let mut keys = match (seek.index, probe.kind.stored(registers[probe.registers[0]])) {
+        (Some(index), _) => {
+            range_index::search(index, site.partition, seek.group.map(|it| registers[it]), bounds)
+        }
+        (None, Some(predicate)) => literals(site, probe, predicate, bounds),
+        (None, None) => Vec::new(),
+    };
+    site.count(keys.len());
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+fn literals(site: &Site, probe: &Probe, predicate: Id, [upper, lower]: [&Operand; 2]) -> Vec<Id> {
+    let range = || {
+        Some(Value::parse(upper).range()?.or_less()?.intersection(Value::parse(lower).range()?.or_more()?))
+    };
     let mut literals = Vec::new();
-    match range() {
-        Some(range) => {
-            site.partition.term_index().for_each(range, |entry| literals.push(site.partition.literal(entry)))
-        }
-        // The bounds are strings, say, which it does not list.
-        None => {
-            let (mut triples, mut all) =
-                (site.reader(Order::ByObject, probe.age), Span::predicate(predicate));
-            while let Some(next) = triples.first_from(all.start).filter(|&next| next < all.end) {
-                literals.push(next.key());
-                all.start = Span::key(predicate, next.key()).end;
-            }
-        }
+    if let Some(range) = range() {
+        site.partition
+            .term_index()
+            .for_each(Span::values(range), |entry| literals.push(site.partition.literal(entry)));
+        return literals;
     }
-    site.count(literals.len());
-    literals.sort_unstable();
+    // The bounds are of a kind that the index does not list, such as strings. So all the predicate's objects are taken.
+    let (mut triples, mut all) = (site.reader(Order::ByObject, probe.age), Span::predicate(predicate));
+    while let Some(next) = triples.first_from(all.start).filter(|&next| next < all.end) {
+        literals.push(next.key());
+        all.start = Span::key(predicate, next.key()).end;
+    }
     literals
 }

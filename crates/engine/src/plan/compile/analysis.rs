@@ -43,7 +43,10 @@ pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, 
             let given = key.bounds.iter().flatten().map(|bound| bound.given);
             (key.equal.iter().copied().chain(given).collect(), outputs.clone())
         }
-        Operator::Seek(probe, bounds) => (bounds.map(|bound| bound.given).into(), vec![probe.registers[1]]),
+        Operator::Seek(probe, seek) => (
+            seek.bounds.iter().map(|bound| bound.given).chain(seek.group).collect(),
+            vec![probe.registers[1]],
+        ),
         Operator::MakeTuple { columns, rule } => {
             (columns.iter().map(|column| column.object).chain([*rule]).collect(), vec![columns[0].subject])
         }

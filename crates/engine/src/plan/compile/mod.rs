@@ -17,7 +17,7 @@ use super::{
     joins::Task,
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{
-        Bound, Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Step, Take, Trigger,
+        Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Seek, Step, Take, Trigger,
         Visit,
     },
     template::{Atom, Condition, Register, Shape},
@@ -193,7 +193,7 @@ impl<'a> Compiler<'a> {
             Operation::Intersect(group) => self.intersect(group, stage.may_repeat),
             Operation::Compare(comparison) => self.compare(*comparison),
             Operation::SearchIndex(star) => self.search_index(star),
-            Operation::Seek(access, bounds) => self.seek(*access, *bounds),
+            Operation::Seek(access, seek) => self.seek(*access, *seek),
         }
         let position = self.steps.len() - 1;
         if stage.gathers && matches!(stage.operation, Operation::Lookup(_)) {
@@ -238,11 +238,11 @@ impl<'a> Compiler<'a> {
         self.bound.extend(&star.open);
     }
 
-    fn seek(&mut self, access: Access, bounds: [Bound; 2]) {
+    fn seek(&mut self, access @ (atom, order): Access, seek: Seek) {
         self.consult_table([]);
-        self.bound.insert(bounds[0].indexed);
-        let (probe, texts) = (self.probe(access), Registers::from(bounds.map(|bound| bound.given)));
-        self.push(Operator::Seek(probe.clone(), bounds)).row.texts = texts.into_iter().collect();
+        self.bound.insert(self.instance.template.data[atom].ends(order)[0]);
+        let (probe, texts) = (self.probe(access), Registers::from(seek.bounds.map(|bound| bound.given)));
+        self.push(Operator::Seek(probe.clone(), seek)).row.texts = texts.into_iter().collect();
         self.push(Operator::Lookup(probe, Take::Each));
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Stored triples are found by one term at a time. That multiplies the rows if a star must agree with them on several
 //! variables of which none says much, or on values that compare. An index on the combination costs the star's matches once.
-//! A few rows that bound a value on both sides do better with the index of values that every partition has.
+//! A few rows do better with a stored index, if there is one: that of the literals by value, or a range index.
 
 use std::rc::Rc;
 
@@ -15,14 +15,19 @@ use super::{
 };
 use crate::plan::{
     instance::Source,
-    steps::{Bound, IndexKey},
-    template::{Register, Shape},
+    steps::{IndexKey, Seek},
+    template::{RangeAtoms, Register, Shape},
 };
 
 /// What a match of the star costs to ship and to sort, in look-ups.
 const INDEXING: f64 = 8.0;
 /// A star is not indexed if it may have more matches than this for each of its triples.
 const MATCHES_PER_TRIPLE_MAX: f64 = 4.0;
+
+/// The share of a range index that one search is supposed to find.
+const RANGE_SELECTIVITY: f64 = 0.001;
+/// That is only a guess. So no more rows than this search it, in case each finds a great deal.
+const RANGE_SEARCHES_MAX: f64 = 16.0;
 
 impl Search<'_> {
     /// The ways to go on from here by an index.
@@ -32,16 +37,17 @@ impl Search<'_> {
         let has_index = operations.any(|it| matches!(it, Operation::SearchIndex(_) | Operation::Seek(..)));
         // An index does not know when its triples were born.
         let is_possible = !has_index && !self.delta_rule.limits_births;
-        let centres = (0..self.instance.sources.len()).filter(is_open).filter(|_| is_possible);
-        let seeks = self.atoms_left.iter().filter(|_| is_possible).filter_map(|&atom| self.seek(atom));
-        centres
-            .filter_map(|centre| Some(self.clone().search_index(self.star(centre)?)))
-            .chain(seeks)
-            .collect()
+        if !is_possible {
+            return Vec::new();
+        }
+        let stars = (0..self.instance.sources.len()).filter(is_open).filter_map(|centre| self.star(centre));
+        let by_value = self.atoms_left.iter().filter_map(|&atom| self.seek_value(atom));
+        let by_range = self.instance.template.ranges.iter().filter_map(|atoms| self.seek_range(atoms));
+        stars.map(|star| self.clone().search_index(star)).chain(by_value).chain(by_range).collect()
     }
 
     /// The way to go on with `atom` by the values of its object, if the rows bound those.
-    fn seek(&self, atom: usize) -> Option<Self> {
+    fn seek_value(&self, atom: usize) -> Option<Self> {
         let (template, data) = (&self.instance.template, self.instance.template.data[atom]);
         let is_open = !self.is_known(data.subject) && !self.is_known(data.object);
         (is_open && self.instance.is_fixed(data.predicate) && template.shape == Shape::Plain).then_some(())?;
@@ -49,16 +55,36 @@ impl Search<'_> {
         let mut comparisons = self.comparisons_left.clone();
         comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
         let [upper, lower] =
-            self.bounds(&comparisons, &[data.object]).map(|it| it.filter(|it| it.operator != StartsWith));
-        let (access, bounds, mut search) = ((atom, Order::ByObject), [upper?, lower?], self.clone());
-        search.arrive(Operation::Seek(access, bounds));
+            template.bounds(comparisons, &[data.object]).map(|it| it.filter(|it| it.operator != StartsWith));
+        let seek = Seek { bounds: [upper?, lower?], index: None, group: None };
+        Some(self.seek((atom, Order::ByObject), seek, COMPARISON_SELECTIVITY.powi(2)))
+    }
+
+    /// The way to go on with the subject of `atoms` by their range index, if the rows have all that it is searched by.
+    fn seek_range(&self, atoms @ &RangeAtoms { ends, bounds, group }: &RangeAtoms) -> Option<Self> {
+        let (index, group) = (atoms.index(&self.instance.rows[0]), group.map(|atom| atom.object));
+        let has_inputs = bounds.iter().map(|bound| bound.given).chain(group).all(|it| self.is_joined(it));
+        let is_open = !self.is_known(ends[0].subject) && ends.iter().all(|atom| !self.is_known(atom.object));
+        let are_few = self.rows <= RANGE_SEARCHES_MAX || self.execution.tuning.index_cost < 0.0;
+        (has_inputs && is_open && are_few && self.range_indexes.contains(&index.id())).then_some(())?;
+        let atom = *self.atoms_left.iter().find(|&&atom| self.instance.template.data[atom] == ends[0])?;
+        Some(self.seek(
+            (atom, Order::BySubject),
+            Seek { bounds, index: Some(index), group },
+            RANGE_SELECTIVITY,
+        ))
+    }
+
+    fn seek(&self, access: Access, seek: Seek, selectivity: f64) -> Self {
+        let mut search = self.clone();
+        search.arrive(Operation::Seek(access, seek));
         let (cost, rows) = (search.order.cost, search.rows);
         search.look_up(access);
-        search.rows *= COMPARISON_SELECTIVITY.powi(2);
+        search.rows *= selectivity;
         search.order.cost = cost + rows * SHIP * self.execution.owning_workers() as f64 + search.rows;
-        // Tests set this below zero, to have both kinds of index used wherever they can be.
+        // Tests set this below zero, to have every kind of index used wherever it can be.
         search.order.cost += self.execution.tuning.index_cost.min(0.0);
-        Some(search)
+        search
     }
 
     /// All atoms about `centre`, if they are worth an index.
@@ -77,7 +103,7 @@ impl Search<'_> {
         let is_ready = |side: &Register| self.is_joined(*side) || open.contains(side);
         let mut comparisons = self.comparisons_left.clone();
         comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
-        let bounds = self.bounds(&comparisons, &open);
+        let bounds = template.bounds(comparisons.iter().copied(), &open);
         let is_last =
             atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= template.leading_atoms());
         ((equal.len() > 1 || bounds.iter().any(Option::is_some))
@@ -107,28 +133,6 @@ impl Search<'_> {
             comparisons,
             matches,
         })
-    }
-
-    /// Those of the `comparisons` that limit where an `open` variable's range starts, and where one's ends.
-    fn bounds(&self, comparisons: &[usize], open: &[Register]) -> [Option<Bound>; 2] {
-        let mut bounds = [None; 2];
-        for comparison in comparisons.iter().map(|&it| &self.instance.template.comparisons[it]) {
-            let mut operators = comparison.tests.values().map(|test| test.operator);
-            let (Some(operator), [Some(left), Some(right)]) = (operators.next(), comparison.sides) else {
-                continue;
-            };
-            if open.contains(&left) == open.contains(&right) || operators.any(|other| other != operator) {
-                continue;
-            }
-            let (side, starts_first) = (usize::from(open.contains(&right)), operator.starts_first());
-            let bound = Bound { operator, side, indexed: [left, right][side], given: [right, left][side] };
-            for (known, applies) in bounds.iter_mut().zip([starts_first[side], starts_first[1 - side]]) {
-                if applies && (known.is_none() || starts_first == [true; 2]) {
-                    *known = Some(bound);
-                }
-            }
-        }
-        bounds
     }
 
     fn search_index(mut self, star: IndexedStar) -> Self {

@@ -23,9 +23,10 @@ use super::{
     estimate::Estimate,
     instance::Instance,
     joins::Task,
+    planner::Planner,
     template::{Atom, Shape},
 };
-use crate::{execution::Execution, state::Age};
+use crate::state::Age;
 
 /// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
 /// known best: with and without measured degrees.
@@ -37,9 +38,9 @@ const START_ATOMS_MAX: usize = 96;
 
 /// `None` if there is no data atom.
 pub(super) fn choose(
-    Task { instance, delta_rule }: &Task,
+    task @ Task { instance, delta_rule }: &Task,
     estimates: &[Estimate],
-    execution: &Execution,
+    planner: Planner,
 ) -> Option<JoinOrder> {
     let (template, mut starts) = (&instance.template, Vec::from_iter(0..instance.template.leading_atoms()));
     let matches =
@@ -67,8 +68,7 @@ pub(super) fn choose(
             start_orders(instance, template.data[atom])
         };
         for order in orders {
-            let mut found =
-                Search::start((instance, delta_rule), estimates, execution, (atom, order)).finish();
+            let mut found = Search::start(task, estimates, planner, (atom, order)).finish();
             found.cost *= margin;
             best = best.filter(|best| best.cost <= found.cost).or(Some(found));
         }

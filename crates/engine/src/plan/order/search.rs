@@ -9,6 +9,7 @@ use super::{
 use crate::{
     execution::Execution,
     plan::{
+        Planner, Task,
         estimate::Estimate,
         instance::{DeltaRule, Instance, Source},
         template::{Atom, Register, Shape},
@@ -39,6 +40,7 @@ pub(super) struct Search<'a> {
     pub delta_rule: &'a DeltaRule,
     pub estimates: &'a [Estimate],
     pub execution: &'a Execution,
+    pub range_indexes: &'a [u64],
     pub order: JoinOrder,
     pub atoms_left: Vec<usize>,
     pub comparisons_left: Vec<usize>,
@@ -58,9 +60,9 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn start(
-        (instance, delta_rule): (&'a Instance, &'a DeltaRule),
+        Task { instance, delta_rule }: &'a Task,
         estimates: &'a [Estimate],
-        execution: &'a Execution,
+        Planner { execution, range_indexes, .. }: Planner<'a>,
         start: Access,
     ) -> Self {
         let ((atom, order), template) = (start, &instance.template);
@@ -70,6 +72,7 @@ impl<'a> Search<'a> {
             delta_rule,
             estimates,
             execution,
+            range_indexes,
             order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
             atoms_left: (0..template.data.len()).filter(|&other| other != atom).collect(),
             comparisons_left: (0..template.comparisons.len()).collect(),

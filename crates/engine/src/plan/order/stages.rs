@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tessera_store::Order;
 
 use crate::plan::{
-    steps::{Bound, IndexKey},
+    steps::{IndexKey, Seek},
     template::Register,
 };
 
@@ -20,8 +20,8 @@ pub(crate) enum Operation {
     /// The comparison at this position.
     Compare(usize),
     SearchIndex(Rc<IndexedStar>),
-    /// A look-up by the objects that lie between two bounds.
-    Seek(Access, [Bound; 2]),
+    /// A look-up by the keys that a stored index gives.
+    Seek(Access, Seek),
 }
 
 /// Atoms about one variable, whose matches are put into an index.

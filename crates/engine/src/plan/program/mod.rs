@@ -19,7 +19,7 @@ use super::{
     instance::Instance,
     joins::{GivenJoins, Task},
     table::{self, Row, Table},
-    template::{Shape, Template, templates},
+    template::{RangeIndex, Shape, Template, templates},
 };
 use crate::state::{Broadcast, Cardinalities, Keys, Selection};
 
@@ -65,6 +65,7 @@ pub(crate) struct Program {
     /// Positions among `states`.
     with_schema: Vec<usize>,
     with_shape: Vec<usize>,
+    with_ranges: Vec<usize>,
     with_fresh_rows: BTreeSet<usize>,
     with_stale_instances: BTreeSet<usize>,
     shapes: Shapes,
@@ -80,6 +81,7 @@ impl Program {
         {
             program.with_schema.extend((!template.schema.is_empty()).then_some(position));
             program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
+            program.with_ranges.extend((!template.ranges.is_empty()).then_some(position));
             let written = Rc::new(template);
             program.states.push(TemplateState {
                 template: written.clone(),
@@ -179,6 +181,16 @@ impl Program {
         states
             .filter(|state| state.schema_use != SchemaUse::Table)
             .map(|state| state.template.rules[0].position)
+    }
+
+    /// The range indexes that the rules can use.
+    pub fn range_indexes(&self) -> BTreeSet<RangeIndex> {
+        let mut indexes = BTreeSet::new();
+        for template in self.with_ranges.iter().map(|&position| &self.states[position].written) {
+            let registers = template.constant_rows(&self.constants).next().expect("a template has a rule");
+            indexes.extend(template.ranges.iter().map(|atoms| atoms.index(&registers)));
+        }
+        indexes
     }
 
     /// Makes the instances that the tables now call for. The others stay, and so do their plans.

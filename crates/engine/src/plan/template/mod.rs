@@ -6,6 +6,7 @@
 //! to try than one.
 
 mod atom;
+mod ranges;
 mod shape;
 
 use hashbrown::HashMap;
@@ -13,8 +14,11 @@ use tessera_rdf::Kind;
 use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
 use tessera_store::Id;
 
-pub(crate) use self::atom::{Atom, Comparison, Condition, Predicate, Register};
-pub(super) use self::shape::Shape;
+pub(crate) use self::{
+    atom::{Atom, Comparison, Condition, Predicate, Register},
+    ranges::RangeIndex,
+};
+pub(super) use self::{ranges::RangeAtoms, shape::Shape};
 use super::{compile::inputs, constants::Constants, steps::Operator};
 
 /// A head with more atoms than this is planned in groups of several.
@@ -46,6 +50,7 @@ pub(super) struct Template {
     pub data: Vec<Atom>,
     pub conditions: Vec<Condition>,
     pub comparisons: Vec<Comparison>,
+    pub ranges: Vec<RangeAtoms>,
     /// Operators that need only what the atoms and earlier ones of them bind. Those of one list stay together.
     pub tail: Vec<Vec<Operator>>,
     /// If the head's subject is a tuple, which the rule makes, the atoms that say what it stands for.
@@ -87,6 +92,7 @@ pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Cons
             None => templates.push(template),
         }
     }
+    templates.iter_mut().for_each(|template| template.ranges = template.find_ranges());
     templates
 }
 

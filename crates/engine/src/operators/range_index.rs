@@ -1,0 +1,216 @@
+//! Stored indexes that find a subject by a range of values, or by a prefix of a text. With them, one new period or prefix is not
+//! compared with all the old ones.
+//!
+//! A subject is listed in its own partition, in [`Segment::ranges`]. An index may list too much, since a join goes on to look up and
+//! compare what it has found. So nothing is ever taken out, and deletion and equality need not know of it.
+//!
+//! The entries are split into *levels*, in each of which a search reads one stretch of keys:
+//!
+//! | index | level | key |
+//! |---|---|---|
+//! | by range | `n`, for ranges that are shorter than 4ⁿ keys | where the range starts |
+//! | by prefix | `n`, for texts of more than 4n bytes | a hash of those bytes, and then the next four |
+
+use std::collections::BTreeSet;
+
+use tessera_rules::{Operand, Operator};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::join::{Texts, fetch_texts};
+use crate::{
+    algorithms::{consolidate, for_each_key},
+    dataflow::{Any, Exchange},
+    plan::RangeIndex,
+    state::{Age, Cardinalities, Store},
+};
+
+/// A group is known by one of so many numbers. The next is for the subjects that every search finds.
+const GROUPS: u64 = 255;
+const LEVELS: u64 = 32;
+const LEVEL_BYTES: usize = 4;
+/// Listing a subject takes about as much memory as so many entries.
+const ENTRIES_PER_SUBJECT: usize = 64;
+
+/// Adds the delta to the `indexes`, or all triples to one that is new. The store then has these and no others. Returns the work.
+pub(crate) fn update(
+    indexes: BTreeSet<RangeIndex>,
+    store: &mut Store,
+    cardinalities: &Cardinalities,
+    exchange: &mut Exchange,
+) -> u64 {
+    let mut work = 0;
+    for &index in &indexes {
+        let (is_new, counts) = (!store.range_indexes.contains(&index.id()), || {
+            index.predicates().map(|it| cardinalities.get(it))
+        });
+        if counts().any(|count| count.all() == 0) || (!is_new && counts().all(|count| count.delta == 0)) {
+            continue;
+        }
+        let subjects = subjects(index, if is_new { Age::All } else { Age::Delta }, store);
+        let room = (exchange.budget.sorted_entries / ENTRIES_PER_SUBJECT / subjects.len().max(1)).max(1);
+        let mut portions = Vec::from_iter(subjects.iter().map(|all| all.chunks(room)));
+        loop {
+            let next =
+                Vec::from_iter(portions.iter_mut().map(|portions| portions.next().unwrap_or_default()));
+            work += add(index, &next, store, exchange);
+            if !exchange.complete(Any(portions.iter().any(|portions| portions.len() > 0))) {
+                break;
+            }
+        }
+    }
+    store.range_indexes = indexes.into_iter().map(RangeIndex::id).collect();
+    work
+}
+
+/// Lists some `subjects` of each of the worker's partitions. Returns the work.
+fn add(index: RangeIndex, subjects: &[&[Id]], store: &mut Store, exchange: &mut Exchange) -> u64 {
+    let objects = Vec::from_iter(
+        subjects.iter().zip(store.stored()).map(|(subjects, stored)| objects(index, subjects, stored)),
+    );
+    let literals = objects.iter().flatten().flat_map(|[starts, ends, _]| starts.iter().chain(ends));
+    let texts = fetch_texts(literals.copied().collect(), store, exchange);
+    let mut work = texts.len();
+    for (place, (subjects, objects)) in subjects.iter().zip(objects).enumerate() {
+        let mut entries = Vec::new();
+        for (&subject, objects) in subjects.iter().zip(objects) {
+            // A hub's triples are spread out, so no partition knows its range.
+            if store.is_spread(Order::BySubject, subject) {
+                entries.push(Entry::new(predicate(index, GROUPS, 0), Id::MIN, subject));
+            } else {
+                list(index, subject, &objects, &texts, &mut entries);
+            }
+        }
+        consolidate(&mut entries);
+        work += entries.len();
+        if !entries.is_empty() {
+            let ranges = store.pack(&entries, &[]);
+            store.push(place, Segment { ranges, generation: store.generation, ..Segment::default() });
+            store.merge_delta(place);
+        }
+    }
+    work as u64
+}
+
+/// For each of the worker's partitions, the sorted subjects of the index's triples of this `age`.
+fn subjects(index: RangeIndex, age: Age, store: &Store) -> Vec<Vec<Id>> {
+    let of_partition = |stored| {
+        let (mut subjects, mut reader) = (Vec::new(), store.reader(stored, Order::BySubject, age));
+        for predicate in index.predicates() {
+            reader.for_each(Span::predicate(predicate), |entry| {
+                subjects.extend(entry.is_live().then_some(entry.key()))
+            });
+        }
+        subjects.sort();
+        subjects.dedup();
+        subjects
+    };
+    store.stored().map(of_partition).collect()
+}
+
+/// For each of the sorted `subjects`: its starts and its ends, which are literals, and its groups.
+fn objects(index: RangeIndex, subjects: &[Id], stored: &Partition) -> Vec<[Vec<Id>; 3]> {
+    let mut objects = vec![<[Vec<Id>; 3]>::default(); subjects.len()];
+    for (list, predicate) in index.predicates().enumerate() {
+        let is_wanted = |entry: Entry| entry.is_live() && (list == 2 || !entry.value().is_resource());
+        for_each_key(
+            &mut stored.stored_reader(Order::BySubject),
+            Span::predicate(predicate),
+            subjects,
+            |reader, position, span| {
+                reader.for_each(span, |entry| {
+                    objects[position][list].extend(is_wanted(entry).then_some(entry.value()))
+                });
+            },
+        );
+    }
+    objects
+}
+
+/// Appends the entries for one subject. If it has several starts or ends, its range covers them all.
+fn list(
+    index: RangeIndex,
+    subject: Id,
+    [starts, ends, groups]: &[Vec<Id>; 3],
+    texts: &Texts,
+    entries: &mut Vec<Entry>,
+) {
+    let groups = groups.iter().copied().map(Some).chain(index.group.is_none().then_some(None));
+    let mut add = |level: u64, key: u64| {
+        let entry =
+            |group| Entry::new(predicate(index, group_number(group), level), Id::from_bits(key), subject);
+        entries.extend(groups.clone().map(entry));
+    };
+    if index.is_by_prefix {
+        for text in starts.iter().map(|literal| text(&texts[literal])) {
+            (0..=last_level(&text)).for_each(|level| add(level, prefix_key(&text, level, 0)));
+        }
+    } else if let (Some(start), Some(end)) =
+        (starts.iter().map(|it| keys(&texts[it])[0]).min(), ends.iter().map(|it| keys(&texts[it])[1]).max())
+    {
+        add(end.saturating_sub(start).checked_ilog(4).map_or(0, |log| log + 1).into(), start);
+    }
+}
+
+/// The subjects in `stored` that may start no later than `latest` and end no sooner than `earliest`, or else have a text that
+/// begins with `latest`. A subject can come more than once.
+pub(crate) fn search(
+    index: RangeIndex,
+    stored: &Partition,
+    group: Option<Id>,
+    [latest, earliest]: [&Operand; 2],
+) -> Vec<Id> {
+    let (mut reader, mut found) = (Reader::new(stored.segments.iter().map(|it| &it.ranges)), Vec::new());
+    let mut read = |group: u64, level: u64, [first, last]: [u64; 2]| {
+        let key = |key| Span::key(predicate(index, group, level), Id::from_bits(key));
+        reader.for_each(Span { start: key(first).start, end: key(last).end }, |entry| {
+            found.push(entry.value())
+        });
+    };
+    if index.is_by_prefix {
+        let prefix = text(latest);
+        let level = last_level(&prefix);
+        read(group_number(group), level, [0, u8::MAX].map(|rest| prefix_key(&prefix, level, rest)));
+    } else {
+        let (first, last) = (keys(earliest)[0], keys(latest)[1]);
+        (0..LEVELS).for_each(|level| {
+            read(group_number(group), level, [first.saturating_sub(1 << (2 * level)), last])
+        });
+    }
+    read(GROUPS, 0, [0, 0]);
+    found
+}
+
+/// What the entries of one level have in place of a predicate.
+fn predicate(index: RangeIndex, group: u64, level: u64) -> Id {
+    Id::from_bits(((index.id() >> 40) * (GROUPS + 1) + group) * LEVELS + level)
+}
+
+fn group_number(group: Option<Id>) -> u64 {
+    group.map_or(0, |group| xxh3_64(&group.bits().to_le_bytes()) % GROUPS)
+}
+
+/// The least and the greatest key that a literal may have. They are the first bits of its [range](Operator::range).
+fn keys(literal: &Operand) -> [u64; 2] {
+    Operator::EqualTo.range(0, literal).map(|key| first_bytes(&key, 0) >> (u64::BITS - Id::BITS))
+}
+
+fn text(literal: &Operand) -> tessera_rules::SortKey {
+    let [text, _] = Operator::StartsWith.range(0, literal);
+    text
+}
+
+fn last_level(text: &[u8]) -> u64 {
+    ((text.len().saturating_sub(1) / LEVEL_BYTES) as u64).min(LEVELS - 1)
+}
+
+/// Where the text ends, it is taken to go on with the byte `rest`.
+fn prefix_key(text: &[u8], level: u64, rest: u8) -> u64 {
+    let (before, after) = text.split_at(level as usize * LEVEL_BYTES);
+    (xxh3_64(before) << u32::BITS | first_bytes(after, rest) >> u32::BITS) & Id::MAX.bits()
+}
+
+/// The first eight of `bytes` as a number, filled up with the byte `rest`.
+fn first_bytes(bytes: &[u8], rest: u8) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(rest)))
+}
