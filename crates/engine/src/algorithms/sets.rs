@@ -6,6 +6,8 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
+use super::hash_words;
+
 /// It travels between processes as the gaps between its members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<u64>", into = "Vec<u64>")]
@@ -52,11 +54,7 @@ impl From<Set> for Vec<u64> {
 
 /// A sum, so that the members are hashed side by side.
 pub(crate) fn hash(members: &[Id]) -> u64 {
-    let mixed = |member: &Id| {
-        let product = u128::from(member.bits() ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
-        product as u64 ^ (product >> 64) as u64
-    };
-    members.iter().map(mixed).fold(0, u64::wrapping_add)
+    members.iter().map(|member| hash_words(0x243f_6a88_85a3_08d3, [member.bits()])).fold(0, u64::wrapping_add)
 }
 
 /// Distinct sets, numbered from 0.

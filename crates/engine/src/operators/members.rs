@@ -10,7 +10,7 @@ use tessera_store::Id;
 
 use super::rows;
 use crate::{
-    algorithms::sort_by_bits,
+    algorithms::{hash_words, sort_by_bits},
     dataflow::{Channel, Delivery, Exchange, Item, Outbox, Payload, Port},
     plan::Reduction,
 };
@@ -42,12 +42,8 @@ fn add_up(counts: &mut Vec<MemberCount>) {
 
 /// Which of so many `places` a member goes to. Another `seed` gives an independent choice.
 fn place(cells: &[u128], seed: u64, places: usize) -> usize {
-    let mix = |hash: u64, word: u64| {
-        let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
-        product as u64 ^ (product >> 64) as u64
-    };
-    let hash = cells.iter().fold(seed, |hash, &cell| mix(mix(hash, cell as u64), (cell >> 64) as u64));
-    ((u128::from(mix(hash, seed)) * places as u128) >> 64) as usize
+    let words = cells.iter().flat_map(|&cell| [cell as u64, (cell >> 64) as u64]);
+    ((u128::from(hash_words(seed, words.chain([seed]))) * places as u128) >> 64) as usize
 }
 
 /// Members on their way out.

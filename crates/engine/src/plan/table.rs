@@ -9,7 +9,10 @@ use super::{
     constants::Constants,
     template::{Atom, Register, Template},
 };
-use crate::state::{Broadcast, Keys, Selection};
+use crate::{
+    algorithms::hash_words,
+    state::{Broadcast, Keys, Selection},
+};
 
 /// A rule's registers, with all that the table gives filled in.
 pub(super) type Row = Rc<[Id]>;
@@ -125,28 +128,11 @@ fn extend(
 pub(crate) struct Index {
     pub inputs: Vec<Register>,
     pub outputs: Vec<Register>,
-    /// The distinct values of the inputs, end to end.
-    keys: Vec<Id>,
-    /// For each of those in turn, the sorted values of the outputs, end to end.
+    /// The distinct rows of the inputs and then the outputs: sorted, and end to end.
     cells: Vec<Id>,
-    groups: HashTable<Group>,
-    /// The number of distinct rows of inputs and outputs together.
     pub(super) rows: usize,
-}
-
-/// The rows that have the same inputs.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Group {
-    key: usize,
-    pub rows: Range<usize>,
-}
-
-#[inline]
-fn hash(ids: impl Iterator<Item = Id>) -> u64 {
-    ids.fold(0, |hash, id| {
-        let product = u128::from(hash ^ id.bits()) * 0x9e37_79b9_7f4a_7c15;
-        product as u64 ^ (product >> 64) as u64
-    })
+    /// The rows that have the same inputs, by a hash of those.
+    groups: HashTable<Range<usize>>,
 }
 
 impl Index {
@@ -157,31 +143,33 @@ impl Index {
         let mut rows: Vec<&[Id]> = all.chunks_exact(columns().count()).collect();
         rows.sort_unstable();
         rows.dedup();
-        let (mut start, mut keys, mut groups, width) = (0, Vec::new(), HashTable::new(), inputs.len());
+        let (mut start, mut groups, width) = (0, HashTable::new(), inputs.len());
+        let hash_of =
+            |group: &Range<usize>| hash_words(0, rows[group.start][..width].iter().map(|id| id.bits()));
         for same in rows.chunk_by(|a, b| a[..width] == b[..width]) {
-            let group = Group { key: keys.len(), rows: start..start + same.len() };
-            keys.extend_from_slice(&same[0][..width]);
-            start = group.rows.end;
-            let hash_of = |group: &Group| hash(keys[group.key..][..width].iter().copied());
+            let group = start..start + same.len();
+            start = group.end;
             groups.insert_unique(hash_of(&group), group, hash_of);
         }
-        let cells = rows.iter().flat_map(|row| &row[width..]).copied().collect();
-        Self { rows: rows.len(), inputs, outputs, keys, cells, groups }
+        Self { rows: rows.len(), cells: rows.concat(), inputs, outputs, groups }
     }
 
-    /// Makes `group` the rows that agree with `registers` on the inputs. Often it already is.
+    /// The rows that agree with `registers` on the inputs.
     #[inline]
-    pub fn find(&self, registers: &[Id], group: &mut Group) {
+    pub fn find(&self, registers: &[Id]) -> Range<usize> {
         let key = || self.inputs.iter().map(|&register| registers[register]);
-        let same = |group: &Group| key().zip(&self.keys[group.key..]).all(|(id, &cell)| id == cell);
-        if group.rows.is_empty() || !same(group) {
-            *group = self.groups.find(hash(key()), same).cloned().unwrap_or_default();
-        }
+        let is_same = |group: &Range<usize>| key().zip(self.row(group.start)).all(|(id, &cell)| id == cell);
+        self.groups.find(hash_words(0, key().map(Id::bits)), is_same).cloned().unwrap_or_default()
     }
 
-    /// The outputs of `rows`, end to end.
     #[inline]
-    pub fn cells(&self, rows: Range<usize>) -> &[Id] {
-        &self.cells[rows.start * self.outputs.len()..rows.end * self.outputs.len()]
+    pub fn outputs_of(&self, row: usize) -> &[Id] {
+        &self.row(row)[self.inputs.len()..]
+    }
+
+    #[inline]
+    fn row(&self, row: usize) -> &[Id] {
+        let width = self.inputs.len() + self.outputs.len();
+        &self.cells[row * width..][..width]
     }
 }

@@ -8,7 +8,7 @@ mod links;
 use hashbrown::{HashMap, HashSet};
 
 pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
-use crate::dataflow::Exchange;
+use crate::{algorithms::hash_words, dataflow::Exchange};
 
 type Parents<V> = HashMap<V, V>;
 
@@ -47,8 +47,7 @@ pub(crate) fn roots<V: Vertex>(links: Known<V>, exchange: &mut Exchange, work: &
 
 /// An order that has nothing to do with how the links were written, so that trees are shallow.
 fn scrambled(vertex: impl Vertex) -> u64 {
-    let mixed = vertex.term().bits().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+    hash_words(0, [vertex.term().bits(), 1])
 }
 
 /// Replaces each parent by its own parent until all are roots.

@@ -7,9 +7,7 @@ use super::{
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, StepId},
-    texts,
-    triggers::Accounting,
-    tuples,
+    texts, tuples,
 };
 use crate::{
     dataflow::Delivery,
@@ -31,11 +29,11 @@ impl Join<'_, '_, '_> {
             }
             portion.sort_by_key(|rows| rows.purpose);
             for messages in portion.chunk_by_mut(|a, b| a.purpose == b.purpose) {
-                self.working_on(Some(messages[0].purpose.plan));
+                self.costs.switch_to(Some(messages[0].purpose.plan));
                 self.match_rows(messages, sites);
             }
         }
-        self.working_on(None);
+        self.costs.switch_to(None);
     }
 
     fn match_rows(&mut self, messages: &mut [Rows<StepId>], sites: &[Site]) {

@@ -1,6 +1,6 @@
 //! The operators that need only the registers and at most one triple: anti-join, replacement, and evaluation.
 
-use std::{borrow::Cow, ops::Range};
+use std::borrow::Cow;
 
 use tessera_expression::{OverLimit, Value};
 use tessera_rdf::{Interner, Kind};
@@ -36,9 +36,6 @@ pub(super) fn within_limits<T>(outcome: Result<T, OverLimit>) -> T {
 pub(super) struct Finder<'a> {
     readers: [Option<Reader<'a>>; 2],
     latest: Entry,
-    /// This partition has no entry by subject from the one up to the other.
-    gap: Range<Entry>,
-    entries: Vec<Entry>,
 }
 
 impl<'a> Finder<'a> {
@@ -63,18 +60,12 @@ impl<'a> Finder<'a> {
         let Some(predicate) = atom.kind.stored(predicate).filter(|_| is_read) else { return Outcome::Holds };
         let triple = Entry::new(predicate, subject, object);
         let decider = site.store.layout.decider(triple);
-        let is_by_subject = subject.partition() == decider;
-        if is_by_subject && decider == site.partition.index && self.gap.contains(&triple) {
-            return Outcome::Holds;
-        } else if !self.is_due(triple, decider, site, has_arrived) {
+        if !self.is_due(triple, decider, site, has_arrived) {
             return Outcome::Elsewhere(decider);
         }
-        let found = if is_by_subject {
-            let next = self.reader(Order::BySubject, site).first_from(triple).unwrap_or(Span::ALL.end);
-            self.gap = triple..next;
-            (next == triple).then(|| self.reader(Order::BySubject, site).get(triple)).flatten()
-        } else {
-            self.reader(Order::ByObject, site).get(triple.flipped())
+        let found = match subject.partition() == decider {
+            true => self.reader(Order::BySubject, site).get(triple),
+            false => self.reader(Order::ByObject, site).get(triple.flipped()),
         };
         (!found.is_some_and(Entry::is_live)).into()
     }
@@ -87,20 +78,17 @@ impl<'a> Finder<'a> {
         has_arrived: bool,
     ) -> Outcome {
         let term = registers[atom.subject];
-        let mut span = Span::key(registers[atom.predicate], term);
+        let span = Span::key(registers[atom.predicate], term);
         registers[atom.object] = term;
         if term.is_resource() {
             if !self.is_due(span.start, term.partition(), site, has_arrived) {
                 return Outcome::Elsewhere(term.partition());
             }
-            let mut entries = std::mem::take(&mut self.entries);
-            while self.reader(Order::BySubject, site).read(&mut span, &mut entries) {
-                entries
-                    .iter()
-                    .filter(|entry| entry.is_live())
-                    .for_each(|it| registers[atom.object] = it.value());
-            }
-            self.entries = entries;
+            self.reader(Order::BySubject, site).for_each(span, |entry| {
+                if entry.is_live() {
+                    registers[atom.object] = entry.value();
+                }
+            });
         }
         Outcome::Holds
     }

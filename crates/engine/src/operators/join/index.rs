@@ -10,6 +10,7 @@ use tessera_store::{Id, gallop};
 
 use super::texts::Texts;
 use crate::{
+    algorithms::hash_words,
     dataflow::Address,
     operators::rows,
     plan::{Bound, IndexKey, RowLayout},
@@ -31,10 +32,8 @@ impl IndexRows {
 
 /// Where a row of the index lies, or where a match goes to search it, unless every worker has all rows.
 pub(super) fn owner(key: &IndexKey, registers: &[Id], partitions: usize) -> Address {
-    let mix = |hash: u64, &register: &usize| {
-        (hash.rotate_left(29) ^ registers[register].bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    };
-    Address::Partition((key.equal.iter().fold(0, mix) >> 32) as usize % partitions)
+    let hash = hash_words(0, key.equal.iter().map(|&register| registers[register].bits()));
+    Address::Partition((hash >> 32) as usize % partitions)
 }
 
 #[derive(Default)]

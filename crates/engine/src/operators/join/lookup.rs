@@ -12,7 +12,7 @@ use super::{Input, functions::Finder, values::Bucket};
 use crate::{
     algorithms::for_each_key,
     dataflow::{Address, Exchange, unwind_if},
-    plan::{Group, Probe, Visit},
+    plan::{Probe, Visit},
     state::{Age, Broadcast, Store},
 };
 
@@ -72,9 +72,6 @@ impl<'a> Site<'a> {
 pub(super) type Pattern = [Id; 3];
 const ANY: Id = Id::MAX;
 
-/// A list with this many entries is read only once to be counted.
-const LONG_LIST: usize = 64;
-
 /// `None` if nothing can match.
 #[inline(always)]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Pattern> {
@@ -98,8 +95,7 @@ pub(super) enum Route<'a> {
 pub(super) struct Lookup<'a> {
     pub wanted: Option<Pattern>,
     pub route: Route<'a>,
-    /// The latest rows of the rule's table.
-    pub group: Group,
+
     pub finder: Option<Box<Finder<'a>>>,
     matches: Vec<Entry>,
     /// The matches that there was no room for.
@@ -276,7 +272,7 @@ impl<'a> Lookup<'a> {
             }
         }
         self.fetch(site, probe);
-        self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
+
         true
     }
 

@@ -48,7 +48,6 @@ use self::{
     index::{IndexRows, JoinIndex},
     lookup::{Progress, Site},
     sink::{Sink, StepId},
-    triggers::{Accounting, Triggers},
     values::SetValues,
 };
 use super::{
@@ -180,8 +179,10 @@ struct Join<'a, 'd, 'e> {
 impl Join<'_, '_, '_> {
     /// Carries out the plans that are `due`, to their end on all workers.
     fn run(&mut self, due: impl Fn(usize) -> bool) {
-        let triggers = Triggers::new(self.plans, due);
-        self.sites.iter().for_each(|site| triggers.fire(site, self));
+        let due = Vec::from_iter((0..self.plans.len()).filter(|&number| due(number)));
+        for site in self.sites {
+            due.iter().for_each(|&number| self.start(number, site));
+        }
         while self.trade_rows(false) {}
     }
 
@@ -238,7 +239,7 @@ impl Join<'_, '_, '_> {
         if any_index_full {
             self.search_index();
         }
-        self.working_on(interrupted);
+        self.costs.switch_to(interrupted);
         any_paused
     }
 
@@ -323,11 +324,5 @@ impl Sink for Join<'_, '_, '_> {
     fn is_exhausted(&self) -> bool {
         let work = self.statistics.work + self.costs.work() + self.derivations.total;
         self.is_given_up || work >= self.input.work_max
-    }
-}
-
-impl Accounting for Join<'_, '_, '_> {
-    fn working_on(&mut self, plan: Option<usize>) {
-        self.costs.switch_to(plan);
     }
 }

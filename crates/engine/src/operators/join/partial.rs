@@ -99,12 +99,12 @@ impl<'a> PartialMatch<'a> {
             Operator::Lookup(probe, take) => self.look_up(at, (probe, take), lookup, sink, go_on),
             Operator::Intersect(intersection) => self.intersect(at, intersection, lookup, later, sink),
             Operator::Table(index) => {
-                index.find(&self.registers, &mut lookup.group);
+                let rows = index.find(&self.registers);
                 let try_row = |row: usize| {
-                    self.set(&index.outputs, index.cells(row..row + 1));
+                    self.set(&index.outputs, index.outputs_of(row));
                     go_on(self, sink)
                 };
-                let rows = lookup.group.rows.clone();
+
                 if rows.is_empty() { nothing } else { until_enough(step, at.step, rows.map(try_row)) }
             }
             Operator::Filter(condition) if condition.holds(&self.registers) => go_on(self, sink),
