@@ -68,8 +68,9 @@ impl Case {
         case.rules.insert(self.rules.len(), format!("{{ {body}{tests} }} => {{ ?x <v:pair> ?y }} ."));
         // For the stored indexes of ranges and of prefixes.
         let [end, group] = [(); 2].map(|()| predicate(rng));
-        let group =
-            |subject| if self.seed % 2 == 0 { format!("{subject} {group} ?z . ") } else { String::new() };
+        let group = |subject| {
+            if self.seed.is_multiple_of(2) { format!("{subject} {group} ?z . ") } else { String::new() }
+        };
         let [less, at_most, starts_with] =
             [Operator::LessThan, Operator::NotGreaterThan, Operator::StartsWith].map(Operator::iri);
         let tests = match rng.bool() {

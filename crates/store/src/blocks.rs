@@ -228,7 +228,8 @@ impl Blocks {
     pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         match &self.place {
             Backing::Memory(bytes) => {
-                // From here on another checksum takes over, which must not vouch for a bit that flipped in memory.
+                // The file's checksum is computed from these bytes. Check them first, or it would vouch for a bit that had
+                // flipped in memory.
                 assert!(self.are_sound(), "a block in memory fails its checksum");
                 out.write_all(bytes)
             }

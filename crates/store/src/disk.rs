@@ -17,7 +17,7 @@ use std::{
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// 18 seconds, which leaves two of the documented 20 for acting on it.
+/// A call hangs after so many looks. That is 18 seconds, which leaves two of the documented 20 for acting on it.
 const LOOKS_MAX: u32 = 36;
 /// Three minutes. A sync cannot be cut into pieces, and may wait for all else that is being written.
 const SYNC_LOOKS_MAX: u32 = 360;
@@ -28,7 +28,7 @@ const CALL_BYTES_MAX: usize = 1 << 20;
 static THREADS: Mutex<Vec<Weak<AtomicU32>>> = Mutex::new(Vec::new());
 
 thread_local! {
-    /// 0 outside a call. Within one, each look takes 1 away, down to 1.
+    /// How many more looks the present call may last, plus 1. It is 0 outside a call.
     static LOOKS: Arc<AtomicU32> = {
         let (looks, mut threads) = (Arc::default(), THREADS.lock().unwrap_or_else(PoisonError::into_inner));
         threads.retain(|thread| thread.strong_count() > 0);

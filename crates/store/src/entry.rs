@@ -32,7 +32,7 @@ impl Flags {
     pub const KEPT: Self = Self(4);
     /// The triple has been deleted, or replaced by one in the terms that represent its cliques. It may come back.
     pub const RETIRED: Self = Self(8);
-    /// An older segment has this triple as live, and has counted it.
+    /// An older segment has this triple as live, so this entry adds nothing to the count of triples.
     pub const AMENDS: Self = Self(16);
 
     /// Whether all of `other` are set.
@@ -198,7 +198,8 @@ impl Entry {
         )
     }
 
-    /// The entry that stands for this one and a `newer` one for the same triple. It amends whatever this one did.
+    /// Merges this entry with a `newer` one for the same triple. The result has the newer state, and amends an older segment
+    /// if this one did.
     #[inline]
     pub(crate) fn overridden_by(self, newer: Self) -> Self {
         newer.without(Flags::AMENDS).with(Flags(self.flags().0 & Flags::AMENDS.0))

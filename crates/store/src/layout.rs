@@ -4,9 +4,9 @@
 //! Hubs are terms with too many triples for that. Their entries are [kept](crate::Flags::KEPT) at the other end:
 //! those of a hub object with the subjects, and those of a hub subject with the objects.
 //!
-//! Nothing moves when a term becomes a hub, so the partition that decides must have an entry for every such triple
-//! from before. The object's owner has, unless the object was a hub first; and in that case the subject's owner
-//! has never stopped deciding. So of two hubs, the triples between them lie with the later one.
+//! Nothing moves when a term becomes a hub. So the partition that decides from then on must already have an entry for each
+//! of its earlier triples. For a new hub subject, the object's owner has, unless the object was a hub first. In that case
+//! the subject's owner simply goes on deciding. So the triples between two hubs lie with the one that became a hub later.
 
 use std::collections::{BTreeMap, BTreeSet};
 

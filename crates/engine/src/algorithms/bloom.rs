@@ -2,7 +2,7 @@
 
 use tessera_store::{Entry, Reader, SortedRun, Span};
 
-/// When the filter is full, at which point it lets about 2% of other triples pass.
+/// With this many bits for each triple the filter is full, and lets about 2% of other triples pass.
 const BITS_PER_TRIPLE_MIN: u64 = 10;
 
 #[derive(Debug)]

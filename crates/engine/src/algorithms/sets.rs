@@ -52,7 +52,7 @@ impl From<Set> for Vec<u64> {
     }
 }
 
-/// A sum, so that the members are hashed side by side.
+/// It is a sum, so that the processor can hash several members at once.
 pub(crate) fn hash(members: &[Id]) -> u64 {
     members.iter().map(|member| hash_words(0x243f_6a88_85a3_08d3, [member.bits()])).fold(0, u64::wrapping_add)
 }

@@ -62,7 +62,7 @@ impl Grid {
         let only = |position| position..position + 1;
         match (hop, to) {
             (Hop::Row, None) => 0..self.columns,
-            // One that is left over keeps what is for itself, since that may not be encoded.
+            // A left-over process keeps its own messages. They may not be encoded, and so could not leave it.
             (Hop::Row, Some(to)) => only(members.binary_search(&to).unwrap_or(to % self.columns)),
             (Hop::Column, None) => 0..members.len(),
             (Hop::Column, Some(to)) => only(to / self.columns),

@@ -52,7 +52,7 @@ use crate::execution::{Budget, Execution};
 
 /// A timestamp is the exchange, followed by this many bits for the wave.
 const WAVE_BITS: u32 = 28;
-/// So much for other processes leaves before its wave is full. Then the network is busy while the workers are.
+/// So many bytes for other processes are sent before the wave is full, so that the network works while the workers do.
 const OUTBOUND_BYTES: usize = 1 << 20;
 /// It is more if there are many of them, since the network charges for each packet.
 const OUTBOUND_BYTES_PER_PROCESS: usize = 32 << 10;
@@ -90,10 +90,10 @@ pub(crate) struct Exchange<'a> {
     number: u64,
     /// The next wave, by recipient.
     wave: Vec<Vec<Message>>,
-    /// Its part for all workers, which is copied only where their ways part.
+    /// The messages of that wave for all workers. They are copied only where the ways to those workers part.
     wave_for_all: Vec<Message>,
     wave_bytes: usize,
-    /// How much of it waits here for other processes.
+    /// How many bytes of the wave wait here for other processes.
     outbound_bytes: usize,
     buffer: SpillBuffer<'a>,
     /// This exchange and the next, which a faster worker may already have begun.
@@ -106,7 +106,8 @@ pub(crate) struct Exchange<'a> {
 }
 
 impl<'a> Exchange<'a> {
-    /// For a worker of `process`, one of `processes`, whose `timely` joins it to the others there and any router.
+    /// The end for one worker of `process`. `timely` connects it to the other workers there, and to the router if there are
+    /// several `processes`.
     pub fn new(
         mut timely: timely::worker::Worker,
         process: usize,
@@ -228,7 +229,7 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    /// Sends what there is of the wave, and moves on to the time `next`.
+    /// Sends the messages that wait, and moves on to the time `next`. The last wave of an exchange has the `votes`.
     fn ship(&mut self, votes: Option<Votes>, next: u64) {
         let (mut packet, tally) = (Packet::default(), &mut self.open[0].1);
         let waves = (0..).map(Some).zip(&mut self.wave).chain([(None, &mut self.wave_for_all)]);

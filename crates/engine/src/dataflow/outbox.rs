@@ -34,7 +34,7 @@ impl<T: Item> Outbox<T> {
         }
         let list = &mut self.lists[partition];
         add(list);
-        // What is added at once should seldom overshoot the room.
+        // It leaves a little early, so that the next append seldom makes it grow.
         if list.len() >= self.share - self.share / 32 {
             self.send(exchange, partition, self.share);
         }
@@ -58,7 +58,7 @@ impl<T: Item> Outbox<T> {
         (0..self.lists.len()).for_each(|list| self.send(exchange, list, 0));
     }
 
-    /// For a worker that has failed.
+    /// Drops what has not been sent. Only a worker that has failed does this.
     pub fn discard(&mut self) {
         self.lists.clear();
     }

@@ -25,7 +25,8 @@ use super::{
 };
 use crate::execution::Execution;
 
-/// A packet waits for the frontier, so that its receivers are woken once and not for each sender, unless there is more than this.
+/// A packet is held until the frontier moves, so that its receivers wake once and not for each sender. One of more bytes
+/// than this goes at once.
 const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// The transports out and in. Within a process the router is the timely worker after those that reason.

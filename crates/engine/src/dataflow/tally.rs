@@ -43,11 +43,11 @@ fn checksum(from: usize, messages: &[Message]) -> Checksum {
     messages.iter().map(|message| hash(from, message.body.bytes())).sum()
 }
 
-/// The last word of some workers in one exchange.
+/// What some workers say of themselves when they close an exchange, added up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Closing {
     workers: usize,
-    /// Which they are.
+    /// A checksum of their numbers.
     senders: Checksum,
     /// The sum of their [`Tally::step`]s.
     steps: Checksum,
@@ -69,7 +69,7 @@ impl Closing {
     }
 }
 
-/// One worker's books for one exchange.
+/// What one worker has counted in one exchange.
 #[derive(Debug, Default)]
 pub(super) struct Tally {
     /// A hash of the place in the code at which this worker ends the exchange.

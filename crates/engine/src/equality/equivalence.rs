@@ -39,9 +39,9 @@ impl Vertex for Member {
 /// One of the objects that every member of a component is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Object {
-    /// Any member of the component; or its root, once that is known.
+    /// Any member of the component at first, and its root once that is known.
     component: Member,
-    /// The term that stands for the old component that has this object already, if one does.
+    /// If an old component has this object already: the term that stands for that component.
     old_component: Option<Id>,
     object: Id,
 }
@@ -135,7 +135,7 @@ fn link_new_triples(
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Vec<(Member, Member)> {
-    let mut forest = Forest::default();
+    let mut forest = Forest::new();
 
     let mut bring = |member: Member, object: Id, exchange: &mut Exchange| {
         objects.push(exchange, member.partition(), Object { component: member, old_component: None, object });

@@ -22,7 +22,7 @@ pub struct Header {
     pub deleting_from: Option<u64>,
     /// How much [work](super::Statistics::work) each stored triple took when the closure last doubled, or 0.
     pub work_per_triple: u64,
-    /// That of the upper layer of rules.
+    /// How far the upper layer of rules has got.
     pub upper: UpperProgress,
 }
 
@@ -51,7 +51,7 @@ impl Header {
 pub struct UpperProgress {
     /// The generation in which it was last complete, unless it has to start from nothing.
     pub complete_in: Option<u64>,
-    /// Those of its constants that another term represented then, by their positions, with that term.
+    /// The positions of its constants that were aliases at that time, each with its representative.
     pub(crate) aliases: Vec<(usize, Id)>,
     /// Where it is, while the lower layer is complete and this one is not.
     pub(crate) next: Option<UpperPosition>,
@@ -66,7 +66,7 @@ pub(crate) struct UpperPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum UpperPhase {
     Starting,
-    /// The delta is what the component has just retired. It began after this generation.
+    /// The delta is what the component has just retired. The number is the last generation before it began to retire.
     Retiring(u64),
     Deriving,
 }

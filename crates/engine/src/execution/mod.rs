@@ -18,7 +18,8 @@ pub use self::{
     tuning::Tuning,
 };
 
-/// Extend a closure until nothing is new. Apart from `tuning`'s memory, the same in every process.
+/// A request to extend a closure until nothing is new. It is the same in every process, except for the memory in its
+/// `tuning`.
 #[derive(Clone, Debug)]
 pub struct Execution {
     /// The rules, which must be those that the closure was begun with.
@@ -55,7 +56,8 @@ pub(crate) struct Budget {
     pub portion_bytes: usize,
 }
 
-/// Each bucket of a join repeats its look-ups, so one with buckets may ship this many times [`Tuning::join_cells_min`].
+/// Each bucket repeats a join's look-ups. To get by with fewer, such a join may ship this many times
+/// [`Tuning::join_cells_min`].
 pub(crate) const BUCKET_CELLS_FACTOR: usize = 4;
 /// What a worker needs whatever the data: for a chunk being parsed, for waves in flight, and for its caches.
 const WORKING_BYTES: u64 = 192 << 20;
@@ -63,13 +65,13 @@ const WORKING_BYTES: u64 = 192 << 20;
 const WORKING_WAVES: usize = 7;
 /// A wave is divided among all partitions. With more than so many it grows, since short messages are dear.
 const PARTITIONS_PER_WAVE: usize = 1024;
-/// In a message, and in a hash table.
+/// What a broadcast triple takes, in a message and then in a hash table.
 const BROADCAST_ENTRY_BYTES: u64 = 64;
 /// Every worker takes in every broadcast triple, so memory is not the only limit.
 const BROADCAST_ENTRIES_MAX: u64 = 2 << 20;
-/// In a broadcast table, and in the tables and indexes that are made of it.
+/// What a schema triple takes, in a broadcast table and in the tables and indexes that are made of it.
 const SCHEMA_ENTRY_BYTES: u64 = 256;
-/// With its two terms, in the search for cliques and in the election.
+/// What a link and its two terms take, while cliques are found and elect their representatives.
 const LINK_BYTES: u64 = 256;
 
 impl Execution {
@@ -82,8 +84,8 @@ impl Execution {
         self.owners.iter().max().map_or(0, |last| last + 1)
     }
 
-    /// How many cells of rows all workers together can ship without a pause, and with room to spare, when the closure has
-    /// so many `triples`. Unlike the budget, this is the same in every process.
+    /// How many cells of rows one bucket of a join should have, in a closure of so many `triples`. That is half of what all
+    /// workers can ship without a pause. Plans depend on it, so unlike the budget it is the same in every process.
     pub(crate) fn cells_per_bucket(&self, triples: u64) -> f64 {
         let floor =
             BUCKET_CELLS_FACTOR * self.tuning.join_cells_min * self.owning_workers().div_ceil(self.workers);
@@ -98,7 +100,8 @@ impl Execution {
         let for_data = share.saturating_sub(working_bytes).max(share / 4);
         let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
-        // The last third is for them, and a vector that grows may take twice its length.
+        // Messages get a third of the memory, segments another, and sorting the last. A growing vector may take twice its
+        // length.
         let sorted_entries = (inbox_bytes / 2).max(wave_bytes) / size_of::<Entry>();
         let broadcast_entries = (share / 16 / BROADCAST_ENTRY_BYTES).min(BROADCAST_ENTRIES_MAX) as usize;
         Budget {

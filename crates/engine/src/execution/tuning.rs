@@ -16,7 +16,7 @@ pub struct Tuning {
     pub keep_graphs: bool,
     /// How much a worker sends before it lets the others catch up, for each 1,024 partitions.
     pub wave_bytes: usize,
-    /// How often an object must seem to occur in one delta, at the least, to become a hub.
+    /// An object becomes a hub only if one delta seems to have at least this many of its triples.
     pub hub_entries_min: usize,
     /// The same for a subject.
     pub hub_subject_entries_min: usize,
@@ -24,17 +24,17 @@ pub struct Tuning {
     pub shared_links_max: usize,
     /// How many segments of like size are merged.
     pub merge_fan_in: usize,
-    /// How many objects a subject must get at once, at the least, for them to travel as a set.
+    /// A subject's new objects travel as one set if there are at least this many.
     pub set_members_min: usize,
-    /// How many joins new input gets before transitive rules may double their paths.
+    /// After so many rounds of one changeset, transitive rules begin to double their paths.
     pub rounds_before_doubling: u64,
     /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
     pub round_cost_triples: u64,
-    /// How many nearly empty rounds new input gets before workers run ahead of the rounds.
+    /// After so many nearly empty rounds of one changeset, workers begin to run ahead.
     pub rounds_before_running_ahead: u64,
     /// How many cells of partial matches, of 16 bytes each, the workers of a process may ship before the join pauses, however small the closure.
     pub join_cells_min: usize,
-    /// The same for all workers together and each triple of the closure, where that is more.
+    /// In a large closure, all workers together may ship this many cells for each of its triples.
     pub join_cells_per_triple: f64,
     /// How many matches of one look-up are held at a time.
     pub matches_max: usize,
@@ -47,9 +47,11 @@ pub struct Tuning {
     /// Retiring triples gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
     /// up to three times as long for the same work.
     pub deletion_work_max: f64,
-    /// A group with fewer members than this is aggregated afresh when it changes, and stores nothing but its result.
+    /// A group with at least this many members stores its state, so that it can be updated. A smaller one is aggregated
+    /// again when it changes.
     pub tallied_members_min: u64,
-    /// That is unless a worker stores no more groups than this at once. Their few members may take a large join to find.
+    /// If a worker has no more groups than this, all store their state, since finding even a few members may take a large
+    /// join.
     pub few_groups_max: usize,
     /// Whether [`Statistics::plans`](super::Statistics::plans) describes each new plan.
     pub describe_plans: bool,

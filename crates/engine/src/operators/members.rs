@@ -1,8 +1,8 @@
 //! The members of groups, which [`Operator::Reduce`](crate::plan::Operator::Reduce) takes in.
 //!
-//! One plan finds each match once, and those of a key and a value are then counted where they are found. Several plans, one for
-//! each atom that has changed, may find the same match. That is packed like a row, and goes to the partition that it hashes to,
-//! so that duplicates meet.
+//! A single plan finds each match once, so its members are simply counted where they are found. After a change there is a
+//! plan for each atom that changed, and two may find the same match. Those members are sent to the partition that they hash
+//! to, where duplicates meet.
 
 use std::mem;
 
@@ -103,7 +103,7 @@ impl MemberOutbox {
     }
 }
 
-/// Those that wait at one worker.
+/// The members that wait at one worker.
 #[derive(Default)]
 pub(crate) struct Members {
     repeating: Vec<Delivery<Vec<u128>>>,

@@ -23,7 +23,7 @@ const IDS_PER_CELL: usize = 3;
 /// No term's id is this high. Added to the number of a set, it makes a reference to it.
 const FIRST_REFERENCE: u64 = 3 << (Id::BITS - 2);
 
-/// Rows that have the same `purpose`, which tells their layout.
+/// Rows with one layout. Their `purpose` tells the receiver which that is, and what to do with them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Rows<P> {
     pub purpose: P,
@@ -131,7 +131,7 @@ pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u
     messages.iter_mut().for_each(|rows| cells.extend(mem::take(&mut rows.cells)));
     sort(&mut cells, width(layout));
     if layout.merge == Merge::KeepLeast {
-        // The least row for a key is the same at every partition, so it links all their matches together.
+        // Every partition keeps the same row for a key, so that row's term gets linked to the matches of all partitions.
         cells = groups(layout, &cells).flat_map(|group| &group[..width(layout)]).copied().collect();
     }
     (cells, sets)
@@ -159,7 +159,7 @@ pub(crate) fn sort(cells: &mut Vec<u128>, width: usize) {
     }
 }
 
-/// Rows on their way out. They must be taken out and sent before the next barrier.
+/// Rows on their way out. They must be [taken](Self::take) and sent before the exchange ends.
 pub(crate) struct RowOutbox<'a, P> {
     partitions: usize,
     /// For each purpose that has rows, their cells by partition and then for everyone.
@@ -195,11 +195,11 @@ impl<'a, P: Copy + Eq + Hash> RowOutbox<'a, P> {
         self.cells += width(layout);
     }
 
-    /// What stands for `set` in the rows that are pushed before the next [take](Self::take).
+    /// Returns the value that refers to `set` in rows, until they are [taken](Self::take).
     #[inline]
     pub fn refer_to(&mut self, set: &mut Set) -> Id {
         let number = self.sets.number(set.clone());
-        // The same copy is then recognised at a glance.
+        // With the same allocation, the next comparison is one of pointers.
         if !Arc::ptr_eq(&set.members, &self.sets.all()[number].members) {
             *set = self.sets.all()[number].clone();
         }

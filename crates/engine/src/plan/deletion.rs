@@ -17,7 +17,7 @@ use crate::state::Broadcast;
 impl GivenJoins {
     /// The joins that find what the rules have derived from the given triples.
     ///
-    /// They make no test that two terms differ. Two that did are one term now, if the rule has made them equal.
+    /// They leave out tests that two terms differ. Terms that differed when the rule fired may have been merged since.
     pub fn overdeleting(program: &Program) -> Self {
         let mut joins = Self::default();
         for (template, mut rows) in program.tables() {
@@ -57,10 +57,10 @@ impl GivenJoins {
         joins
     }
 
-    /// The same from older triples, and from what is asserted of the `schema`.
+    /// The joins that find which of the given triples follow from older ones, by the asserted part of the `schema`.
     ///
-    /// They leave out linear chains, whose output is never spared. Nor do they use a rule that holds only because one of its
-    /// terms is the same as another, since nothing tells how old that reason is.
+    /// They leave out linear chains, whose output is never spared. They also leave out rules with a constant that is an
+    /// alias, since the age of that equality is not known.
     pub fn supporting(program: &Program, schema: &Broadcast) -> Self {
         let mut joins = Self::default();
         joins.limits_births = true;

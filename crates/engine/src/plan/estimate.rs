@@ -17,7 +17,7 @@ const GROWTH_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Estimate {
-    /// Those that the atom ranges over, whatever their subject and object.
+    /// How many triples the atom ranges over, whatever their subject and object.
     pub triples: f64,
     pub predicates: f64,
     /// Its subject and its object, by the [`Order`] that has each as its key.
@@ -95,7 +95,8 @@ pub(super) fn estimates(
     delta_rule.sizes.iter().enumerate().map(estimate).collect()
 }
 
-/// An end that may be any term, of an atom that has `all` triples. `None` if no `sampled` predicate has been measured.
+/// Estimates an end that may be any term, for an atom that has `all` triples. `None` if no `sampled` predicate has been
+/// measured.
 fn open_end(sampled: &[(Id, u64)], order: Order, all: f64, degrees: &Degrees) -> Option<End> {
     // Over the predicates that have been measured: their triples, keys, and triples weighted by degree.
     let (mut measured, mut keys, mut weighted) = (0.0, 0.0, 0.0);
@@ -113,7 +114,8 @@ fn open_end(sampled: &[(Id, u64)], order: Order, all: f64, degrees: &Degrees) ->
     })
 }
 
-/// The same for an end that must be one of the `listed` terms. The atom ranges over `triples` of the `all`.
+/// Estimates an end that must be one of the `listed` terms. The atom has `all` triples, and in this join ranges over
+/// `triples` of them.
 fn listed_end(
     sampled: &[(Id, u64)],
     order: Order,

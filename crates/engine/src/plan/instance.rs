@@ -2,6 +2,7 @@
 
 use std::{
     cell::{OnceCell, RefCell},
+    collections::BTreeSet,
     rc::Rc,
 };
 
@@ -69,12 +70,13 @@ pub(super) struct DeltaRule {
     pub starts_with_delta: bool,
     /// Whether it doubles the paths of a transitive predicate.
     pub doubles: bool,
-    /// Whether the other atoms' triples must be asserted, or older than the given one. Those are then read by subject.
+    /// Whether the other atoms' triples must be asserted, or older than the given one. The given ones are then read by
+    /// subject.
     pub limits_births: bool,
 }
 
 impl DeltaRule {
-    /// Whether the two differ only in the triples that there are.
+    /// Whether the two are the same join, perhaps over other triples.
     pub fn is_same_join(&self, other: &Self) -> bool {
         (self.delta, self.doubles) == (other.delta, other.doubles)
     }
@@ -91,8 +93,9 @@ impl Instance {
         let sources: Vec<Source> = (0..=template.rule_register()).map(source).collect();
         let predicates = template.data.iter().map(|atom| {
             let stored =
-                values(&rows, atom.predicate).into_iter().filter_map(|value| atom.kind.stored(value));
-            (sources[atom.predicate] != Source::Data).then(|| stored.collect())
+                || values(&rows, atom.predicate).into_iter().filter_map(|value| atom.kind.stored(value));
+            (sources[atom.predicate] != Source::Data)
+                .then(|| BTreeSet::from_iter(stored()).into_iter().collect())
         });
         let rules = values(&rows, template.rule_register()).iter().map(|rule| rule.bits() as usize).collect();
         Self {

@@ -55,7 +55,7 @@ pub(crate) struct Trigger {
     pub predicates: Option<Rc<[Id]>>,
     pub keys: Option<Vec<Id>>,
     pub grouping: Grouping,
-    /// As for a [step](Step::enough), for the entries of one key.
+    /// Once a match has reached this step, the trigger skips the other entries of its key. See [`Step::enough`].
     pub enough: usize,
     /// The register for the birth of its triple, if the steps take only [older](Take::Older) ones.
     pub birth: Option<Register>,
@@ -167,7 +167,7 @@ pub(crate) enum Computation {
 }
 
 impl Computation {
-    /// Whether it matters which member of a clique it is given.
+    /// Whether it reads the text of a resource, so that it matters which member of a clique it is given.
     pub fn spells_resources(&self) -> bool {
         !matches!(self, Self::Formula(formula) if !formula.spells_resources())
     }
@@ -185,7 +185,8 @@ pub(crate) enum Take {
     Older(Register),
     /// All at once, as the set for one end of the head.
     AsSet(Side),
-    /// The same while there is credit for [doubling paths](crate::operators::join::Doubling), and from then on only the direct triples.
+    /// As a set, of all paths while there is credit for [doubling](crate::operators::join::Doubling), and after that of only
+    /// the direct triples.
     DoubledPaths(Side),
 }
 
@@ -235,7 +236,7 @@ pub(crate) struct Probe {
     pub registers: [Register; 3],
     /// Which of them are known beforehand.
     pub given: [bool; 3],
-    /// Which of them an entry must agree with: those given, and the repeats of a variable.
+    /// Which of them an entry must agree with: those that are given, and those that repeat a variable of the same atom.
     pub checked: [bool; 3],
     /// The flags that an entry needs.
     pub flags: Flags,

@@ -15,7 +15,7 @@ use crate::dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, P
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
 const DIRECT_COUNTS_MAX: usize = 1 << 16;
 
-/// For everyone, or for a predicate's owner to add up and pass on.
+/// Counts go straight to everyone. If they are many, they go to the predicates' owners, who add them up and pass them on.
 const COUNTS: Channel<Vec<(Id, Count)>> = Channel::new("counts");
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

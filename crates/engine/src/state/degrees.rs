@@ -33,7 +33,7 @@ pub(crate) struct Spread {
     pub degree: f64,
 }
 
-/// One worker's part of the answer to the question at this position.
+/// One worker's part of the answer to a question, which is given by its position.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Sums {
     question: usize,

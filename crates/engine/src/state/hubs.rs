@@ -14,7 +14,7 @@ use crate::dataflow::{Channel, Item};
 const OBJECT_SHARE_OF_PARTITION: usize = 4;
 /// How many times an object must be in a partition's sample for that to be more than chance.
 const OBJECT_SAMPLES: usize = 8;
-/// What is left of a word beside an object, to tell its subjects apart.
+/// The sample packs an object and these many bits of its subject into one word.
 const SUBJECT_BITS: u32 = u64::BITS - Id::BITS;
 /// A subject becomes a hub when it has a third of its owner's candidates.
 pub(crate) const SUBJECT_SHARE_OF_PARTITION: usize = 3;
@@ -36,7 +36,7 @@ pub(crate) fn declare_objects(entries: &[Entry], store: &mut Store, declared: &m
     let samples_min = OBJECT_SAMPLES.min(entries_min);
     let threshold = (entries.len() / OBJECT_SHARE_OF_PARTITION).max(entries_min) / partitions;
     let stride = (threshold / samples_min).max(1);
-    // Subjects are spread by hash, so only different ones tell anything about the other partitions.
+    // Count distinct subjects. They are spread by hash, so the other partitions have about as many.
     let pair = |entry: &Entry| {
         entry.value().bits() << SUBJECT_BITS | (u64::from(entry.key().sequence()) % (1 << SUBJECT_BITS))
     };

@@ -23,11 +23,12 @@ use crate::{
     execution::{Error, Execution, Host},
 };
 
-/// A partition gets a Bloom filter when it has this many segments from this execution, and when a filter would have spared
-/// this many searches for each of their entries. That is about what it costs to make.
+/// A partition gets a Bloom filter once this execution has made so many segments for it, and a filter would have saved so
+/// many searches for each of their entries. That is about what it costs to make one.
 const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
-/// While its filter stops all but one in so many triples, the segments are seldom searched, and so many times more are merged at once.
+/// While a filter lets at most one in so many triples pass, the segments are seldom searched. Merging then waits for so many
+/// times more of them.
 const STOPPED_PER_PASSED_MIN: i64 = 4;
 const FILTERED_FAN_IN_FACTOR: usize = 3;
 /// So many triples are found by one pass over the segments, however many those are. The new ones then count as stopped.
@@ -48,7 +49,7 @@ pub(crate) enum Age {
 /// A partition that this worker owns.
 pub(crate) struct OwnedPartition {
     pub stored: Partition,
-    /// If that is the partition as it once was: the same as it is now, which has all the terms.
+    /// If `stored` is an [earlier state](Store::as_of) of the partition, this is the present one, which has all the terms.
     present: Option<Partition>,
     /// How many of its segments are never merged: those that the execution started with, and those [kept apart](Store::keep_apart).
     inherited: usize,
@@ -58,11 +59,12 @@ pub(crate) struct OwnedPartition {
     made_terms: RefCell<MadeTerms>,
     /// Changes to graphs that were just loaded, and go there too.
     pub new_quads: QuadRun,
-    /// Has every triple that the segments from this position on have by subject.
+    /// A position in the stack, and a filter of all the by-subject entries of the segments from there on.
     filter: Option<(usize, BloomFilter)>,
-    /// How many searches a filter has spared or would have, since one was last made, less one for each test.
+    /// What a filter has saved or would have, since the last was made: the searches in segments, less one for each test of
+    /// the filter.
     spared_searches: Cell<i64>,
-    /// How many triples its filters have tested, less [`STOPPED_PER_PASSED_MIN`] for each that passed.
+    /// Positive while the filter stops most triples: those tested, less [`STOPPED_PER_PASSED_MIN`] for each that passed.
     stopped_surplus: Cell<i64>,
 }
 
@@ -125,7 +127,7 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
     partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
 }
 
-/// Keeps a `run` that goes into no stored segment. It stays in memory only if it is small.
+/// Spills a temporary `run`, unless it is small.
 pub(crate) fn keep_briefly(mut run: SortedRun, execution: &Execution) -> SortedRun {
     if run.memory_bytes() > SPILLED_BYTES_MIN.max(execution.budget().portion_bytes as u64 / 64) {
         run.spill(&execution.tuning.scratch).unwrap_or_else(|error| error.raise());
@@ -138,7 +140,7 @@ pub(crate) struct Store<'a> {
     pub layout: Layout,
     /// The segments of this generation are the delta.
     pub generation: u64,
-    /// As in the [`Header`](crate::Header).
+    /// These are as in the [`Header`](crate::Header).
     pub deleting_from: Option<u64>,
     pub range_indexes: Vec<u64>,
     pub work_per_triple: u64,
@@ -329,8 +331,8 @@ impl<'a> Store<'a> {
         }
     }
 
-    /// Each segment costs every look-up a step, so merging pays only for those that are small beside the
-    /// delta. The rest is left for after the execution, unless the stack grows tall.
+    /// Merges older segments that are small beside the delta. Every look-up takes a step in each segment, but merging large
+    /// ones would cost more than that saves. So they are left until after the execution, unless the stack grows tall.
     pub fn merge_segments(&mut self) {
         for place in 0..self.partitions.len() {
             let owned = &self.partitions[place];

@@ -144,7 +144,7 @@ fn spawn<'scope>(
     thread::Builder::new().name(name.into()).spawn_scoped(scope, guarded).expect("a thread")
 }
 
-/// Why a worker unwound, unless it only followed another.
+/// Why a worker unwound. `None` if it only stopped because another had failed.
 fn cause(payload: Box<dyn Any + Send>) -> Option<Error> {
     if payload.is::<Abandoned>() {
         return None;

@@ -25,7 +25,7 @@ use crate::{
     state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
 };
 
-/// Any execution does as much work as so many triples take. That says nothing of what more of them would.
+/// An execution has a fixed cost, about that of this many triples. It is left out of the estimate of a triple's cost.
 const FIXED_COST_TRIPLES: u64 = 1 << 16;
 
 type Phase = fn(&mut Phases) -> &mut f64;
@@ -38,8 +38,7 @@ const UPKEEP: Phase = |phases| &mut phases.upkeep;
 /// What the workers of one process have in common.
 #[derive(Debug, Default)]
 pub(crate) struct Shared {
-    /// A changeset is the input that joins a closure at one fixpoint. These are the host's answers to whether there is
-    /// another, so that it is asked once for all the workers.
+    /// The host's answers so far to whether there is another changeset. It is asked once for all the workers.
     changesets: Mutex<Vec<Option<Changeset>>>,
     neighbours: Neighbours,
 }
@@ -74,8 +73,7 @@ pub(crate) struct Worker<'a> {
     /// The present round, and when it began.
     round: u32,
     started: Instant,
-    /// The triples that the execution began with, on all workers, and this worker's work in its rounds so far. That
-    /// leaves out the triples that it derived, which mostly come in sets and take next to no time.
+    /// How many triples all workers had when the execution began, and how much work this one has done in earlier rounds.
     first_triples: u64,
     earlier_work: u64,
 }
@@ -173,7 +171,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Completes the changeset that the checkpoint was in the middle of, if any.
+    /// If the checkpoint was taken in the middle of a changeset, finishes that changeset.
     fn resume(&mut self) -> Result<(), Error> {
         let candidates = match self.store.deleting_from {
             Some(from) => {
@@ -234,7 +232,8 @@ impl<'a> Worker<'a> {
                 self.lend(JOIN, |it| upper.step(&mut progress, it))?;
             }
             self.upper = progress;
-            // The last steps may have had nothing to exchange, and no worker may be a whole round ahead of another.
+            // The host relies on no worker being a whole round ahead of another, and the last steps may have had no
+            // exchange.
             self.exchange.complete(());
         }
         self.end_round(false)
@@ -249,7 +248,7 @@ impl<'a> Worker<'a> {
         load((&changeset.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)
     }
 
-    /// What is filed from now on is the delta.
+    /// Begins a new generation: the segments that are made from now on are the delta.
     fn begin_delta(&mut self) {
         self.store.generation += 1;
         self.replicated.cardinalities.begin_round();
@@ -280,7 +279,8 @@ impl<'a> Worker<'a> {
             let all = self.exchange.complete(Sum(self.earlier_work + self.statistics.work));
             self.store.work_per_triple = all / (triples - self.first_triples + FIXED_COST_TRIPLES);
         }
-        // An execution with more memory would take the schema triples in this delta for rows that are settled.
+        // Mark these rules to run again. A resumed execution may have more memory and load their schema as a table, and
+        // would then skip this delta.
         unsettled.extend(self.program.without_schema().filter(|_| changed));
         let (layout, generation) = (self.store.layout.clone(), self.store.generation);
         Header {

@@ -16,7 +16,8 @@ use crate::{
 };
 
 impl Worker<'_> {
-    /// Ends the retiring. The rules lose the schema that has gone, and the representatives of dissolved cliques.
+    /// Ends the first half of a deletion. The rules' tables lose the schema that was retired, and their constants leave the
+    /// cliques that were dissolved.
     pub(super) fn forget_retired(&mut self) -> Result<(), Error> {
         (self.store.deleting_from, self.sent) = Default::default();
         self.replicated.broadcast.forget_births();
@@ -29,7 +30,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// What follows from the delta.
+    /// Returns the candidates that the rules derive from the delta.
     pub(super) fn apply_rules(&mut self) -> Candidates {
         let tuning = &self.execution.tuning;
         let (doubles, runs_ahead) =
@@ -139,7 +140,7 @@ impl Worker<'_> {
         statistics.work += range_index::update(indexes, store, &replicated.cardinalities, exchange);
     }
 
-    /// Lets the rules catch up with the schema and with their constants' representatives.
+    /// Updates the rules' tables, after the schema has changed or equality has renamed a constant.
     pub(super) fn update_program(&mut self) {
         let Replicated { cardinalities, broadcast, .. } = &mut self.replicated;
         self.program.weigh_schemas(cardinalities, self.execution.tuning.schema_triples_min);

@@ -6,7 +6,7 @@
 use super::Reader;
 use crate::{Entry, Id, Span};
 
-/// Where the upper layer has the triples from `bound` on.
+/// Translates `bound` to the predicates under which the upper layer is stored.
 fn raised(bound: Entry) -> Entry {
     match bound.predicate().upper() {
         Id::BEYOND_UPPER => Entry::new(bound.predicate().upper_onwards(), Id::MIN, Id::MIN),
@@ -65,7 +65,7 @@ impl Reader<'_> {
         self.upper().get(entry.under(entry.predicate().upper())).filter(|upper| upper.is_live()).map(lowered)
     }
 
-    /// Given the first that is `stored`.
+    /// The first entry from `start` on in either layer, given the first that is `stored`.
     pub(super) fn first_of_both(&mut self, start: Entry, stored: Option<Entry>) -> Option<Entry> {
         let upper = self.upper().first_from(raised(start)).map(lowered);
         stored.filter(|&first| first < Span::LOWER_LAYER.end).into_iter().chain(upper).min()

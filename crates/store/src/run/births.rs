@@ -6,7 +6,7 @@
 use super::{Cursor, SortedRun, block::Block, writer::write_bits};
 use crate::{Entry, Flags, Id, Order, Partition, blocks::ReadAhead};
 
-/// What an entry has in place of a birth if it is asserted or retired, or amends a triple that was born earlier.
+/// The birth of an entry that needs none: it is asserted or retired, or amends a triple that was born earlier.
 const NONE: u32 = 0;
 /// How many blocks of each run are merged at a time.
 const BLOCKS_PER_MERGE: usize = 4;

@@ -23,7 +23,7 @@ pub(crate) struct Cursor<'a> {
     index: usize,
     /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
     head: Entry,
-    /// No entry lies between this and `head`.
+    /// The last target. No entry lies between it and `head`, so a search in that gap need not move.
     floor: Entry,
 }
 

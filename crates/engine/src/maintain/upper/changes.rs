@@ -28,7 +28,7 @@ fn is_removed(entry: Entry) -> bool {
 }
 
 impl State {
-    /// Those under the predicates that matter to the `clauses`. `None`, without an exchange, if these have not been touched.
+    /// The changes to the predicates that matter to the `clauses`. `None`, without an exchange, if there are none.
     pub(super) fn changes(&self, clauses: &[Clause], worker: &mut Context) -> Option<NetChange> {
         let touched = |span: Span| self.touched.range(span.start.predicate()..span.end.predicate()).copied();
         let mut predicates = Vec::<Id>::from_iter(clauses.iter().flat_map(Clause::spans).flat_map(touched));

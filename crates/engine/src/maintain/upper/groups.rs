@@ -3,8 +3,9 @@
 //! [`Members`] are never stored. Each worker aggregates those that wait there, so a giant group is spread out, and only the
 //! outcome goes to the owner of the group's key.
 //!
-//! A large group's [`GroupState`] is stored, as the label of a hidden term, and takes in the members that have come and gone. So does that
-//! of any group if there are few. Another is aggregated afresh when it changes, and so is one that loses its least or greatest value.
+//! The [`GroupState`] of a large group is stored, as the label of a hidden term, and is updated with the members that come
+//! and go. So is that of every group, if there are only a few. Any other group is aggregated again when it changes, and so
+//! is one that loses its least or greatest value.
 
 use std::{fmt::Write, mem, sync::Arc};
 
@@ -128,7 +129,7 @@ impl State {
     ) -> Vec<(Id, GroupState)> {
         let Some(mut found) = found else { return Vec::new() };
         let (members, mut tallies) = (mem::take(&mut found.members), Vec::<(Id, GroupState)>::new());
-        // What is left are the columns of keys that are tuples.
+        // The remaining candidates are the columns of keys that are tuples.
         self.file(found, worker);
         for_each_value(members, groups, worker, |key, value, times| {
             if tallies.last().is_none_or(|last| last.0 != key) {
@@ -180,7 +181,7 @@ impl State {
     }
 }
 
-/// Calls `take` with a key, a value and how many of the distinct `members` have those, for all that have come to this worker.
+/// Calls `take` with each key and value among the `members` at this worker, and with how many distinct members have them.
 fn for_each_value(
     members: Members,
     groups: &Groups,

@@ -13,7 +13,7 @@ use crate::{
     state::Broadcast,
 };
 
-/// So many stay within a core's own cache.
+/// So many pairs are looked up at a time, which stays within a core's own cache.
 const PAIRS_AT_ONCE: usize = 1 << 14;
 
 impl State {

@@ -46,7 +46,7 @@ struct State {
     touched: BTreeSet<Id>,
     /// The broadcast tables of the closure as it was after some generations.
     earlier_broadcasts: BTreeMap<u64, Broadcast>,
-    /// For the present phase: the joins that it repeats, and what it has derived.
+    /// The joins that the present phase repeats for each delta, and a filter of what they have derived.
     repeated: Option<GivenJoins>,
     sent: Option<SentFilter>,
 }
@@ -108,7 +108,8 @@ impl Upper {
 }
 
 impl State {
-    /// Makes one delta, and returns the phase that has to follow it up. Or else it finds that the `clauses` are done.
+    /// Takes one step with the `clauses`, which makes one delta. Returns the phase that goes on from that delta, or `None`
+    /// if the clauses are done.
     fn apply(
         &mut self,
         clauses: &[Clause],
@@ -140,7 +141,8 @@ impl State {
                     worker.store.generation,
                 )
             }
-            // A triple may have been spared for a reason that has only just come, so this is not in the last complete closure.
+            // Join with the closure as it was when this component began, and not with the last complete one. A triple may
+            // have been spared for a reason that has come since then.
             UpperPhase::Retiring(began) => {
                 let repeated =
                     self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
@@ -168,7 +170,8 @@ impl State {
         self.file(candidates?, worker).then_some(UpperPhase::Deriving)
     }
 
-    /// Returns whether any of the `suspects` has been retired, by `clauses` that `began` after that generation.
+    /// Retires the `suspects`, except those that recursive `clauses` derive from older triples. The clauses `began` after
+    /// that generation. Returns whether any was retired.
     fn retire(
         &mut self,
         suspects: Candidates,
@@ -191,7 +194,7 @@ impl State {
         Ok(any)
     }
 
-    /// What followed from the `clauses` before the `changes`, by a match that those have undone.
+    /// The conclusions of the matches that the `changes` have undone.
     fn lost<'c>(
         &mut self,
         clauses: impl Iterator<Item = &'c Clause> + Clone,
@@ -208,7 +211,7 @@ impl State {
         Ok(found.into_iter().reduce(Candidates::with))
     }
 
-    /// What follows from them now, by a match that the `changes` have brought about.
+    /// The conclusions of the matches that the `changes` have brought about.
     fn gained(
         &mut self,
         clauses: &[Clause],
@@ -267,7 +270,7 @@ impl State {
         Ok(())
     }
 
-    /// Retires the facts that the lower layer has gained too.
+    /// Retires this layer's copy of each fact that the lower layer has now derived too.
     fn yield_to_lower_layer(&mut self, worker: &mut Context) {
         let is_in_both =
             |it: &&Id| it.is_resource() && worker.replicated.cardinalities.get(it.upper()).all() > 0;

@@ -1,7 +1,7 @@
 //! Gets links to the workers that need them: the owners of both ends and, while they seem to be few, everyone.
 //!
-//! Links can travel in an exchange that happens anyway. A worker sends no more at a time than its memory allows, and
-//! only says that it has dropped the others.
+//! Links can travel in an exchange that happens anyway. A worker sends no more than its memory allows. It drops the rest and
+//! says so, and the caller must then find them again.
 
 use std::hash::Hash;
 
@@ -59,7 +59,7 @@ pub(crate) struct Links<V> {
     pub some_were_dropped: bool,
 }
 
-/// The links that a worker has. All workers know them in the same way.
+/// The links that a worker has received. It is the same variant on all workers.
 pub(crate) enum Known<V> {
     /// All there are, in the same order everywhere.
     All(Vec<Link<V>>),
@@ -129,7 +129,8 @@ impl<V: Vertex> Links<V> {
         self.total == 0
     }
 
-    /// Takes an exchange if the links are few, but one worker found more than its share.
+    /// Few links are known to all, and many only to the owners of their ends. This takes an exchange if they are few but
+    /// were not sent to all.
     pub fn into_known(mut self, exchange: &mut Exchange) -> Known<V> {
         if self.shared.len() as u64 == self.total {
             return Known::All(self.shared);

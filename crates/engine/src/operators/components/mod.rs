@@ -5,7 +5,9 @@
 
 mod links;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
+use indexmap::IndexSet;
+use petgraph::unionfind::UnionFind;
 
 pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
 use crate::{algorithms::hash_words, dataflow::Exchange};
@@ -78,48 +80,34 @@ fn grandparents<V: Vertex>(
 
 /// Each vertex of `links` with its component's root.
 pub(crate) fn union_find<V: Vertex>(links: impl IntoIterator<Item = Link<V>>) -> Vec<(V, V)> {
-    let mut forest = Forest::default();
+    let mut forest = Forest::new();
     links.into_iter().for_each(|link| forest.join(link));
     forest.into_roots()
 }
 
-/// The components of some links, in memory that follows the vertices.
+/// The components of some links, in memory that depends only on the number of vertices.
 pub(crate) struct Forest<V> {
-    numbers: HashMap<V, usize>,
-    vertices: Vec<V>,
-    parents: Vec<usize>,
-}
-
-impl<V> Default for Forest<V> {
-    fn default() -> Self {
-        Self { numbers: HashMap::new(), vertices: Vec::new(), parents: Vec::new() }
-    }
+    vertices: IndexSet<V, DefaultHashBuilder>,
+    /// Of the positions of the vertices.
+    sets: UnionFind<usize>,
 }
 
 impl<V: Vertex> Forest<V> {
+    pub fn new() -> Self {
+        Self { vertices: IndexSet::default(), sets: UnionFind::new_empty() }
+    }
+
     pub fn join(&mut self, (a, b): Link<V>) {
-        let [a, b] = [a, b].map(|vertex| {
-            let number = *self.numbers.entry(vertex).or_insert(self.vertices.len());
-            if number == self.vertices.len() {
-                self.vertices.push(vertex);
-                self.parents.push(number);
-            }
-            self.root(number)
+        let [a, b] = [a, b].map(|vertex| match self.vertices.insert_full(vertex) {
+            (_, true) => self.sets.new_set(),
+            (position, false) => position,
         });
-        self.parents[a] = b;
+        self.sets.union(a, b);
     }
 
     /// Each vertex with its component's root.
-    pub fn into_roots(mut self) -> Vec<(V, V)> {
-        let roots: Vec<usize> = (0..self.vertices.len()).map(|number| self.root(number)).collect();
-        self.vertices.iter().zip(roots).map(|(&vertex, root)| (vertex, self.vertices[root])).collect()
-    }
-
-    fn root(&mut self, mut number: usize) -> usize {
-        while self.parents[number] != number {
-            self.parents[number] = self.parents[self.parents[number]];
-            number = self.parents[number];
-        }
-        number
+    pub fn into_roots(self) -> Vec<(V, V)> {
+        let roots = self.sets.into_labeling().into_iter().map(|root| self.vertices[root]);
+        self.vertices.iter().copied().zip(roots).collect()
     }
 }

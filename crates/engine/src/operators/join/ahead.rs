@@ -43,11 +43,11 @@ const CREDIT_MAX: usize = 1 << 21;
 /// How much more it may look at for each triple that it has found.
 const CREDIT_PER_TRIPLE: usize = 32;
 
-/// Where the workers of a process leave their partitions for one another to read.
+/// The partitions of all workers of a process, so that each can read the others' while it runs ahead.
 #[derive(Debug, Default)]
 pub(crate) struct Neighbours(Mutex<HashMap<usize, Partition>>);
 
-/// One worker's account since the latest input.
+/// What one worker has counted since the changeset began.
 #[derive(Debug, Default)]
 pub(crate) struct RunAhead {
     /// The same on every worker.

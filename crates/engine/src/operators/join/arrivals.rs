@@ -1,4 +1,4 @@
-//! Takes up the rows that a barrier has brought: sorts them, reads the texts that they need, and goes on with each.
+//! Takes up the rows that an exchange has brought: sorts them, reads the texts that they need, and goes on with each.
 
 use tessera_store::Id;
 

@@ -1,4 +1,4 @@
-//! Puts a join's work and time down to its plans, and then to their rules.
+//! Attributes a join's work and time to its plans, and then to their rules.
 
 use std::{cell::Cell, mem, time::Instant};
 
@@ -18,7 +18,7 @@ impl<'a> Costs<'a> {
         Self { work, work_before: 0, running: None, by_plan: vec![(0, 0.0); plans] }
     }
 
-    /// Of all plans so far.
+    /// The work of all plans so far.
     #[inline]
     pub fn work(&self) -> u64 {
         self.work_before + self.work.get()

@@ -39,7 +39,8 @@ pub(super) struct Finder<'a> {
 }
 
 impl<'a> Finder<'a> {
-    /// Whether `wanted` can be looked up now. One that is out of order is better shipped even to here, since that sorts it.
+    /// Whether `wanted` can be looked up at once. Readers are slow to move back. So a row that is out of order is shipped
+    /// even if it is for this partition, since shipping sorts it.
     fn is_due(&mut self, wanted: Entry, partition: usize, site: &Site, has_arrived: bool) -> bool {
         let is_due = has_arrived || (partition == site.partition.index && wanted >= self.latest);
         if is_due {
@@ -55,7 +56,7 @@ impl<'a> Finder<'a> {
 
     pub fn absent(&mut self, atom: Atom, registers: &[Id], site: &Site<'a>, has_arrived: bool) -> Outcome {
         let [subject, predicate, object] = atom.registers().map(|register| registers[register]);
-        // The base graph has no other predicates than IRIs.
+        // The upper layer does not see triples whose predicate is a blank node.
         let is_read = atom.kind == Predicate::Helper || predicate.kind() == Kind::Iri;
         let Some(predicate) = atom.kind.stored(predicate).filter(|_| is_read) else { return Outcome::Holds };
         let triple = Entry::new(predicate, subject, object);
@@ -94,7 +95,7 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// Goes on with a row, for which an `evaluation` with an output has been [made](make_terms) if it `has_arrived`.
+/// Carries out an `evaluation`. If that has an output and the row `has_arrived`, [`make_terms`] has already filled it in.
 pub(super) fn evaluate<'t>(
     evaluation: &Evaluation,
     registers: &[Id],
@@ -115,7 +116,7 @@ pub(super) fn evaluate<'t>(
                 return (left != right).into();
             }
             let value = |&input: &usize| match registers[input] {
-                // All that matters of it is which one it is.
+                // The formula only tells resources apart, so the id can stand in for the text.
                 id if id.is_resource() && !formula.spells_resources() => {
                     let name = Cow::Owned(id.bits().to_string());
                     Some(Some(if id.kind() == Kind::Iri { Value::Iri(name) } else { Value::Blank(name) }))
@@ -128,8 +129,8 @@ pub(super) fn evaluate<'t>(
     }
 }
 
-/// The output for each [group](rows::groups) of rows that has come to the `site`: [`Id::MAX`] for an error, and any id of the
-/// owner's for a term that another partition has to number.
+/// The output for each [group](rows::groups) of rows that has come to the `site`. It is [`Id::MAX`] for an error. If another
+/// partition has to number the term, it is a placeholder that only names that partition.
 pub(super) fn make_terms<'t>(
     (layout, evaluation): (&RowLayout, &'t Evaluation),
     mut registers: Vec<Id>,

@@ -8,7 +8,7 @@ use tessera_store::{Entry, Id};
 use super::{sink::Sink, values::SetValues};
 use crate::plan::{Head, Plan, Side};
 
-/// A table can give each row any number of outcomes, so there has to be a limit.
+/// Gathered ends are derived when there are this many, since one row can have any number of them.
 const GATHERED_MAX: usize = 1 << 14;
 
 pub(super) struct Conclusions<'a> {
@@ -16,7 +16,7 @@ pub(super) struct Conclusions<'a> {
     /// For each end of the head, if it is a set. They may be read freely, but changed only by [`Conclusions::set_to_change`].
     pub sets: [SetValues; 2],
     gathered: Vec<Id>,
-    /// The rule that those come from, and an entry with their predicate and flags.
+    /// The rule that the gathered ends come from, and an entry with their predicate and flags.
     gathered_for: (usize, Entry),
 }
 

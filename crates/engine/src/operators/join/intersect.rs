@@ -12,7 +12,7 @@ use crate::{
     plan::{Intersection, Take},
 };
 
-/// The lowest count so far is followed by this many bits for the atom that has it.
+/// A register holds the lowest count so far, and in so many low bits the atom that has it.
 const ATOM_BITS: u32 = 8;
 /// The number of matches that a hub is supposed to have. Counting them is not worth a visit to every partition.
 const MANY: u64 = 1 << 32;

@@ -16,7 +16,7 @@ use crate::{
     state::{Age, Broadcast, Store},
 };
 
-/// All that can be looked up without a message.
+/// A place where a plan runs: one partition, and all else that can be looked up there without a message.
 pub(super) struct Site<'a> {
     pub partition: &'a Partition,
     pub given: Option<&'a Partition>,
@@ -86,7 +86,7 @@ pub(super) enum Route<'a> {
     Here,
     Broadcast(&'a [Entry]),
     Away(Address),
-    /// With the subject or with the object.
+    /// The key is a hub, and the triple may lie with its subject or with its object.
     Ends([usize; 2]),
 }
 
@@ -98,7 +98,7 @@ pub(super) struct Lookup<'a> {
 
     pub finder: Option<Box<Finder<'a>>>,
     matches: Vec<Entry>,
-    /// The matches that there was no room for.
+    /// Where to read on, if not all matches fitted.
     rest: Option<Span>,
     /// The predicate of the last look-up, its reader, and its broadcast tables. Readers are quickest if they only move
     /// forward, so each predicate has its own.
@@ -141,7 +141,8 @@ impl<'a> Lookup<'a> {
             || self.births.borrow_mut().get_or_insert_with(new).get(entry).is_some_and(is_older)
     }
 
-    /// Works out the route. For a row that `has_arrived`, what this partition has is all that is asked for.
+    /// Works out where the matches lie. A row that `has_arrived` was sent to every partition that may have some, so it gets
+    /// only this one's.
     #[inline(always)]
     pub fn aim(&mut self, site: &Site<'a>, probe: &Probe, wanted: Pattern, has_arrived: bool) {
         let [predicate, key, value] = wanted;
@@ -151,7 +152,8 @@ impl<'a> Lookup<'a> {
         let tables = self.current.as_ref().map_or(&[][..], |current| current.2);
         let (is_spread, owner) = (key == ANY || site.store.is_spread(probe.order, key), key.partition());
         (self.wanted, self.set_version) = (Some(wanted), None);
-        // Without a predicate, keys are only affordable in bulk, which is how shipped rows come.
+        // A look-up without a predicate tries all predicates, which is affordable only for many keys at once. Shipping
+        // collects those.
         self.route = if !is_spread && owner == site.partition.index && predicate != ANY {
             Route::Here
         } else if probe.order == Order::BySubject && key != ANY && !predicate.admits_subject(key) {
@@ -208,7 +210,7 @@ impl<'a> Lookup<'a> {
         self.read_on(site, probe);
     }
 
-    /// How many matches [`Lookup::fetch`] would give, roughly if they are many. A look-up is used either for this or for that.
+    /// How many matches [`Lookup::fetch`] would give, roughly if they are many. One `Lookup` must not be used for both.
     #[inline]
     pub fn count(&mut self, site: &Site<'a>, probe: &Probe, wanted: Pattern, has_arrived: bool) -> usize {
         if !self.is_for(wanted) {
@@ -222,7 +224,8 @@ impl<'a> Lookup<'a> {
         }
     }
 
-    /// If all the matches of each of `probes` are at hand, makes the matches those whose value all have, and returns true.
+    /// Intersects the values of the `probes`, and leaves the result as the matches. Returns false if some of them are not at
+    /// hand.
     #[inline]
     pub fn intersect(&mut self, site: &Site<'a>, probes: &[Visit], registers: &[Id]) -> bool {
         self.parts.resize_with(probes.len(), Self::default);
@@ -257,13 +260,14 @@ impl<'a> Lookup<'a> {
         true
     }
 
-    /// Returns false if the list is a long one whose length can be told without reading it. That is then among the `counts`.
+    /// Fetches the matches and returns true. But of a long list it only notes the length among the `counts`, if that can be
+    /// told without reading it.
     #[inline]
     fn fetch_unless_long(&mut self, site: &Site<'a>, probe: &Probe) -> bool {
         let Some(wanted) = self.wanted.filter(|wanted| !self.counts.contains_key(wanted)) else {
             return false;
         };
-        // Blocks do not tell how many of their entries have a flag, but a reader passes over those that have none.
+        // Block headers count all entries, and not those with a flag. A probe that needs a flag has to read them.
         if let (Route::Here, [predicate, key, _], Flags::NONE) = (self.route, wanted, probe.flags) {
             let at_least = self.reader(site, probe).entries_at_least(Span::key(predicate, key));
             if at_least > 0 {

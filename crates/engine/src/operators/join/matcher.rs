@@ -24,7 +24,7 @@ pub(super) struct Matcher<'a> {
     /// The trigger's entries before this one need not be looked at.
     pub done_before: Entry,
     old_triggers: Option<Reader<'a>>,
-    /// Of the given triples.
+    /// The births of the given triples.
     births: Option<Births<'a>>,
 }
 
@@ -70,7 +70,7 @@ impl<'a> Matcher<'a> {
                         is_due = self.partial.replace_set(side, values, sink);
                     }
                 }
-                // Also if the steps have found that nothing with this key can match.
+                // Skip the rest of the key if one match was enough, or if the steps found that nothing under it can match.
                 if is_due && self.partial.extend(0, &mut self.lookups, sink) >= trigger.enough {
                     self.done_before = self.done_before.max(key.end);
                 }

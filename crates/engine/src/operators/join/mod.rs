@@ -1,15 +1,15 @@
 //! Carries out a round's plans over each partition, and ships what they derive as candidates.
 //!
-//! A match that needs an atom from elsewhere is shipped there as a row, and carried on after a barrier. The join is over
-//! when a barrier finds that no worker has shipped a row, and none has more to do.
+//! A match that needs triples from another partition is shipped there as a row, and goes on after an exchange. The join is
+//! over when no worker has shipped a row, and none has more to do.
 //!
-//! Memory follows the closure, however many matches there are. A worker that has sent its quota of rows or candidates
-//! *pauses*: it goes to the barrier in the middle of its work. All workers then carry on the rows that have come, which may
-//! pause in turn, and drop the duplicates among their candidates. Only then does the paused work go on. So no more than one
-//! quota waits for each step of a plan.
+//! The memory needed depends on the size of the closure, and not on the number of matches. A worker that has sent its quota
+//! of rows or candidates *pauses*: it asks for an exchange in the middle of its work. All workers then finish the rows that
+//! have come, which may pause in turn, and drop the duplicates among their candidates. Only then does the paused work go on.
+//! So at most one quota waits for each step of a plan.
 //!
-//! Duplicate rows meet only if they come between the same two barriers. So a plan that relies on that, and expects more than
-//! the quota, is run several times: each time for one bucket of the values of its carried set.
+//! Duplicate rows meet only if they come in the same exchange. A plan that relies on that may expect more rows than the
+//! quota. It is then run several times, each time for one *bucket* of the values of its carried set.
 //!
 //! A plan that searches an index runs by itself, after the plan that builds it. An index that outgrows the memory is searched
 //! as far as it has got, and then begun anew.
@@ -73,8 +73,8 @@ pub(crate) struct Input<'a> {
     pub store: &'a Store<'a>,
     pub broadcast: &'a Broadcast,
     pub cardinalities: &'a Cardinalities,
-    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join is about triples that
-    /// are known, so it does not drop those.
+    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join asks about triples that
+    /// are already stored, so it does not drop those from its candidates.
     pub given: Option<&'a [Partition]>,
     /// The join is given up when some worker's [work in the round](Statistics::work) reaches this.
     pub work_max: u64,
@@ -97,7 +97,7 @@ pub(crate) fn join(
     let site = |(place, partition)| Site::new(partition, given.map(|all| &all[place]), input, progress);
     let sites = Vec::from_iter(store.stored().enumerate().map(site));
     let (execution, budget) = (exchange.execution, exchange.budget);
-    // A barrier between machines is dear, so there the quota is at least a wave.
+    // An exchange between machines is dear, so there each worker gets a whole process's minimum.
     let floor =
         execution.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
     let share = (cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple) as usize
@@ -153,11 +153,11 @@ struct Join<'a, 'd, 'e> {
     input: Input<'a>,
     rows: RowOutbox<'a, StepId>,
     members: MemberOutbox,
-    /// How many cells of rows may be sent between two barriers.
+    /// How many cells of rows a worker may send in one exchange.
     cells_max: usize,
     /// The join pauses to drop duplicates when it has sent twice this many candidates, beyond those known to be new.
     quota: usize,
-    /// The most that all workers together have sent between two barriers, for the present bucket.
+    /// The most cells that all workers together have sent in one exchange, for the present bucket.
     peak_cells: u64,
     derivations: Derivations<'d>,
     /// The [size](Derivations::size) at which the candidates have used up their quota.
@@ -196,7 +196,7 @@ impl Join<'_, '_, '_> {
         self.index = JoinIndex::default();
     }
 
-    /// Waits for all workers, and finishes all the rows that they have shipped. Returns whether any worker `is_paused`.
+    /// Trades rows and candidates with all workers, and finishes the rows that come. Returns whether any worker `is_paused`.
     fn trade_rows(&mut self, is_paused: bool) -> bool {
         let interrupted = self.costs.switch_to(None);
         let (cells, mut requests) = (Sum(self.rows.size() as u64), texts::Requests::new(self.exchange));
@@ -287,7 +287,7 @@ impl Sink for Join<'_, '_, '_> {
         match layout.registers.last().filter(|_| layout.merge == Merge::Unite) {
             None => self.rows.push(step_id, layout, to, registers),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
-                // The steps before the one that collects it still need the value.
+                // Put the value back, since the steps before the one that made it a set may still read it.
                 let value = mem::replace(&mut registers[set], self.rows.refer_to(values.shared()));
                 self.rows.push(step_id, layout, to, registers);
                 registers[set] = value;

@@ -30,9 +30,9 @@ pub(super) fn bind(probe: &Probe, entry: Entry, registers: &mut [Id]) -> bool {
     true
 }
 
-/// The furthest position that a match has got to, here or by being shipped there.
+/// The last step that a match has reached, here or by being shipped.
 pub(super) type Reached = usize;
-/// In place of that: nothing else with the trigger's present key can match. It ends the loops of all steps.
+/// Says that nothing else under the trigger's present key can match. It is beyond every step, and so ends all their loops.
 pub(super) const SKIP_KEY: Reached = usize::MAX;
 
 /// Goes on with one match after the other, until one has got [far enough](Step::enough).
@@ -178,7 +178,7 @@ impl<'a> PartialMatch<'a> {
         }
     }
 
-    /// How far a match has got for which the step finds nothing.
+    /// What a step returns if it finds nothing.
     #[inline(always)]
     fn nothing_at(&self, at: Position) -> Reached {
         if self.plan.steps[at.step].is_per_key && at.visit == 0 { SKIP_KEY } else { at.step }
@@ -231,7 +231,7 @@ impl<'a> PartialMatch<'a> {
         self.site.count(lookup.found.len());
     }
 
-    /// Has `go_on` go on with the matches of `probe`, which come a portion at a time, or else ships the row to where they are.
+    /// Calls `go_on` for the matches of `probe`, a portion at a time. If they lie elsewhere, it ships the row there.
     #[inline(always)]
     pub(super) fn look_up<S: Sink>(
         &mut self,
@@ -303,7 +303,7 @@ impl<'a> PartialMatch<'a> {
         }
     }
 
-    /// Has the match carried on elsewhere.
+    /// Ships the match as a row.
     #[inline]
     pub(super) fn ship(
         &mut self,
@@ -316,7 +316,7 @@ impl<'a> PartialMatch<'a> {
         step
     }
 
-    /// Returns false if that leaves the set empty, because none of the sorted `values` is in the present bucket.
+    /// Makes a set of the sorted `values` that are in the present bucket. Returns false if none is.
     #[inline]
     pub(super) fn replace_set(
         &mut self,

@@ -1,4 +1,5 @@
-//! Where a matcher puts what it finds, and what has come for it from elsewhere.
+//! What a matcher needs from its caller: a place for what it derives and ships, and the texts and the index that came with
+//! the rows.
 
 use tessera_rules::Operand;
 use tessera_store::{Entry, Id};
@@ -40,7 +41,7 @@ pub(super) trait Sink {
     /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
 
-    /// Has the match in `registers` carried on elsewhere. If the step's row has the set variable, it has all the `values`.
+    /// Ships the match in `registers` as a row. If the row has the set variable, that stands for all the `values`.
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues);
 
     /// Takes the match as a member of a group.

@@ -1,5 +1,7 @@
-//! The texts of the literals that rows are compared by. Only a literal's owner has its text. So whoever ships rows to another
-//! worker asks the owners to send the texts after them, which takes one more exchange.
+//! Brings rows the texts of the literals that they are compared by.
+//!
+//! Only a literal's owner has its text. So whoever ships rows to another worker asks the owners to send the texts there too,
+//! which takes one more exchange.
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};

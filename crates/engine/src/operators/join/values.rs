@@ -81,7 +81,7 @@ impl SetValues {
     }
 }
 
-/// The share of all values that one run of a plan with [buckets](crate::plan::Plan::buckets) is for.
+/// The values that a plan with [buckets](crate::plan::Plan::buckets) handles in one run: those that hash into a range.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bucket {
     start: u32,

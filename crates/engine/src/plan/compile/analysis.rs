@@ -24,7 +24,7 @@ fn read_by(take: &Take) -> Option<Register> {
     if let Take::Older(birth) = take { Some(*birth) } else { None }
 }
 
-/// The registers that a step reads, the ones to sort its rows by first, and those that it writes.
+/// The registers that a step reads, and those that it writes. Its rows are sorted by the former, in that order.
 pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, Vec<Register>) {
     match operator {
         Operator::Table(index) => (index.inputs.clone(), index.outputs.clone()),
@@ -70,7 +70,8 @@ fn is_fixed(instance: &Instance, register: Register) -> bool {
     instance.sources.get(register) == Some(&Source::Fixed)
 }
 
-/// Works out, from the head backwards, which registers each step needs. Returns those, and last the head's.
+/// Works out which registers each step needs, from the head backwards. Returns a set for each step, and then one for the
+/// head.
 pub(super) fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &Instance) -> Vec<Registers> {
     let mut needed = vec![Registers::new(); steps.len()];
     needed.push(concluded);
@@ -118,7 +119,7 @@ fn to_ship(registers: impl Iterator<Item = Register>, instance: &Instance) -> Ve
     registers.filter(|&register| !is_fixed(instance, register) && seen.insert(register)).collect()
 }
 
-/// The first position from `from` on that needs neither the `bound` registers nor any that the steps on the way bind.
+/// The first step from `from` on that does not depend on the `bound` registers, directly or through the steps before it.
 pub(super) fn enough(
     mut bound: Vec<Register>,
     mut from: usize,
@@ -137,7 +138,7 @@ pub(super) fn reads_triples(steps: &[Step]) -> bool {
     steps.iter().any(|step| !step.operator.probes().is_empty())
 }
 
-/// For a trigger whose values are no set.
+/// How often the steps must run for a trigger whose values have not been made a set.
 pub(super) fn grouping(trigger: &Probe, steps: &[Step], needed: &Registers, instance: &Instance) -> Grouping {
     let [_, key, value] = trigger.registers;
     let is_column = |register| instance.sources.get(register) == Some(&Source::Column);

@@ -91,9 +91,9 @@ struct Compiler<'a> {
     bound: Registers,
     /// The bound columns that are known to occur together in a row of the table.
     checked_columns: Registers,
-    /// Those that are yet to be tested.
+    /// The conditions that are not in the plan yet.
     conditions: Vec<Condition>,
-    /// What is left of the template's.
+    /// The parts of the template's tail that are not in the plan yet.
     tail: Vec<&'a [Operator]>,
 }
 
@@ -129,7 +129,7 @@ impl<'a> Compiler<'a> {
     fn into_plan(self, trigger: Option<Trigger>, head: Vec<Atom>) -> Plan {
         let instance = self.instance;
         Plan {
-            // After the rule's own come one for an intersection's count and one for the trigger's birth.
+            // Two more registers follow the rule's: for an intersection's count, and for the trigger's birth.
             registers: instance.rows[0].iter().copied().chain([Id::MIN; 2]).collect(),
             trigger,
             steps: self.steps,
@@ -172,7 +172,7 @@ impl<'a> Compiler<'a> {
         let probe = self.probe(start);
         let [predicate, key, _] = probe.registers;
         let is_keyed = self.instance.sources[key] != Source::Data;
-        // Reading only what the table lists has checked one column.
+        // The trigger reads only the keys or predicates that the table lists, so that column needs no further check.
         self.checked_columns
             .extend([key, predicate].into_iter().find(|&register| self.instance.is_column(register)));
         let predicates = self.instance.predicates[start.0].clone();
@@ -254,7 +254,8 @@ impl<'a> Compiler<'a> {
         self.push(Operator::Compare { comparison, rule }).row.texts = texts;
     }
 
-    /// Takes no more from the table than the look-up needs. A table can be large, and the data narrows it better.
+    /// Takes from the table only the key and perhaps the predicate. The table can be large, and is better consulted when
+    /// more is bound.
     fn look_up(&mut self, (atom, order): Access) {
         let data = self.instance.template.data[atom];
         let ([key, _], columns) = (data.ends(order), self.bound_columns());
@@ -283,7 +284,7 @@ impl<'a> Compiler<'a> {
             let checkers = group.iter().filter(|&other| other != proposer);
             probes.extend([proposer].into_iter().chain(checkers).map(|&access| self.probe(access)));
         }
-        // The first atom is often at hand, and then duplicate rows meet at the second.
+        // The first atom is often at hand, so duplicate rows may not meet before the second.
         let visit = |(number, probe)| Visit {
             probe,
             row: RowLayout { may_repeat: may_repeat && number < 2, ..RowLayout::default() },

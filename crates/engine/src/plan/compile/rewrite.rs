@@ -45,7 +45,7 @@ pub(super) fn take_sets(
     let of_last = last.and_then(|last| take_list(steps, last)).map(|(_, side)| side);
 
     let mut carried = None;
-    // Without a look-up to share, a key's entries would gain nothing by going together.
+    // A set only pays if there is a look-up that it can share.
     if let Some(trigger) = plan.trigger.as_mut().filter(|it| may_carry && !it.probe.checked[2])
         && reads_triples(steps)
         && let Some(side) = side_of(trigger.probe.registers[2], steps)
@@ -97,8 +97,8 @@ pub(super) fn gather(steps: &mut Vec<Step>, position: usize) {
     }
 }
 
-/// For each shared key, only one `first` term needs to be joined with all the second ones, which the steps after the `leading`
-/// do. Returns the position at which the rows for one key meet.
+/// For each shared key, it is enough to join one `first` term with all the second ones. So the rows for a key must meet
+/// after the `leading` steps, which bind that term. Returns the position at which they do.
 pub(super) fn meet_by_shared_key(plan: &mut Plan, first: Register, leading: usize) -> Option<usize> {
     let is_about_second = |step: &Step| {
         use Operator::{Gather, Intersect, Lookup, SearchIndex};
@@ -115,7 +115,7 @@ pub(super) fn meet_by_shared_key(plan: &mut Plan, first: Register, leading: usiz
     Some(position)
 }
 
-/// Makes a transitive rule's one look-up pay for the paths that it doubles.
+/// Has the one look-up of a transitive rule read all paths, for as long as there is credit for doubling them.
 pub(super) fn double_paths(plan: &mut Plan) {
     for step in &mut plan.steps {
         if let Operator::Lookup(_, take) = &mut step.operator
@@ -138,8 +138,8 @@ pub(super) fn take_older(plan: &mut Plan, birth: Register) {
 }
 
 impl Plan {
-    /// The same plan, but each look-up before the last goes on only with its first match. `None` if that makes no difference,
-    /// or if it is an intersection that finds the matches, most of whose proposals fail.
+    /// A quicker plan that may miss matches: each look-up but the last goes on only with its first match. `None` if there is
+    /// no such look-up. Also `None` if the plan has an intersection, since most of what that proposes fails.
     pub fn with_first_matches(&self) -> Option<Self> {
         let mut plan = self.clone();
         let intersects = plan.steps.iter().any(|step| matches!(step.operator, Operator::Intersect(_)));

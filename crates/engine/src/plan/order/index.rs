@@ -123,7 +123,8 @@ impl Search<'_> {
         if instance.is_fixed(template.data[atoms[0].0].ends(atoms[0].1)[1]) {
             atoms[0].1 = [Order::ByObject, Order::BySubject][atoms[0].1 as usize];
         }
-        // Terms that must be equal may be few, and then they would not spread the rows over the workers.
+        // An index is spread by the terms that must be equal. Those may be too few to spread it well, so a small one is
+        // copied to every worker.
         let is_small = matches * self.execution.owning_workers() as f64 <= self.rows;
         let is_replicated = equal.is_empty() || (is_small && bounds.iter().any(Option::is_some));
         Some(IndexedStar {
@@ -139,7 +140,7 @@ impl Search<'_> {
         let star = Rc::new(star);
         self.arrive(Operation::SearchIndex(star.clone()));
         let building = self.execution.tuning.index_cost + star.matches * (INDEXING + star.atoms.len() as f64);
-        // It leaves the rows that the look-ups would, without those in between.
+        // The index yields as many rows as the look-ups would, without the cost of those in between.
         let (cost, set, set_size) = (self.order.cost, self.set, self.set_size);
         let mut atoms = Vec::from_iter(star.atoms.iter().map(|access| access.0));
         atoms.sort_by_key(|&atom| {

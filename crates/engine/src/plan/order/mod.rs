@@ -28,8 +28,8 @@ use super::{
 };
 use crate::state::Age;
 
-/// How many times cheaper a plan must seem in order to start from something other than the delta, whose cost is
-/// known best: with and without measured degrees.
+/// The cost of starting from the delta is the best known. So another start must seem this many times cheaper: the first if
+/// degrees have been measured, and else the second.
 const MARGINS: [f64; 2] = [1.5, 16.0];
 /// The atoms that are tried as a start: the delta, and this many of the smallest.
 const STARTS_MAX: usize = 8;
@@ -76,8 +76,10 @@ pub(super) fn choose(
     best
 }
 
-/// An atom is read under its constants if it has any, so that it costs only its matches. The exception is a schema's
-/// table of objects in a join: such rules are few, and so can afford to scan in order to stay where the subjects are.
+/// The orders in which a first atom may be read. If it has a constant, it is read by that, and so costs only its matches.
+///
+/// The exception is a join whose objects a schema lists. Such rules are few, so they can afford a scan by subject, which
+/// saves shipping.
 fn start_orders(instance: &Instance, atom: Atom) -> Vec<Order> {
     let template = &instance.template;
     let is_listed =

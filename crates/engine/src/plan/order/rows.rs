@@ -67,8 +67,8 @@ impl Search<'_> {
             && matches!(&self.instance.template.head[..], [head] if is_one_end(head) && head.predicate != variable)
     }
 
-    /// Whether the head is known, and the rows are alternative ways to it. The first that succeeds then spares the
-    /// others, unless they have been shipped.
+    /// Whether the rows are alternative ways to one known conclusion. The first that succeeds makes the others needless, but
+    /// only if they have not been shipped.
     pub fn rows_are_alternatives(&self) -> bool {
         let head = || self.instance.template.concluded();
         head().all(|it| self.is_known(it))
@@ -115,7 +115,7 @@ impl Search<'_> {
             .product()
     }
 
-    /// For how many of the rules that share the template a row may still be. Each has its own tests on values.
+    /// How many of the rules that share the template a row may still match. Each of them makes its own tests on values.
     pub fn rules_per_row(&self) -> f64 {
         let columns = Vec::from_iter(self.carried.iter().copied().filter(|&it| self.instance.is_column(it)));
         (self.instance.rules.len() as f64 / self.instance.distinct(columns)).max(1.0)
@@ -135,7 +135,7 @@ impl Search<'_> {
             }
         }
         self.carried.sort_unstable();
-        // A start's key that nothing uses is still read term by term.
+        // The trigger yields a row for each key even if nothing uses the key, and those rows may be alike.
         self.may_repeat |= self.order.stages.is_empty()
             && self.here.is_some_and(|key| !self.instance.is_fixed(key) && !self.is_needed(key));
         let rows = self.rows.max(1.0);

@@ -25,8 +25,8 @@ const DERIVE: f64 = 3.0;
 const IN_SET: f64 = 0.2;
 /// Smaller sets are shipped value by value.
 const SET_SIZE_MIN: f64 = 4.0;
-/// Estimates of how many rows are alike can be wrong by any factor. So rows that may be are gathered if what is left
-/// to do costs this many times more than that.
+/// The estimate of how many rows are duplicates can be far off. So rows that may have some are gathered anyway, if the rest
+/// of the plan costs this many times more than gathering does.
 const GATHERING_MARGIN: f64 = 8.0;
 /// An index is built in full, while look-ups end at the first match that is enough. So it must seem this many times cheaper.
 const INDEX_MARGIN: f64 = 4.0;
@@ -104,7 +104,8 @@ impl<'a> Search<'a> {
         let mut with_index = Vec::new();
         loop {
             with_index.extend(self.with_index());
-            // A part of the body that only needs a match leaves one row. Later it would be matched for each row of the rest.
+            // Match first any part of the body that is not connected to the head. It leaves one row, and later it would be
+            // matched for each row.
             let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
             let may_wait = |atom: usize| {
                 is_connected[atom] && !template.data[atom].registers().iter().any(|&it| self.is_joined(it))
@@ -152,7 +153,8 @@ impl<'a> Search<'a> {
         self.atoms_left.iter().copied().filter(move |atom| is_leading(atom) == any_leading)
     }
 
-    /// Better by a variable than by a constant, which all rows would share, and better here than elsewhere.
+    /// The order in which to look `atom` up. A variable is a better key than a constant, which all rows share. The best is
+    /// the variable in whose partition the rows are.
     pub fn access(&self, atom: usize) -> Access {
         let Atom { subject, object, .. } = self.instance.template.data[atom];
         let merit =
@@ -160,8 +162,10 @@ impl<'a> Search<'a> {
         (atom, if merit(object) > merit(subject) { Order::ByObject } else { Order::BySubject })
     }
 
-    /// The look-up of `atom`, or the intersection that it is part of. A delta is never part of one. Under a hub it is not
-    /// counted but taken to be long, so an old list would propose, and be read again in every round.
+    /// The look-up of `atom`, or the intersection that it is part of.
+    ///
+    /// A delta is never part of one. An intersection takes a hub's list to be long without counting it. So an old list would
+    /// be chosen to propose, and be read again in every round.
     fn operation(&self, atom: usize) -> Operation {
         let data = &self.instance.template.data;
         let proposes = |(atom, order): Access| {

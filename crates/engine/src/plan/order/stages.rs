@@ -51,7 +51,7 @@ pub(crate) struct Stage {
     pub operation: Operation,
     /// How many rows are expected to come to it.
     pub rows: f64,
-    /// How many it is expected to ship, unless its atoms are broadcast.
+    /// How many rows it is expected to ship, unless its atoms are broadcast.
     pub shipments: f64,
     pub is_local: bool,
     /// Whether a variable has been projected away since rows were last shipped.
@@ -60,7 +60,7 @@ pub(crate) struct Stage {
     pub gathers: bool,
     /// The variable that becomes the set variable here, since only the head needs it from now on.
     pub collects: Option<Register>,
-    /// If rows may be alike: beyond what cost of the whole order they are gathered, whatever the estimates say of that.
+    /// If rows may have duplicates: they are gathered if the whole order costs more than this.
     pub(super) gathers_beyond: Option<f64>,
 }
 

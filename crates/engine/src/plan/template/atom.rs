@@ -94,6 +94,6 @@ pub(crate) struct Comparison {
     pub tests: BTreeMap<usize, ValueTest>,
     /// The registers of the two sides. A constant has none.
     pub sides: [Option<Register>; 2],
-    /// Whether the template's tail makes the test, so that this only tells what to search an index by.
+    /// If so, the template's tail makes the test, and this only says what an index can be searched by.
     pub is_in_tail: bool,
 }

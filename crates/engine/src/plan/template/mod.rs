@@ -96,8 +96,8 @@ pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Cons
     templates
 }
 
-/// A body that needs a join is joined for each atom of the head apart. That may take as many times as long, but it lets each
-/// plan project away all that its own atom does not use, which can save any factor.
+/// Splits the head of a rule whose body is a join, so that each part gets its own plan. That repeats the join. But each plan
+/// can then drop the variables that its part does not use, which may save far more.
 fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
     rule.head.chunks(if rule.body.len() > 1 {
         rule.head.len().div_ceil(HEAD_PARTS_MAX).max(1)
@@ -107,7 +107,8 @@ fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
 }
 
 impl Template {
-    /// `None` if a test between constants fails. How the rule orders its body or names its variables leaves no trace.
+    /// The template of one rule, which is the same however that orders its body or names its variables. `None` if a test
+    /// between constants fails.
     fn of(lowered: &LoweredRule, head: &[[Slot; 3]], all_constants: &mut Constants) -> Option<Self> {
         let &LoweredRule { position: number, ref rule, tuple } = lowered;
         let is_column = |atom: &&[Slot; 3]| tuple.is_some_and(|tuple| atom[0] == Slot::Variable(tuple));
@@ -222,7 +223,8 @@ impl Template {
         Self { data, schema: Vec::new(), shape: Shape::Plain, ..self.clone() }
     }
 
-    /// The same rule for the tuples that exist. It finds them by their columns, which equality may have renamed since.
+    /// The same rule, but for tuples that exist already. It finds them by their columns and not by their labels, since
+    /// equality may have renamed the columns.
     pub fn without_making_tuples(&self) -> Self {
         Self { data: [&self.data[..], &self.columns].concat(), columns: Vec::new(), ..self.clone() }
     }
@@ -236,9 +238,11 @@ impl Template {
         self.tail.iter().flat_map(|operators| inputs(operators))
     }
 
-    /// Schema atoms say which predicates a rule is about. There are few predicates, so they seldom have many matches.
-    /// They are an atom that binds a predicate variable and all that are connected to it, but for those about the
-    /// subjects and objects of that predicate. Only one such group is taken: unrelated ones would multiply.
+    /// Moves the schema atoms out of the data atoms. They say which predicates a rule is about, so they seldom have many
+    /// matches.
+    ///
+    /// They are an atom that binds a predicate variable, and all atoms connected to it, except those about the subjects and
+    /// objects of that predicate. Only one such group is taken, since the matches of unrelated groups would multiply.
     fn separate_schema(&mut self) {
         let is_variable = |register: &Register| self.is_variable(*register);
         let open: Vec<Atom> =

@@ -14,14 +14,14 @@ pub(in crate::plan) enum Shape {
     Chain { carried: Register, along: Register },
     /// `x predicate y => y predicate x`.
     Symmetry { predicate: Register },
-    /// Terms that qualify alike for one key are equal: the body says the same of `first` as of the second term. Linking one
-    /// such term to all the others is enough, where linking all pairs would be quadratic. The data atoms from
-    /// `second_from` on are those about the second term.
+    /// Terms that share a key are equal: the body says the same of `first` as of a second term. It is enough to link one
+    /// such term to all the others, where linking all pairs would be quadratic. The data atoms from `second_from` on are
+    /// about the second term.
     SharedKey { first: Register, second_from: usize },
 }
 
 impl Template {
-    /// The rule `equates` if all it concludes is that two terms are the same.
+    /// Sets the shape. `equates` says whether all that the rule concludes is that two terms are the same.
     pub(super) fn recognise_shape(&mut self, equates: bool) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
         if !self.comparisons.is_empty()

@@ -38,8 +38,8 @@ pub(crate) struct PairTests {
 }
 
 impl Clause {
-    /// The clause without its tests of the two ends of its head, if it has some and only a join brings those together. The
-    /// pairs can then travel as sets, and each is tested once.
+    /// Takes out the tests on the head's subject and object, if those come from different atoms. The rest of the clause can
+    /// then derive whole sets of pairs, and each distinct pair is tested once afterwards.
     pub fn without_pair_tests(&self) -> Option<(Self, PairTests)> {
         let head = self.head.as_ref().filter(|head| head.atom.kind != Predicate::Helper)?.atom;
         let ends = [head.subject, head.object];
@@ -99,7 +99,7 @@ impl Clause {
         relations
     }
 
-    /// The entries that can change what it concludes, or how that is stored.
+    /// The entries whose changes can affect its conclusions, or the layer in which those are stored.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         let others = [Start::Negations, Start::Replacements, Start::Heads]
             .into_iter()
@@ -141,7 +141,7 @@ impl Clause {
             reduction.may_repeat = may_repeat;
         }
 
-        // The tail computes its values itself, so the given triple's go to other registers.
+        // The tail computes some registers. The given triple must not bind those, so it gets others in their place.
         let (mut scope, mut others) = (self.scope.clone(), BTreeMap::new());
         let mut rename = |register| match self.body.computing(register) {
             Some(_) => *others.entry(register).or_insert_with(|| scope.variable()),
@@ -195,8 +195,8 @@ impl GivenJoins {
         joins
     }
 
-    /// The joins that find which of the given conclusions of `clauses` follow from older triples. A head that is computed
-    /// might not be the given one, so it gets none.
+    /// The joins that find which of the given conclusions follow from older triples. Clauses that compute their head are
+    /// left out, since what they compute might not be the given triple.
     pub fn of_reasons(clauses: &[Clause], cardinalities: &Cardinalities) -> Self {
         let is_given = |clause: &&Clause| {
             let mut head = clause.head.iter().flat_map(|head| head.atom.registers());

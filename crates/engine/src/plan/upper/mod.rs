@@ -24,8 +24,8 @@ use super::{
 
 pub(crate) struct UpperProgram {
     pub components: Vec<Component>,
-    /// Whether an atom can match what is concluded too late for it to read. A triple does not say which stratum concluded it,
-    /// so the strata are then right only if they start from nothing.
+    /// Whether equality has made an atom match what a later stratum concludes, which it must not read. A stored triple does
+    /// not say which stratum concluded it. So the layer then has to start from nothing each time.
     pub reads_ahead: bool,
 }
 
@@ -33,7 +33,7 @@ pub(crate) enum Component {
     /// They are applied until nothing more follows.
     Clauses {
         clauses: Vec<Clause>,
-        /// Those of earlier components that may conclude the same facts.
+        /// The clauses of earlier components that may conclude the same facts, and so may bring back what these retire.
         rivals: Vec<Clause>,
     },
     Groups(Box<Groups>),
@@ -48,7 +48,7 @@ pub(crate) struct Groups {
     /// The relations from a key to the aggregate, and to what a large group needs to keep that up to date.
     pub results: Id,
     pub tallies: Id,
-    /// The key of the one group that there is even with no members, if there is such a one.
+    /// If there are no grouping variables: the key of the only group, which exists even without members.
     pub only_key: Option<Id>,
     /// Whether the groups are cliques, and the results their canonical members.
     pub are_cliques: bool,
@@ -69,10 +69,10 @@ pub(crate) struct Clause {
 struct Body {
     /// Each matches the triples of any of its alternatives: a fact may be stored in either layer.
     atoms: Vec<Vec<Atom>>,
-    /// Those of the tuples in `atoms`. They never change, so they trigger nothing.
+    /// The atoms that give the columns of the tuples in `atoms`. They never change, so they trigger nothing.
     columns: Vec<Atom>,
     conditions: Vec<Condition>,
-    /// What tests in the tail imply, for which an index may pay.
+    /// Comparisons that the tail's tests imply. The planner may search an index by them.
     ranges: Vec<Comparison>,
     /// As in a [template](super::template::Template::tail).
     tail: Vec<Vec<Operator>>,
@@ -87,7 +87,7 @@ enum Timing {
     #[default]
     BeforeStratum,
     InStratum,
-    /// Before it for the values that it has ever asked about, and in it for new ones.
+    /// Before the stratum for the values that were asked about in earlier executions, and within it for new ones.
     OnDemand,
 }
 
@@ -114,7 +114,8 @@ impl Groups {
 }
 
 impl UpperProgram {
-    /// It is the same, down to the numbers of its relations, for as long as the `constants` keep their representatives.
+    /// The result is the same in every execution, down to the numbers of its relations, for as long as the `constants` keep
+    /// their representatives.
     pub fn new(rules: &RuleSet, constants: &Constants) -> Self {
         let reads_ahead = !constants.upper_aliases(&rules.upper).is_empty()
             && rules.upper.read_too_early(|text| constants.representative(text).bits().to_string()).is_some();

@@ -27,7 +27,8 @@ use crate::plan::{
     template::{Atom, Comparison, Condition, Predicate, Register},
 };
 
-/// Each atom that reads both layers doubles a clause's joins. Beyond so many, a relation holds the union.
+/// Each atom that reads both layers doubles the number of a clause's joins. Beyond so many, an atom reads a relation with
+/// the union of the two.
 const ATOMS_OF_BOTH_LAYERS_MAX: usize = 8;
 const UPPER: Predicate = Predicate::Argument(Id::UPPER_RELATION);
 
@@ -55,7 +56,8 @@ pub(super) struct Lowering {
     scope: Scope,
     /// The present rule's variables that are sure to hold literals.
     literals: BTreeSet<Register>,
-    /// Whether a `NOT` in the present rule must read copies, which are made before the stratum can add to what it matches.
+    /// Whether the present rule's `NOT`s must read copies of their atoms. Those are made before the stratum runs, so that
+    /// they lack what it adds.
     negates_copies: bool,
 }
 
@@ -110,7 +112,8 @@ impl Lowering {
             let label = Computation::BlankNode(Rc::new(rule.clone()), node);
             self.evaluate(label, rule.solution_variables(), Some(node), &mut body);
         }
-        // To find out whether a fact still follows, a join has to be able to start from it.
+        // To find out whether a fact still follows, a join starts from it. So at least one variable of the head must be
+        // stored, and not only computed.
         for atom in &rule.head {
             let variables = || atom.iter().flat_map(Slot::variables).copied();
             if variables().all(|variable| body.computing(variable).is_some()) {
@@ -221,7 +224,8 @@ impl Lowering {
         body.bound.insert(output);
     }
 
-    /// Changes `register` to one that the returned operator fills with the canonical member, if that can differ.
+    /// Returns the operator that looks up the canonical member of the clique in `register`, and points `register` at its
+    /// result. `None` if the term can be in no clique.
     fn spell(&mut self, register: &mut Register, body: &mut Body) -> Option<Operator> {
         (self.equality && !self.literals.contains(register)).then_some(())?;
         self.keep(*register, body);
@@ -256,7 +260,8 @@ impl Lowering {
         self.canonical_members()
     }
 
-    /// If `variable` is computed, keeps its values with their inputs in a relation, so that a join can start from one.
+    /// If `variable` is computed, stores its values with their inputs in a relation, and has `body` read that instead. A
+    /// join can then start from a value.
     fn keep(&mut self, variable: Register, body: &mut Body) {
         let Some(position) = body.computing(variable) else { return };
         let mut variables = inputs(&body.tail[position]);
@@ -266,7 +271,7 @@ impl Lowering {
         let relation = self.define(&variables, body.clone());
         let position = body.computing(variable).expect("it is still computed");
         body.tail.remove(position);
-        // If it has whole solutions, nothing else needs to be matched again.
+        // If the relation has all the body's variables, it replaces the whole body.
         if position == body.tail.len() && body.bound.iter().all(|bound| variables.contains(bound)) {
             *body = Body { bound: mem::take(&mut body.bound), timing: body.timing, ..Body::default() };
         }
@@ -280,7 +285,7 @@ impl Lowering {
         relation
     }
 
-    /// The same for the values that it has ever given, worked out in the stratum.
+    /// Like [`define`](Self::define), but the relation is filled within the stratum, and never loses a row.
     fn define_for_good(&mut self, variables: &[Register], body: Body) -> Relation {
         let relation = self.relation(variables);
         let clause = self.clause(Some(&relation), body);

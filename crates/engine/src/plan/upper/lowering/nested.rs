@@ -30,7 +30,8 @@ impl Lowering {
         }
         let is_on_demand = inner.timing == Timing::OnDemand;
         let matched = self.define(&shared, inner);
-        // A new demand is answered within one round for each relation on the way. The rule waits as long.
+        // A new demand takes one round for each relation that it passes through. The rule must not test for absence before
+        // that, so it reads the demand through as many copies.
         if let Some(mut demand) = demand.filter(|_| is_on_demand) {
             for _ in first_component..self.components.len() {
                 let mut delay = Body::default();
