@@ -4,7 +4,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use tessera_query::sparql::{Dataset, Limits, Query, Shape, Update};
+use tessera_query::sparql::{Dataset, Limits, Query, ResultKind, Update};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::Scope;
 use tessera_store::{Layout, Partition};
@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let deadline = Instant::now() + Duration::from_millis(50);
     let proceed = || if Instant::now() < deadline { Ok(()) } else { Err(Error::Cancelled) };
     let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
-    let choose = |shape: Shape| Ok::<_, Error>(shape.formats()[text.len() % shape.formats().len()].1);
+    let choose = |shape: ResultKind| Ok::<_, Error>(shape.formats()[text.len() % shape.formats().len()].1);
     let text = &format!("{}{text}", tessera_fuzz::PREFIXES);
     let (view, dataset) = (View::Expanded, &Dataset::default());
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());

@@ -20,7 +20,7 @@ use tessera_cli::host;
 use tessera_cli::output::Output;
 use tessera_engine::Tuning;
 use tessera_proof::{Fact, Origin, Verdict};
-use tessera_query::sparql::{Dataset, Limits, Query, Shape};
+use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
 use tessera_query::{Form, View};
 use tessera_rdf::{BadLines, Imports, Opening, Source};
 use tessera_rules::{RuleFile, RuleSet};
@@ -117,7 +117,7 @@ impl PyClosure {
             let text = &Prefixes::well_known().declare_in(&text);
             let query = Query { text, base_iri: None, view, dataset: &Dataset::default() };
             let memory_bytes = host::memory_budget_bytes() as usize;
-            let choose = |shape: Shape| {
+            let choose = |shape: ResultKind| {
                 let is_wanted = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
                 Ok(shape.formats().iter().find(|(name, _)| is_wanted(name)).expect("each shape has one").1)
             };

@@ -3,40 +3,24 @@
 //! A [`Closure`] does everything by sending batches of [`Request`]s through [`Shards`]. The owner of a
 //! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing of it. So any copy
 //! can take over at any moment, and a reader that stops asking has cancelled its work everywhere.
+//!
+//! Each module uses only those before it: `request`, `owner`, `cluster`, `shards`, `closure`, `diff`, `report`, `sparql`.
 
-mod bulk;
-mod changes;
-mod cliques;
 mod closure;
-mod contradictions;
+mod cluster;
 mod diff;
-mod effect;
 mod error;
-mod export;
-mod graph_sizes;
-mod graphs;
-mod ignored;
-mod labels;
-mod literals;
-mod mentions;
-mod names;
 mod owner;
-mod recent;
-mod roots;
-mod search;
+mod report;
+mod request;
 mod shards;
 pub mod sparql;
-mod statistics;
-mod totals;
-mod unchecked;
 
-pub use cliques::CliqueCache;
-pub use closure::{Closure, View};
-pub use diff::Comparison;
+pub use closure::{Closure, cache::CliqueCache, export::Form, graphs::GraphPage, names::Names};
+pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
+pub use diff::VersionPair;
 pub use error::Error;
-pub use export::Form;
-pub use graph_sizes::GraphPage;
-pub use names::{Names, Texts};
 pub use owner::{AliasCounts, answer};
-pub use shards::{LocalShards, Reply, Request, Shards, Upstream};
-pub use statistics::Estimate;
+pub use request::pattern::{Pattern, View};
+pub use request::{Reply, Request, counts::Estimate, search::Texts};
+pub use shards::{LocalShards, ServiceCall, Shards, Upstream};

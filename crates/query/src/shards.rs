@@ -1,32 +1,18 @@
-//! What a reader may ask of a partition, and the seam behind which partitions may be far away.
+//! How a reader reaches the partitions, which may be on other machines.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_expression::ValueRange;
-use tessera_rdf::Terms;
-use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
+use tessera_store::{Id, Layout, Partition};
 
-use crate::{
-    AliasCounts, Error, View, answer,
-    changes::VersionCounts,
-    effect::{EffectPage, EffectRequest},
-    graph_sizes::GraphSizes,
-    graphs::{QuadPage, QuadRequest},
-    labels::{LabelsPage, LabelsRequest},
-    literals::{LiteralsPage, LiteralsRequest},
-    names::Texts,
-    recent::{Prefetch, Prefetched},
-    search::{Page, PageRequest},
-    sparql::Cluster,
-    statistics::Estimate,
-    totals::{Aliases, TotalsPage, TotalsRequest},
-};
+use crate::error::Result;
+use crate::{AliasCounts, Cluster, Estimate, Pattern, Reply, Request, View, answer};
 
 /// The partitions of one version, wherever they are.
 pub trait Shards: Send + Sync {
     /// The [`answer`] to each request from the partition it names, in order: all of them, or an error.
-    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error>;
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>>;
 
     /// The reader that the requests go through, if they do.
     fn upstream(&self) -> Option<&dyn Upstream> {
@@ -39,175 +25,16 @@ pub trait Shards: Send + Sync {
     }
 }
 
-/// A reader that others share. It remembers for them what is costly to find out, as [`Closure`](crate::Closure)'s
-/// methods of the same names give it.
+/// The node behind a sandbox. It caches what is too costly for each sandbox to find out, as
+/// [`Closure`](crate::Closure)'s methods of the same names give it.
 #[expect(missing_docs, reason = "those methods say it")]
 pub trait Upstream {
-    fn warm(&self) -> BTreeMap<Id, u64>;
+    fn hub_sizes(&self) -> BTreeMap<Id, u64>;
     fn named_graphs(&self) -> Vec<Id>;
-    fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate>;
+    fn fetch_estimates(&self, view: View, patterns: Vec<Pattern>) -> Vec<Estimate>;
     /// Reaches another endpoint.
-    fn service(&self, call: crate::sparql::ServiceCall) -> Result<Vec<u8>, Error>;
+    fn service(&self, call: ServiceCall) -> Result<Vec<u8>>;
 }
-
-/// A bounded piece of work for one partition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {
-    /// The ids of some terms, and the matches of some patterns with them, if they are few and here.
-    Ids(Terms, Prefetch),
-    /// The representatives of some terms.
-    Representatives(Vec<Id>),
-    /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
-    Sizes(Vec<Id>),
-    /// How many aliases the hubs have here.
-    HubAliases,
-    /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
-    Texts(View, Vec<Id>, usize),
-    /// The first page of some entries.
-    Scan(Order, Span),
-    /// The same by subject, but only those that are live and are not in the version of this number, which has the
-    /// same ids. A page may be empty before the span is done.
-    Compare(u64, Span),
-    /// The predicates that users see.
-    Predicates,
-    /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
-    Values(Vec<[Option<Id>; 3]>, usize),
-    /// Which of some by-subject entries are not live here. They come [packed](Entry::pack).
-    Lacking(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// A page of the terms from a sequence number on.
-    Terms(u32),
-    /// The sizes of some graphs, among a page of the quads from this triple on.
-    GraphSizes(GraphSizes, Entry),
-    /// How many live triples there are.
-    StoredCounts,
-    /// How many triples each predicate has, and which cliques are largest.
-    VersionCounts,
-    /// How many triples the first few objects of a predicate have.
-    CountByObject(Id),
-    /// About how many triples match a pattern.
-    Estimate([Option<Id>; 3]),
-    /// How many literals are within a range.
-    CountLiterals(ValueRange),
-    /// A page of the literals within some ranges.
-    Literals(LiteralsRequest),
-    /// A page of matches for some triple patterns.
-    Search(PageRequest),
-    /// A page of the quads that match some patterns.
-    Quads(QuadRequest),
-    /// A page of what one batch did.
-    Effect(EffectRequest),
-    /// A page of one of the sums that make up a count.
-    Totals(TotalsRequest),
-    /// The labels with some words, among a page of the terms.
-    Labels(LabelsRequest),
-    /// Another request, to be answered from the lower layer alone.
-    Lower(Box<Request>),
-}
-
-impl Request {
-    /// Whether it may go through millions of entries or terms, for a short reply.
-    pub fn is_long(&self) -> bool {
-        matches!(self, Self::Labels(_))
-            || matches!(self, Self::Totals(request) if request.reads_cliques() || request.is_reduced())
-    }
-}
-
-/// The answer to the [`Request`] of the same name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Reply {
-    /// For each term that the closure has, its id and its representative.
-    Ids(Vec<Option<(Id, Id)>>, Vec<Prefetched>),
-    /// One for each term.
-    Representatives(Vec<Id>),
-    /// One for each representative.
-    Sizes(Vec<u64>),
-    /// For the hubs that have any.
-    HubAliases(Vec<(Id, u64)>),
-    /// Those that fit.
-    Texts(Texts),
-    /// The entries, live or not, and what is left of the span.
-    Scan(Vec<Entry>, Span),
-    /// In order.
-    Predicates(Vec<Id>),
-    /// How many matches each pattern has, and the values of all their entries.
-    Values(Vec<usize>, Vec<Id>),
-    /// The entries.
-    Lacking(Vec<Entry>),
-    /// None after the last.
-    Terms(Terms),
-    /// The counts, and where to go on if there is more.
-    GraphSizes(GraphSizes, Option<Entry>),
-    /// Counts for the subjects of this partition.
-    StoredCounts {
-        /// The triples whose predicate is an IRI.
-        visible: u64,
-        /// The terms that another one represents.
-        aliases: Aliases,
-    },
-    /// The part of this partition.
-    VersionCounts(VersionCounts),
-    /// In this partition.
-    CountByObject(Vec<(Id, u64)>),
-    /// Counts for this partition alone.
-    Estimate(Estimate),
-    /// In this partition.
-    CountLiterals(u64),
-    /// The literals, and where to go on.
-    Literals(LiteralsPage),
-    /// The matches, and where to go on.
-    Search(Page),
-    /// The matches, and where to go on.
-    Quads(QuadPage),
-    /// The counts, and where to go on.
-    Effect(EffectPage),
-    /// The totals, and where to go on.
-    Totals(TotalsPage),
-    /// The shortest, and where to go on.
-    Labels(LabelsPage),
-}
-
-impl Reply {
-    /// Whether [`Closure::fold_ends`](crate::Closure::fold_ends) has something to do.
-    pub fn awaits_sizes(&self) -> bool {
-        matches!(self, Self::Totals(page) if page.awaits_sizes)
-    }
-
-    /// About how many entries and terms the owner had to look at.
-    pub fn work(&self) -> usize {
-        match self {
-            Self::Ids(items, prefetched) => {
-                items.len() + prefetched.iter().map(|it| it.triples.len()).sum::<usize>()
-            }
-            Self::Representatives(items) | Self::Predicates(items) => items.len(),
-            Self::Sizes(items) => items.len(),
-            Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
-            Self::Texts((_, items)) => items.len(),
-            Self::Scan(items, _) | Self::Lacking(items) => items.len(),
-            Self::Values(counts, values) => counts.len() + values.len(),
-            Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
-            Self::Terms(terms) => terms.len(),
-            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) => 1,
-            Self::Literals(page) => page.found.len(),
-            Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
-            Self::Search(page) => page.work,
-            Self::Quads(page) => page.work,
-            Self::Effect(page) => page.work,
-            Self::Totals(page) => page.work,
-            Self::Labels(page) => page.work,
-        }
-    }
-}
-
-/// Takes apart a reply, which is always of its request's kind.
-macro_rules! expect_reply {
-    ($reply:expr, $kind:pat => $contents:expr) => {
-        match $reply {
-            $kind => $contents,
-            _ => unreachable!("a reply is of its request's kind"),
-        }
-    };
-}
-pub(crate) use expect_reply;
 
 /// Partitions that are all in this process.
 #[derive(Debug)]
@@ -219,11 +46,11 @@ pub struct LocalShards {
 }
 
 impl Shards for LocalShards {
-    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
         let reply = |(index, request): &(usize, _)| {
             answer(&self.layout, &self.partitions[*index], None, &AliasCounts::default(), request)
         };
-        Ok(requests.iter().map(reply).collect::<Result<_, _>>()?)
+        requests.iter().map(|request| Ok(reply(request)?)).collect()
     }
 }
 
@@ -231,9 +58,25 @@ impl Shards for LocalShards {
 pub(crate) struct LowerShards(pub Arc<dyn Shards>);
 
 impl Shards for LowerShards {
-    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
         self.0.ask(
             requests.into_iter().map(|(index, request)| (index, Request::Lower(request.into()))).collect(),
         )
     }
+}
+
+/// What a query asks of its node about another endpoint. It has at most one answer open at a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ServiceCall {
+    /// Fails unless this endpoint may be asked.
+    Check(String),
+    /// Sends a query, and gives the media type of the answer.
+    Send {
+        /// Its IRI.
+        endpoint: String,
+        /// A `SELECT`.
+        query: String,
+    },
+    /// Gives some more of that answer, or nothing at its end.
+    Read,
 }

@@ -11,7 +11,7 @@ use std::{
 
 use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows};
 use tessera_node::{Error, now_ms};
-use tessera_query::{Closure, Comparison, Error as QueryError, Form};
+use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::{
@@ -57,7 +57,7 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
         [&earlier, &later].into_iter().for_each(|reading| reading.replicas.weigh(Weight::Heavy));
         let compare = move |later: &Closure| {
             let [earlier, later] = [&earlier.closure, later].map(|it| it.naming_within(NAMES_BYTES_MAX));
-            pack(Comparison { from: (since, &earlier), to: (version, &later), same_ids })
+            pack(VersionPair { from: (since, &earlier), to: (version, &later), same_ids })
         };
         later.run(compare).await?
     };
@@ -66,7 +66,7 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
 }
 
 /// The patches in both forms, unless they are large.
-fn pack(comparison: Comparison) -> Result<Option<PackedRows>, QueryError> {
+fn pack(comparison: VersionPair) -> Result<Option<PackedRows>, QueryError> {
     let (mut count, mut patches) = (0, Vec::new());
     for form in [Form::Expanded, Form::Canonical] {
         let mut text = Bounded(Some(Vec::new()));

@@ -10,7 +10,7 @@ use tessera_catalog::{ChangeRoute, Refusal};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, now_ms, priority::in_background};
 use tessera_peer::Throttle;
-use tessera_query::{Closure, Comparison, Error as QueryError, Form};
+use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
 use crate::{
     change_log::Sum,
@@ -62,7 +62,7 @@ impl Versions {
         let output = self.stream(readings, move |closures, threads, out| {
             let (mut sum, _until_done) = (Sum::new(&steps, form, is_reversed, out)?, place);
             if let Some([from, to]) = ends {
-                Comparison { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }
+                VersionPair { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }
                     .patch(form, threads, &mut sum)?;
             }
             Ok(sum.finish()?)

@@ -13,7 +13,7 @@ use std::{
 use tessera_api::{Changes, Contradictions};
 use tessera_catalog::{Catalog, Command};
 use tessera_node::Error;
-use tessera_query::{Closure, Comparison};
+use tessera_query::{Closure, VersionPair};
 use tessera_rules::RuleSet;
 
 use crate::versions::{Reading, Versions};
@@ -62,7 +62,7 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
         let mut changes =
-            Comparison { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+            VersionPair { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
         later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
         let layers = tessera_proof::layer_notes(&later, &rules)?;
         Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })

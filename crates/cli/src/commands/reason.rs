@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{anyhow, ensure};
 use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
 use tessera_engine::{Error, RuleStatistics, Statistics, StoredClosure, Tuning};
-use tessera_query::{Comparison, Form};
+use tessera_query::{Form, VersionPair};
 use tessera_rdf::Source;
 use tessera_rules::{RuleFile, RuleSet};
 use tessera_store::{Layout, PARTITIONS_MAX, Partition};
@@ -95,7 +95,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     output.finish()?;
     if let Some(mut file) = report_file {
         let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
-        let mut changes = Comparison { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+        let mut changes =
+            VersionPair { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
         closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
         report.changes = Some(Changes { ignored_constructs, layers, ..changes });
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;

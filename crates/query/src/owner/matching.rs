@@ -4,21 +4,23 @@
 //! the number of patterns it has passed. So a star on one subject costs one round trip without anybody
 //! having to recognise it, and only the first pattern's position is needed to resume.
 //!
-//! A folded variable is unbound as soon as no later pattern has it. Matches that have thereby become equal go on as one, with
+//! A variable that is only counted (*aggregated*) is unbound as soon as no later pattern has it. Matches that have thereby become equal go on as one, with
 //! a count, so a star's combinations are counted without being listed.
 
-use std::{hash::BuildHasher, ops::ControlFlow};
+use std::hash::BuildHasher;
+use std::ops::ControlFlow;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use tessera_store::{Entry, Id, Layout, Order, Partition};
 
-use super::{CliqueSizes, scanner::Scanner, texts};
-use crate::{
-    View,
-    names::Texts,
-    recent::{Prefetch, Prefetched, TERM_BYTES_MAX, UNASKED_MAX},
-    search::{Binding, ClauseKind, Found, Page, PageRequest, Search, Slot, route},
+use super::cliques::{CliqueCounter, texts};
+use super::scanner::Scanner;
+use crate::request::pattern::route;
+use crate::request::search::{
+    Binding, ClauseKind, Page, PageRequest, PartialMatch, Prefetch, Prefetched, Search, Slot, TERM_BYTES_MAX,
+    UNASKED_MAX,
 };
+use crate::{Pattern, Texts, View};
 
 /// Entries read and look-ups made for one page: in step with its size, and some milliseconds at most.
 const WORK_PER_ROW: usize = 64;
@@ -48,25 +50,25 @@ pub(super) fn prefetched(
 
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {
     let search = &*request.search;
-    let mut stages = Stage::all(partition, search);
-    stages[0].scanner.keys = search.keys.clone();
-    let (first, later) = stages[request.stage..].split_first_mut().expect("a pattern to match");
-    let Stage { scanner, merger, .. } = first;
+    let mut matchers = PatternMatcher::all(partition, search);
+    matchers[0].scanner.keys = search.keys.clone();
+    let (first, later) = matchers[request.depth..].split_first_mut().expect("a pattern to match");
+    let PatternMatcher { scanner, merger, .. } = first;
     let has_sizes = search.view == View::Expanded && search.counted && search.has_cliques;
-    let cliques = (has_sizes && !search.folded.is_empty()).then(|| CliqueSizes::new(partition));
-    let sizes = Sizes { layout, partition: partition.index, cliques };
-    let (found, folded, hasher, whole) = Default::default();
-    let mut matcher = Matcher { layout, partition, request, sizes, found, folded, hasher, whole };
+    let cliques = (has_sizes && !search.aggregated.is_empty()).then(|| CliqueCounter::new(partition));
+    let sizes = CliqueWeights { layout, partition: partition.index, cliques };
+    let (found, aggregated, hasher, whole) = Default::default();
+    let mut matcher = Matcher { layout, partition, request, sizes, found, aggregated, hasher, whole };
 
     let (mut work, mut from) = (0, request.from);
-    let matches_max = search.matches_max_at(request.stage);
+    let matches_max = search.matches_max_at(request.depth);
     for (done, binding) in request.bindings.iter().enumerate() {
         if done > 0 && matcher.is_full(work, 1) {
             return matcher.into_page(done, from, work);
         }
         let (mut taken, mut matches) = (0, 0);
         let pattern = binding.apply(merger.pattern);
-        let order = search.order_at(layout, request.stage, pattern);
+        let order = search.order_at(layout, request.depth, pattern);
         let stopped = scanner.scan(order, pattern, from, &mut work, |triple, work| {
             // A page always makes progress. A limited look-up is never split, so its limit needs no memory.
             if matches_max.map_or_else(|| taken > 0 && matcher.is_full(*work, 1), |max| matches >= max) {
@@ -74,11 +76,11 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
             }
             taken += 1;
             let onwards =
-                |matcher: &mut Matcher, it: &Binding| matcher.advance(request.stage + 1, it, later, work);
+                |matcher: &mut Matcher, it: &Binding| matcher.advance(request.depth + 1, it, later, work);
             matches += usize::from(merger.add(&mut matcher, binding, triple, onwards));
             ControlFlow::Continue(())
         });
-        merger.flush(|it| matcher.advance(request.stage + 1, it, later, &mut work));
+        merger.flush(|it| matcher.advance(request.depth + 1, it, later, &mut work));
         if let (ControlFlow::Break(from), None) = (stopped, matches_max) {
             return matcher.into_page(done, from, work);
         }
@@ -88,38 +90,38 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
 }
 
 /// One pattern of a search or of its clauses.
-struct Stage<'a> {
+struct PatternMatcher<'a> {
     scanner: Scanner<'a>,
     /// The last look-up, if `triples` are all its matches.
-    looked_up: Option<[Option<Id>; 3]>,
+    looked_up: Option<Pattern>,
     triples: Vec<[Id; 3]>,
     merger: Merger,
 }
 
-impl<'a> Stage<'a> {
+impl<'a> PatternMatcher<'a> {
     fn all(partition: &'a Partition, search: &Search) -> Vec<Self> {
         let clauses = search.clauses.iter().flat_map(|clause| clause.branches.iter().flatten());
-        let mut unseen = search.folded.clone();
-        let stage = |&pattern: &[Slot; 3]| {
-            let folded = unseen.extract_if(.., |&mut it| pattern.contains(&Slot::Variable(it))).collect();
+        let mut unseen = search.aggregated.clone();
+        let pattern_matcher = |&pattern: &[Slot; 3]| {
+            let aggregated = unseen.extract_if(.., |&mut it| pattern.contains(&Slot::Variable(it))).collect();
             Self {
                 scanner: Scanner::new(partition, search.view, search.aliases_as),
                 looked_up: None,
                 triples: Vec::new(),
-                merger: Merger { pattern, folded, held: Binding::default(), next: Binding::default() },
+                merger: Merger { pattern, aggregated, held: Binding::default(), next: Binding::default() },
             }
         };
-        let mut stages = Vec::from_iter(search.patterns.iter().chain(clauses).rev().map(stage));
-        stages.reverse();
-        stages
+        let mut matchers = Vec::from_iter(search.patterns.iter().chain(clauses).rev().map(pattern_matcher));
+        matchers.reverse();
+        matchers
     }
 }
 
 /// Extends a binding by the matches of one pattern. It holds each back until it has seen that the next one differs.
 struct Merger {
     pattern: [Slot; 3],
-    /// The folded variables that no later pattern has.
-    folded: Vec<usize>,
+    /// The aggregated variables that no later pattern has.
+    aggregated: Vec<usize>,
     /// Its count is zero if nothing is held.
     held: Binding,
     next: Binding,
@@ -140,7 +142,7 @@ impl Merger {
         if !self.next.bind(self.pattern, triple) {
             return false;
         }
-        matcher.sizes.fold(&self.folded, &mut self.next);
+        matcher.sizes.fold(&self.aggregated, &mut self.next);
         if self.held.count > 0 && self.held.ids == self.next.ids {
             self.held.count = self.held.count.saturating_add(self.next.count);
         } else {
@@ -160,14 +162,14 @@ impl Merger {
 }
 
 /// Knows how many terms some values stand for.
-struct Sizes<'a> {
+struct CliqueWeights<'a> {
     layout: &'a Layout,
     partition: usize,
     /// `None` if each counts as one.
-    cliques: Option<CliqueSizes<'a>>,
+    cliques: Option<CliqueCounter<'a>>,
 }
 
-impl Sizes<'_> {
+impl CliqueWeights<'_> {
     /// Unbinds those of `variables` for which it is known here how many terms their values stand for.
     #[inline]
     fn fold(&mut self, variables: &[usize], binding: &mut Binding) {
@@ -188,10 +190,10 @@ struct Matcher<'a> {
     layout: &'a Layout,
     partition: &'a Partition,
     request: &'a PageRequest,
-    sizes: Sizes<'a>,
-    found: Vec<Found>,
-    /// The positions in `found` of the whole matches, each after the hash of its values, if variables are folded.
-    folded: HashTable<(u64, usize)>,
+    sizes: CliqueWeights<'a>,
+    found: Vec<PartialMatch>,
+    /// The positions in `found` of the whole matches, each after the hash of its values, if variables are aggregated.
+    aggregated: HashTable<(u64, usize)>,
     hasher: DefaultHashBuilder,
     /// Room for the match that is being finished.
     whole: Binding,
@@ -204,23 +206,30 @@ impl<'a> Matcher<'a> {
     }
 
     /// Takes `binding`, which has passed so many patterns and clauses, as far as this partition can.
-    fn advance(&mut self, passed: usize, binding: &Binding, stages: &mut [Stage], work: &mut usize) {
+    fn advance(
+        &mut self,
+        passed: usize,
+        binding: &Binding,
+        matchers: &mut [PatternMatcher],
+        work: &mut usize,
+    ) {
         let search: &Search = &self.request.search;
-        if stages.is_empty() {
+        if matchers.is_empty() {
             return self.finish(passed, binding);
         }
         let is_done = if self.is_full(*work, 4) {
             false
         } else if passed < search.patterns.len() {
-            let (stage, later) = stages.split_first_mut().expect("a stage for each pattern");
+            let (pattern_matcher, later) =
+                matchers.split_first_mut().expect("a pattern_matcher for each pattern");
             let onwards =
                 |this: &mut Self, it: &Binding, work: &mut usize| this.advance(passed + 1, it, later, work);
-            self.extend(stage, binding, search.matches_max_at(passed), work, onwards)
+            self.extend(pattern_matcher, binding, search.matches_max_at(passed), work, onwards)
         } else {
-            self.apply_clause(passed, binding, stages, work)
+            self.apply_clause(passed, binding, matchers, work)
         };
         if !is_done {
-            self.found.push(Found { stage: passed, binding: binding.clone() });
+            self.found.push(PartialMatch { depth: passed, binding: binding.clone() });
         }
     }
 
@@ -229,7 +238,7 @@ impl<'a> Matcher<'a> {
     #[inline]
     fn extend(
         &mut self,
-        Stage { scanner, looked_up, triples, merger }: &mut Stage,
+        PatternMatcher { scanner, looked_up, triples, merger }: &mut PatternMatcher,
         binding: &Binding,
         enough: Option<usize>,
         work: &mut usize,
@@ -264,15 +273,15 @@ impl<'a> Matcher<'a> {
         &mut self,
         passed: usize,
         binding: &Binding,
-        stages: &mut [Stage],
+        matchers: &mut [PatternMatcher],
         work: &mut usize,
     ) -> bool {
         let search: &Search = &self.request.search;
         let clause = &search.clauses[passed - search.patterns.len()];
         let binds = matches!(clause.kind, ClauseKind::Join | ClauseKind::Optional);
-        let (mut later, mut extensions, mut is_matched) = (stages, Vec::new(), false);
+        let (mut later, mut extensions, mut is_matched) = (matchers, Vec::new(), false);
         for branch in &clause.branches {
-            let own = later.split_off_mut(..branch.len()).expect("a stage for each pattern");
+            let own = later.split_off_mut(..branch.len()).expect("a pattern_matcher for each pattern");
             let mut note = |extended: &Binding| {
                 is_matched = true;
                 extensions.extend(binds.then(|| extended.clone()));
@@ -288,15 +297,15 @@ impl<'a> Matcher<'a> {
         true
     }
 
-    /// Hands `take` the extensions of `binding` by all of `stages`, and says whether that is all of them.
+    /// Hands `take` the extensions of `binding` by all of `matchers`, and says whether that is all of them.
     fn join_here(
         &mut self,
-        stages: &mut [Stage],
+        matchers: &mut [PatternMatcher],
         binding: &Binding,
         work: &mut usize,
         take: &mut impl FnMut(&Binding),
     ) -> bool {
-        let Some((stage, later)) = stages.split_first_mut() else {
+        let Some((pattern_matcher, later)) = matchers.split_first_mut() else {
             take(binding);
             return true;
         };
@@ -304,27 +313,27 @@ impl<'a> Matcher<'a> {
         let onwards = |this: &mut Self, it: &Binding, work: &mut usize| {
             is_whole = is_whole && !this.is_full(*work, 4) && this.join_here(later, it, work, take);
         };
-        self.extend(stage, binding, None, work, onwards) && is_whole
+        self.extend(pattern_matcher, binding, None, work, onwards) && is_whole
     }
 
-    fn finish(&mut self, stage: usize, binding: &Binding) {
-        let Self { request, found, folded, whole, .. } = self;
-        if request.search.folded.is_empty() {
-            return found.push(Found { stage, binding: binding.clone() });
+    fn finish(&mut self, depth: usize, binding: &Binding) {
+        let Self { request, found, aggregated, whole, .. } = self;
+        if request.search.aggregated.is_empty() {
+            return found.push(PartialMatch { depth, binding: binding.clone() });
         }
         // A variable is still bound if its last pattern was matched elsewhere, or is in a clause that added nothing.
         whole.ids.clone_from(&binding.ids);
         (whole.seed, whole.count) = (binding.seed, binding.count);
-        self.sizes.fold(&request.search.folded, whole);
+        self.sizes.fold(&request.search.aggregated, whole);
         let hash = self.hasher.hash_one((whole.seed, &whole.ids));
         let is_same = |&(its_hash, at): &(u64, usize)| {
             its_hash == hash && found[at].binding.seed == whole.seed && found[at].binding.ids == whole.ids
         };
-        match folded.find(hash, is_same) {
+        match aggregated.find(hash, is_same) {
             Some(&(_, at)) => found[at].binding.count = found[at].binding.count.saturating_add(whole.count),
             None => {
-                folded.insert_unique(hash, (hash, found.len()), |&(hash, _)| hash);
-                found.push(Found { stage, binding: whole.clone() });
+                aggregated.insert_unique(hash, (hash, found.len()), |&(hash, _)| hash);
+                found.push(PartialMatch { depth, binding: whole.clone() });
             }
         }
     }

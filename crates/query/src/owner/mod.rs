@@ -1,30 +1,29 @@
 //! The owner's side of every request: a pure function of one partition.
 
+mod cliques;
+mod counts;
+mod literals;
 mod matching;
+mod quads;
 mod scanner;
 mod totals;
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, guarded};
 
-use crate::{
-    Reply, Request, View, bulk::span, changes::VersionCounts, contradictions::count_by_object, diff::compare,
-    names::Texts, search::route, statistics::Estimate, totals::Aliases,
-};
+pub use self::cliques::AliasCounts;
+use self::cliques::{CliqueCounter, texts};
+use crate::request::pattern::{route, span, visible};
+use crate::{Pattern, Reply, Request};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
-pub(crate) const SCAN_ENTRIES_MAX: usize = 1 << 17;
+const SCAN_ENTRIES_MAX: usize = 1 << 17;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
 /// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
 const SIZES_LOOKED_UP_MAX: usize = 16;
-
-/// The entries whose predicate is an IRI, which are those that users see.
-pub(crate) fn visible() -> Span {
-    Span { start: Span::ALL.start, end: Entry::new(Id::new(Kind::Blank, 0, 0), Id::MIN, Id::MIN) }
-}
 
 /// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply.
 /// `other` is the same partition of the version that a [`Request::Compare`] names; `None` counts as empty.
@@ -54,11 +53,11 @@ pub fn answer(
             Reply::Sizes(ids.iter().map(|&id| aliases.clique_size(partition, id)).collect())
         }
         Request::Sizes(ids) => {
-            let mut cliques = CliqueSizes::new(partition);
+            let mut cliques = CliqueCounter::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
         Request::HubAliases => {
-            let mut cliques = CliqueSizes::new(partition);
+            let mut cliques = CliqueCounter::new(partition);
             let counts = layout.hubs.keys().map(|&hub| (hub, cliques.of(hub) - 1));
             Reply::HubAliases(counts.filter(|&(_, aliases)| aliases > 0).collect())
         }
@@ -96,20 +95,14 @@ pub fn answer(
         }
         Request::GraphSizes(sizes, start) => sizes.clone().count(partition, *start),
         Request::StoredCounts => {
-            let mut reader = partition.reader(Order::BySubject);
-            let visible = reader.count(visible());
-            let blank = Span::keys(Id::ALIAS_OF, Id::of_kinds(Kind::Blank..=Kind::Blank));
-            let all = reader.count(Span::predicate(Id::ALIAS_OF));
-            let of_blank_nodes =
-                [Order::BySubject, Order::ByObject].map(|it| partition.reader(it).count(blank));
-            Reply::StoredCounts {
-                visible,
-                aliases: Aliases { all, of_blank_nodes: of_blank_nodes.iter().sum() },
-            }
+            let (visible, aliases) = counts::stored_counts(partition);
+            Reply::StoredCounts { visible, aliases }
         }
-        Request::VersionCounts => Reply::VersionCounts(VersionCounts::of(layout, partition)),
-        Request::CountByObject(predicate) => Reply::CountByObject(count_by_object(partition, *predicate)),
-        Request::Estimate(pattern) => Reply::Estimate(Estimate::within(partition, *pattern)),
+        Request::VersionCounts => Reply::VersionCounts(counts::version_counts(layout, partition)),
+        Request::CountByObject(predicate) => {
+            Reply::CountByObject(counts::count_by_object(partition, *predicate))
+        }
+        Request::Estimate(pattern) => Reply::Estimate(counts::estimate(partition, *pattern)),
         Request::CountLiterals(range) => {
             Reply::CountLiterals(partition.term_index().count(Span::values(*range)))
         }
@@ -122,7 +115,7 @@ pub fn answer(
     })
 }
 
-fn values(layout: &Layout, partition: &Partition, patterns: &[[Option<Id>; 3]], limit: usize) -> Reply {
+fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: usize) -> Reply {
     let mut readers = [Order::BySubject, Order::ByObject].map(|order| partition.reader(order));
     let (mut values, mut entries) = (Vec::new(), Vec::new());
     let counts = patterns.iter().map(|&pattern| {
@@ -137,88 +130,21 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[[Option<Id>; 3]], 
     Reply::Values(counts.collect(), values)
 }
 
-/// The texts of `ids` that fit `bytes_max`.
-fn texts(layout: &Layout, partition: &Partition, view: View, ids: &[Id], bytes_max: usize) -> Texts {
-    let representatives = if view == View::Canonical { partition.representatives(ids) } else { ids.to_vec() };
-    let mut sizes = matches!(view, View::Expanded | View::Canonical).then(|| CliqueSizes::new(partition));
-    let clique = |(&id, representative): (&Id, Id)| {
-        let may_head = |sizes: &mut CliqueSizes| id.is_resource() && (layout.is_hub(id) || sizes.of(id) > 1);
-        let shared = representative != id || sizes.as_mut().is_some_and(may_head);
-        shared.then_some(representative)
-    };
-    let cliques: Vec<_> = ids.iter().zip(representatives).map(clique).collect();
-    let (mut texts, mut terms) = (Terms::default(), Vec::with_capacity(ids.len()));
-    partition.texts(ids, |position, text| {
-        if texts.text_bytes() + text.len() <= bytes_max {
-            texts.push(text);
-            terms.push((ids[position], cliques[position]));
-        }
-    });
-    (texts, terms)
-}
-
-/// Counts the members of cliques, as far as this partition knows them: all, if it owns a representative that
-/// is no hub.
-struct CliqueSizes<'a>(Option<Reader<'a>>);
-
-impl<'a> CliqueSizes<'a> {
-    fn new(partition: &'a Partition) -> Self {
-        let mut reader = partition.reader(Order::ByObject);
-        Self(reader.first_from(Span::predicate(Id::ALIAS_OF).start).map(|_| reader))
-    }
-
-    fn of(&mut self, representative: Id) -> u64 {
-        match &mut self.0 {
-            Some(reader) if representative.is_resource() => {
-                1 + reader.count(Span::key(Id::ALIAS_OF, representative))
-            }
-            _ => 1,
-        }
-    }
-}
-
-/// How many aliases each representative has in one partition of one version. It is worked out when it is first needed,
-/// and an owner may keep it or not.
-#[derive(Debug, Default)]
-pub struct AliasCounts {
-    counts: OnceLock<Vec<(Id, u64)>>,
-    /// Bits, by sequence number modulo their length. That of each representative is set, which spares most other terms a search.
-    filter: OnceLock<Vec<u8>>,
-}
-
-impl AliasCounts {
-    fn clique_size(&self, partition: &Partition, id: Id) -> u64 {
-        let counts = self.of(partition);
-        let place =
-            |id: Id, bytes: usize| ((id.sequence() as usize / 8) & (bytes - 1), 1 << (id.sequence() % 8));
-        let filter = self.filter.get_or_init(|| {
-            let mut filter = vec![0; (2 * counts.len()).next_power_of_two()];
-            for &(representative, _) in counts {
-                let (byte, bit) = place(representative, filter.len());
-                filter[byte] |= bit;
-            }
-            filter
+/// The answer to [`Request::Compare`].
+fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply {
+    let (ours, theirs) = (&here.segments[..], there.map_or(&[][..], |there| &there.segments));
+    let shared = ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count();
+    // Both sides count: a merge forgets a triple that came and went within the segments that it replaces.
+    let [mut unshared, mut ours, mut theirs] =
+        [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
+            Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))
+                .with_upper_facts()
         });
-        let (byte, bit) = place(id, filter.len());
-        if filter[byte] & bit == 0 {
-            return 1;
-        }
-        counts.binary_search_by_key(&id, |it| it.0).map_or(1, |at| 1 + counts[at].1)
+    let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
+    while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
+        examined += entries.len();
+        let gone = entries.iter().filter(|&&entry| !theirs.get(entry).is_some_and(Entry::is_live));
+        page.extend(gone.filter_map(|&entry| ours.get(entry).filter(|entry| entry.is_live())));
     }
-
-    /// In order.
-    fn of(&self, partition: &Partition) -> &[(Id, u64)] {
-        self.counts.get_or_init(|| {
-            let mut counts = Vec::<(Id, u64)>::new();
-            partition.reader(Order::ByObject).for_each(Span::predicate(Id::ALIAS_OF), |entry| {
-                match counts.last_mut() {
-                    _ if !entry.is_live() => {}
-                    Some((representative, count)) if *representative == entry.key() => *count += 1,
-                    _ => counts.push((entry.key(), 1)),
-                }
-            });
-            counts.shrink_to_fit();
-            counts
-        })
-    }
+    Reply::Scan(page, span)
 }

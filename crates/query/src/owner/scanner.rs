@@ -3,9 +3,10 @@
 use std::ops::{ControlFlow, Range};
 
 use tessera_rdf::Kind;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
-use crate::{View, search::ALL_KEYS};
+use crate::request::search::ALL_KEYS;
+use crate::{Pattern, View};
 
 /// Keeps its place between look-ups, so rising ones are cheap.
 pub(super) struct Scanner<'a> {
@@ -30,7 +31,7 @@ impl<'a> Scanner<'a> {
     pub fn gather(
         &mut self,
         order: Order,
-        pattern: [Option<Id>; 3],
+        pattern: Pattern,
         matches_max: usize,
         work: &mut usize,
         triples: &mut Vec<[Id; 3]>,
@@ -51,7 +52,7 @@ impl<'a> Scanner<'a> {
     pub fn scan(
         &mut self,
         order: Order,
-        [subject, predicate, object]: [Option<Id>; 3],
+        [subject, predicate, object]: Pattern,
         from: Entry,
         work: &mut usize,
         mut take: impl FnMut([Id; 3], &mut usize) -> ControlFlow<()>,
@@ -88,10 +89,8 @@ impl<'a> Scanner<'a> {
             while reader.read(&mut span, &mut self.entries) {
                 for entry in &self.entries {
                     *work += 1;
-                    let asserted = entry.flags().has(Flags::ASSERTED);
-                    let seen = if self.view == View::Asserted { asserted } else { entry.is_live() };
                     let [subject, _, object] = entry.triple(order);
-                    if seen && take([subject, shown, object], work).is_break() {
+                    if self.view.shows(*entry) && take([subject, shown, object], work).is_break() {
                         return ControlFlow::Break(entry.bare());
                     }
                 }

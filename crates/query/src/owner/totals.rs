@@ -1,18 +1,19 @@
-//! One partition's share of the sums that make up a [count](crate::totals).
+//! One partition's share of the sums that make up a [count](crate::closure::totals).
 
 use std::cmp::Reverse;
 
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Layout, Partition, Reader, Span};
 
-use super::{AliasCounts, visible};
-use crate::totals::{Sum, Total, TotalsPage, TotalsRequest, Wanted};
+use crate::AliasCounts;
+use crate::request::pattern::visible;
+use crate::request::totals::{Summand, Total, TotalsFilter, TotalsPage, TotalsRequest};
 
 /// Entries read for one page: a few tenths of a second at most.
 const WORK_MAX: usize = 1 << 22;
 /// What a look-up costs, in entries.
 const LOOK_UP_WORK: usize = 8;
-/// The totals of a page that is reduced need not fit a wave.
+/// The totals of a page that is reduced need not fit the size that was asked for.
 const REDUCED_TOTALS_MAX: usize = 1 << 18;
 
 pub(super) fn page(
@@ -22,9 +23,9 @@ pub(super) fn page(
     request: &TotalsRequest,
 ) -> TotalsPage {
     let mut reader = partition.reader(request.order);
-    let awaits_sizes = request.sum == Sum::AliasesTimesValue;
+    let awaits_sizes = request.sum == Summand::AliasesTimesValue;
     let totals_max = if request.is_reduced() { REDUCED_TOTALS_MAX } else { request.totals_max };
-    let mut tally = Tally { counts: HashMap::new(), totals_max, work: 0 };
+    let mut sums = PageTotals { counts: HashMap::new(), totals_max, work: 0 };
 
     let mut cliques = Vec::new();
     if request.reads_cliques() {
@@ -39,14 +40,14 @@ pub(super) fn page(
     predicates.extend(shows_aliases.then_some(Id::ALIAS_OF));
 
     let next = predicates.into_iter().filter(|&it| it >= request.from.predicate()).find_map(|predicate| {
-        let keys = if request.sum == Sum::EntriesByKey { request.keys.clone() } else { Id::MIN..Id::MAX };
+        let keys = if request.sum == Summand::EntriesByKey { request.keys.clone() } else { Id::MIN..Id::MAX };
         let mut span = Span::keys(predicate, keys);
         span.start = span.start.max(request.from);
-        while !span.is_empty() && !tally.is_full() {
+        while !span.is_empty() && !sums.is_full() {
             match request.sum {
-                Sum::Entries => tally.count_all(&mut reader, &mut span),
-                Sum::EntriesByKey => tally.count_by_key(&mut reader, &mut span),
-                sum => tally.add_aliases(&mut reader, &mut span, &cliques, sum),
+                Summand::Entries => sums.count_all(&mut reader, &mut span),
+                Summand::EntriesByKey => sums.count_by_key(&mut reader, &mut span),
+                sum => sums.add_aliases(&mut reader, &mut span, &cliques, sum),
             }
         }
         (!span.is_empty()).then_some(span.start)
@@ -55,28 +56,28 @@ pub(super) fn page(
         let predicate = request.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
         Total { predicate, end, count }
     };
-    let (mut totals, mut left_out) = (Vec::from_iter(tally.counts.into_iter().map(total)), 0);
+    let (mut totals, mut left_out) = (Vec::from_iter(sums.counts.into_iter().map(total)), 0);
     match &request.wanted {
-        &Wanted::Largest(sent) if totals.len() > sent => {
+        &TotalsFilter::Largest(sent) if totals.len() > sent => {
             left_out = totals.select_nth_unstable_by_key(sent, |total| Reverse(total.count)).1.count;
             totals.truncate(sent);
         }
-        Wanted::Only(ends) => {
+        TotalsFilter::Only(ends) => {
             totals.retain(|total| total.end.is_some_and(|end| ends.binary_search(&end).is_ok()))
         }
-        Wanted::All | Wanted::Largest(_) => {}
+        TotalsFilter::All | TotalsFilter::Largest(_) => {}
     }
-    TotalsPage { totals, awaits_sizes, left_out, next, work: tally.work }
+    TotalsPage { totals, awaits_sizes, left_out, next, work: sums.work }
 }
 
 /// Each way of counting takes something off the start of a span, which is of one predicate.
-struct Tally {
+struct PageTotals {
     counts: HashMap<(Id, Option<Id>), u64>,
     totals_max: usize,
     work: usize,
 }
 
-impl Tally {
+impl PageTotals {
     fn is_full(&self) -> bool {
         self.work >= WORK_MAX || self.counts.len() >= self.totals_max
     }
@@ -113,7 +114,7 @@ impl Tally {
     }
 
     /// Skips back and forth between the keys and the `cliques`, so that what is in only one of them costs little.
-    fn add_aliases(&mut self, reader: &mut Reader, span: &mut Span, mut cliques: &[(Id, u64)], sum: Sum) {
+    fn add_aliases(&mut self, reader: &mut Reader, span: &mut Span, mut cliques: &[(Id, u64)], sum: Summand) {
         let (predicate, mut entries, mut without_end) = (span.start.predicate(), Vec::new(), 0);
         while !span.is_empty() && !self.is_full() {
             self.work += LOOK_UP_WORK;
@@ -130,8 +131,8 @@ impl Tally {
             self.work += entries.len();
             for value in entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value()) {
                 match sum {
-                    Sum::AliasesByValue => self.add(predicate, Some(value), aliases),
-                    Sum::AliasesTimesValue if value.is_resource() => {
+                    Summand::AliasesByValue => self.add(predicate, Some(value), aliases),
+                    Summand::AliasesTimesValue if value.is_resource() => {
                         self.add(predicate, Some(value), aliases)
                     }
                     _ => without_end += aliases,

@@ -3,23 +3,20 @@
 use std::collections::HashSet;
 
 use oxrdf::Variable;
-use spargebra::{
-    algebra::{
-        AggregateExpression, Expression, Function, GraphPattern, OrderExpression,
-        PropertyPathExpression as Path,
-    },
-    term::{NamedNodePattern, TermPattern, TriplePattern},
+use spargebra::algebra::{
+    AggregateExpression, Expression, Function, GraphPattern, OrderExpression, PropertyPathExpression as Path,
 };
+use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 /// Any part of a query. What is inside a `SERVICE` is for another endpoint, and is no part of this one.
 #[derive(Clone, Copy)]
-pub(super) enum Part<'a> {
+pub(super) enum Subtree<'a> {
     Pattern(&'a GraphPattern),
     Expression(&'a Expression),
     Path(&'a Path),
 }
 
-impl<'a> Part<'a> {
+impl<'a> Subtree<'a> {
     /// This part and all within it, each with its depth.
     pub fn descendants(self) -> impl Iterator<Item = (Self, usize)> {
         let mut stack = vec![(self, 0)];
@@ -105,11 +102,11 @@ impl<'a> Part<'a> {
     }
 }
 
-fn pattern_children(pattern: &GraphPattern) -> Vec<Part<'_>> {
+fn pattern_children(pattern: &GraphPattern) -> Vec<Subtree<'_>> {
     use GraphPattern::*;
     let (patterns, expressions): (Vec<&GraphPattern>, Vec<&Expression>) = match pattern {
         Bgp { .. } | Values { .. } | Service { .. } => return Vec::new(),
-        Path { path, .. } => return vec![Part::Path(path)],
+        Path { path, .. } => return vec![Subtree::Path(path)],
         Join { left, right } | Union { left, right } | Minus { left, right } => {
             (vec![left, right], Vec::new())
         }
@@ -134,7 +131,11 @@ fn pattern_children(pattern: &GraphPattern) -> Vec<Part<'_>> {
         | Reduced { inner }
         | Slice { inner, .. } => (vec![inner], Vec::new()),
     };
-    patterns.into_iter().map(Part::Pattern).chain(expressions.into_iter().map(Part::Expression)).collect()
+    patterns
+        .into_iter()
+        .map(Subtree::Pattern)
+        .chain(expressions.into_iter().map(Subtree::Expression))
+        .collect()
 }
 
 /// Lists the operands of `$expression` through whichever kind of reference it is.
@@ -223,7 +224,7 @@ fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Varia
 /// mean something else if it started from rows that bind one of them. `None` if it cannot start from rows at all.
 pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
     use GraphPattern::*;
-    let mentioned = |expression| Part::Expression(expression).mentioned();
+    let mentioned = |expression| Subtree::Expression(expression).mentioned();
     let (used, inner) = match pattern {
         Bgp { .. } | Path { .. } | Join { .. } | Graph { .. } | Union { .. } | Service { .. } => {
             return Some(HashSet::new());
@@ -252,7 +253,8 @@ pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {
     {
         core = inner;
     }
-    let stands_alone = matches!(core, Slice { .. } | Values { .. }) || Part::Pattern(pattern).is_volatile();
+    let stands_alone =
+        matches!(core, Slice { .. } | Values { .. }) || Subtree::Pattern(pattern).is_volatile();
     if stands_alone { HashSet::new() } else { certain(pattern) }
 }
 

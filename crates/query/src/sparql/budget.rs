@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use crate::{Error, error::Result};
+use crate::Error;
+use crate::error::Result;
 
 /// What one query may use.
 #[derive(Clone, Copy)]
@@ -39,20 +40,20 @@ impl<'a> Budget<'a> {
     }
 
     /// Takes `bytes` until the result is dropped.
-    pub fn hold(&self, bytes: usize) -> Result<Held<'_>> {
-        let mut held = Held { budget: self, bytes: 0 };
+    pub fn hold(&self, bytes: usize) -> Result<Reservation<'_>> {
+        let mut held = Reservation { budget: self, bytes: 0 };
         held.grow(bytes)?;
         Ok(held)
     }
 }
 
 /// Some of the memory budget.
-pub(super) struct Held<'a> {
+pub(super) struct Reservation<'a> {
     budget: &'a Budget<'a>,
     bytes: usize,
 }
 
-impl Held<'_> {
+impl Reservation<'_> {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -76,7 +77,7 @@ impl Held<'_> {
     }
 }
 
-impl Drop for Held<'_> {
+impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.release();
     }

@@ -5,7 +5,9 @@ use spargebra::algebra::QueryDataset;
 use tessera_rdf::{DEFAULT_GRAPH_NAMES, means_unnamed_graph};
 use tessera_store::Id;
 
-use crate::{Closure, Error, View, error::Result, graphs::Graphs};
+use crate::error::Result;
+use crate::request::quads::GraphFilter;
+use crate::{Closure, Error, View};
 
 /// The graphs that a request's parameters name. If they name any, they override those of its text.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -35,17 +37,17 @@ impl Dataset {
 
 /// A dataset in one version.
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub(super) struct Sources {
+pub(super) struct DatasetIds {
     /// The graphs that are merged into the default graph. `None` if that is the closure.
-    pub default: Option<Graphs>,
+    pub default: Option<GraphFilter>,
     /// Those that `GRAPH` sees, if they hold anything.
-    pub named: Graphs,
+    pub named: GraphFilter,
 }
 
-impl Sources {
+impl DatasetIds {
     pub fn look_up(dataset: Option<&QueryDataset>, closure: &Closure) -> Result<Self> {
         let Some(QueryDataset { default, named }) = dataset else {
-            return Ok(Self { default: None, named: Graphs::Named });
+            return Ok(Self { default: None, named: GraphFilter::Named });
         };
         let ids = |graphs: &[NamedNode]| {
             let texts = Vec::from_iter(graphs.iter().map(tessera_rdf::to_text));
@@ -54,16 +56,8 @@ impl Sources {
         };
         let unnamed = default.iter().any(|it| means_unnamed_graph(it.as_str())).then_some(Id::UNNAMED_GRAPH);
         Ok(Self {
-            default: Some(Graphs::among(ids(default)?.chain(unnamed))),
-            named: named.as_deref().map(ids).transpose()?.map_or(Graphs::Named, Graphs::among),
+            default: Some(GraphFilter::among(ids(default)?.chain(unnamed))),
+            named: named.as_deref().map(ids).transpose()?.map_or(GraphFilter::Named, GraphFilter::among),
         })
-    }
-}
-
-impl Closure {
-    /// Whether the graph `iri` holds anything.
-    pub fn has_named_graph(&self, iri: &str) -> Result<bool> {
-        let id = self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0];
-        id.map_or(Ok(false), |id| self.has_graph(id))
     }
 }

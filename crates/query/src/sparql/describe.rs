@@ -2,20 +2,18 @@
 
 use std::fmt::Write;
 
-use super::{
-    plan::{Aggregate, Candidates, Match, Place, Plan, Program, Source, Step},
-    row::Var,
-};
-use crate::search::ClauseKind;
+use super::plan::{Aggregate, CompiledQuery, Match, Place, Plan, Seek, Source, Step};
+use super::row::Var;
+use crate::request::search::ClauseKind;
 
 #[derive(Default)]
-struct Line {
+struct PlanLine {
     expected: Option<f64>,
     found: Option<u64>,
     text: String,
 }
 
-impl Program {
+impl CompiledQuery {
     /// If it `has_run`, with what was found.
     pub fn describe(&self, has_run: bool) -> String {
         let mut lines = Vec::new();
@@ -26,7 +24,7 @@ impl Program {
             writeln!(table, "{expected:>12}{found}  {text}").expect("writing to memory");
         };
         row("expected", "found", "step");
-        for Line { expected, found, text } in lines {
+        for PlanLine { expected, found, text } in lines {
             let expected =
                 expected.map(|it| if it < 1e12 { format!("{it:.0}") } else { format!("{it:.0e}") });
             row(&expected.unwrap_or_default(), &found.map_or(String::new(), |it| it.to_string()), &text);
@@ -34,14 +32,16 @@ impl Program {
         table
     }
 
-    fn add_lines(&self, plan: &[Step], depth: usize, lines: &mut Vec<Line>) {
-        let line =
-            |depth: usize, text: &str| Line { text: format!("{:depth$}{text}", ""), ..Line::default() };
+    fn add_lines(&self, plan: &[Step], depth: usize, lines: &mut Vec<PlanLine>) {
+        let line = |depth: usize, text: &str| PlanLine {
+            text: format!("{:depth$}{text}", ""),
+            ..PlanLine::default()
+        };
         let mut last = None;
         for step in plan {
             if let Step::Measure { expected, found } = step {
                 if let Some(last) = last {
-                    lines[last] = Line {
+                    lines[last] = PlanLine {
                         expected: Some(*expected),
                         found: Some(found.get()),
                         ..std::mem::take(&mut lines[last])
@@ -49,7 +49,7 @@ impl Program {
                 }
                 continue;
             }
-            if let Step::Source(Source::Leading { values, .. }) = step {
+            if let Step::Source(Source::TopK { values, .. }) = step {
                 self.add_lines(values, depth, lines);
             } else if let Some(input) = if let Step::Source(source) = step { source.input() } else { None } {
                 self.add_lines(input, depth, lines);
@@ -59,7 +59,10 @@ impl Program {
             last = Some(lines.len() - 1);
             if let Step::Match(Match { patterns, then, .. }) = step {
                 for (places, expected) in patterns {
-                    lines.push(Line { expected: Some(*expected), ..line(depth + 2, &self.triple(places)) });
+                    lines.push(PlanLine {
+                        expected: Some(*expected),
+                        ..line(depth + 2, &self.triple(places))
+                    });
                 }
                 for (kind, branches) in then.iter().filter_map(Step::as_clause) {
                     let branch = |it: &&Match| {
@@ -105,9 +108,9 @@ impl Program {
         let (list, place) = (|variables: &[Var]| self.list(variables), |place: &Place| self.place(place));
         let line = match step {
             Step::Scan(_) => unreachable!("a plan is shown before it is cut into stages"),
-            Step::Match(Match { folded, .. }) => {
-                let folding = if folded.is_empty() { "" } else { ", counting " };
-                format!("match at the owners{folding}{}", list(folded))
+            Step::Match(Match { aggregated, .. }) => {
+                let folding = if aggregated.is_empty() { "" } else { ", counting " };
+                format!("match at the owners{folding}{}", list(aggregated))
             }
             Step::Measure { .. } => unreachable!("it is shown beside the step before it"),
             Step::MatchQuad(triple, graph) => {
@@ -122,10 +125,10 @@ impl Program {
             Step::Path(path) => {
                 format!("walk {} {} {}", place(&path.ends[0]), path.text, place(&path.ends[1]))
             }
-            Step::Candidates(to, Candidates::Within(_)) => {
+            Step::Seek(to, Seek::Within(_)) => {
                 format!("seek {} in the index of values", list(&[*to]))
             }
-            Step::Candidates(to, Candidates::Between([low, high])) => {
+            Step::Seek(to, Seek::Between([low, high])) => {
                 format!(
                     "seek {} in the index of values, from {} to {}",
                     list(&[*to]),
@@ -133,7 +136,7 @@ impl Program {
                     list(&[*high])
                 )
             }
-            Step::Candidates(to, Candidates::EqualTo(from)) => {
+            Step::Seek(to, Seek::EqualTo(from)) => {
                 format!("seek {} among the terms equal to {}", list(&[*to]), list(&[*from]))
             }
             Step::Join(join) => {
@@ -173,7 +176,7 @@ impl Program {
                     needed.map_or(String::new(), |top| format!(", keeping {top}"))
                 )
             }
-            Step::Source(Source::Leading { input, needed, .. }) => {
+            Step::Source(Source::TopK { input, needed, .. }) => {
                 return (format!("for those in order, until there are {needed} solutions"), vec![input]);
             }
             Step::Source(Source::Slice { offset, limit, .. }) => {

@@ -12,29 +12,24 @@ mod compile;
 mod dataset;
 mod describe;
 mod evaluate;
-mod hint;
-mod output;
 mod parse;
 mod plan;
+mod results;
 mod row;
 mod service;
-mod tokens;
-mod unicode;
+mod shuffle;
 mod update;
-mod xml;
-mod xml_results;
 
 use std::io::Write;
 
+use crate::error::Result;
+use crate::{Closure, Error, View};
 pub use budget::Limits;
 pub use dataset::Dataset;
-pub use evaluate::{Cluster, Extent, Stage, Task, Thresholds, run_task};
-pub use output::{Format, Shape};
+pub use evaluate::run_task;
 pub use parse::QUERY_BYTES_MAX;
-pub use service::ServiceCall;
+pub use results::{Format, ResultKind};
 pub use update::{Outline, Update};
-
-use crate::{Closure, Error, View, error::Result};
 
 /// A query, and what it is to be asked of.
 #[derive(Clone, Copy, Debug)]
@@ -56,17 +51,17 @@ impl Query<'_> {
         self,
         closure: &Closure,
         limits: Limits,
-        choose: impl FnOnce(Shape) -> std::result::Result<Format, E>,
+        choose: impl FnOnce(ResultKind) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
         let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
         let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
-        let format = choose(Shape::of(&query))?;
+        let format = choose(ResultKind::of(&query))?;
         let mut program =
             compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget, false)?;
-        if let plan::Output::Select(columns) = &mut program.output {
+        if let plan::QueryForm::Select(columns) = &mut program.output {
             for (column, _) in columns.iter_mut() {
-                *column = oxrdf::Variable::new_unchecked(unicode::decode_name(column.as_str()));
+                *column = oxrdf::Variable::new_unchecked(parse::decode_name(column.as_str()));
             }
             if let Some(names) = appearances {
                 columns
@@ -74,7 +69,7 @@ impl Query<'_> {
             }
         }
         let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
-        Ok(output::write(&evaluator, &program, format, out)?)
+        Ok(results::write(&evaluator, &program, format, out)?)
     }
 
     /// How the query is evaluated, for a person to read.
@@ -88,7 +83,7 @@ impl Query<'_> {
         }
         let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
         match program.output {
-            plan::Output::Ask => drop(evaluator.extensible(&program.plan, &[evaluator.unit()])?),
+            plan::QueryForm::Ask => drop(evaluator.extensible(&program.plan, &[evaluator.unit()])?),
             _ => evaluator.for_each(&program.plan, |_| Ok(()))?,
         }
         Ok(program.describe(true))

@@ -9,26 +9,25 @@ use serde::{Deserialize, Serialize};
 use tessera_expression::{Formula, ValueRange};
 use tessera_store::Id;
 
-use super::{
-    dataset::Sources,
-    evaluate::Shuffled,
-    row::{Row, Term, Value, Var},
-};
-use crate::{View, search::ClauseKind};
+use super::dataset::DatasetIds;
+use super::row::{Row, Term, Value, Var};
+use super::shuffle::TaskShare;
+use crate::View;
+use crate::request::search::ClauseKind;
 
 pub(super) type Plan = Vec<Step>;
 
-pub(super) struct Program {
+pub(super) struct CompiledQuery {
     pub view: View,
-    pub sources: Sources,
+    pub dataset: DatasetIds,
     pub plan: Plan,
-    pub output: Output,
+    pub output: QueryForm,
     /// What each variable is called.
     pub names: Vec<String>,
 }
 
 /// What becomes of the rows.
-pub(super) enum Output {
+pub(super) enum QueryForm {
     Select(Vec<(oxrdf::Variable, Var)>),
     Ask,
     /// The template, and those of its variables that stand for a new blank node in each solution.
@@ -38,7 +37,7 @@ pub(super) enum Output {
     },
 }
 
-impl Output {
+impl QueryForm {
     /// The variables whose terms are written.
     pub fn variables(&self) -> Vec<Var> {
         match self {
@@ -78,10 +77,10 @@ pub(super) enum Step {
     Scan(Box<Step>),
     /// A triple pattern in any named graph, which the variable holds, or else in the active graphs.
     MatchQuad([Place; 3], Option<Var>),
-    Graph(Box<Graph>),
+    Graph(Box<GraphStep>),
     Path(Box<Path>),
     /// Binds the variable, where it is not bound, to each term of the closure that may pass the filter which follows.
-    Candidates(Var, Candidates),
+    Seek(Var, Seek),
     Join(Join),
     /// Joins with the solutions of another endpoint. The variables that it shares with the rows are decoded.
     Service(Box<Service>),
@@ -186,7 +185,7 @@ pub(super) enum Source {
         needed: Option<usize>,
     },
     /// Enough rows of `input` to have the first `needed` by `key`. It is seeded with the sorted `values`, more of them each time.
-    Leading {
+    TopK {
         values: Plan,
         key: Var,
         input: Plan,
@@ -211,7 +210,7 @@ impl Source {
         match self {
             Self::Distinct { input, .. }
             | Self::Sort { input, .. }
-            | Self::Leading { input, .. }
+            | Self::TopK { input, .. }
             | Self::Slice { input, .. }
             | Self::Group { input, .. } => Some(input),
             Self::Seeds(_) | Self::Values { .. } | Self::Shuffled(_) => None,
@@ -229,7 +228,7 @@ pub(super) struct Match {
     /// Steps that follow, which owners do for the matches that need no other partition. Each is a [clause](Step::as_clause).
     pub then: Plan,
     /// Variables that the next step forgets, which owners may count instead of sending.
-    pub folded: Vec<Var>,
+    pub aggregated: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
     /// Whether the closure may have any.
@@ -239,7 +238,7 @@ pub(super) struct Match {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Candidates {
+pub(super) enum Seek {
     Within(ValueRange),
     /// To the value of this decoded variable.
     EqualTo(Var),
@@ -262,7 +261,7 @@ impl Match {
 
 /// The inside of `GRAPH`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Graph {
+pub(super) struct GraphStep {
     /// If there is one, the plan is run for each graph that it may be. Otherwise the plan finds the graphs itself.
     pub name: Option<Place>,
     /// Whether the plan makes nothing of a graph that holds nothing.
@@ -327,11 +326,11 @@ pub(super) struct Automaton {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Edge {
     pub backwards: bool,
-    pub predicate: Predicate,
+    pub predicate: EdgeLabel,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Predicate {
+pub(super) enum EdgeLabel {
     /// `None` if the closure does not have it.
     Only(Option<Id>),
     Except(Vec<Id>),
@@ -374,4 +373,26 @@ impl Computation {
             .filter_map(|input| if let Input::Exists(plan) = input { Some(plan) } else { None })
             .collect()
     }
+}
+
+/// The output of an earlier stage, as the source of a plan. The number is a position in [`TaskShare::inputs`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Shuffled {
+    Rows(usize),
+    /// A row for each group of some partial aggregates.
+    Groups {
+        input: usize,
+        keys: Vec<Var>,
+        aggregates: Vec<Aggregate>,
+    },
+    /// The rows of some sorted runs, in order.
+    Sorted {
+        input: usize,
+        keys: Vec<(Var, bool)>,
+    },
+    /// The rows of a stage that is started when they are wanted, and only on the node that was asked.
+    Gathered {
+        plan: Plan,
+        shares: Vec<TaskShare>,
+    },
 }

@@ -1,13 +1,12 @@
-//! Solutions, with cliques folded up.
+//! Solutions, with each clique as one value.
 //!
 //! Equal terms have the same triples, so patterns can be matched on keys alone. A [`Row`] stands for every
 //! solution that takes one term for each of its keys, independently, and for each of those `count` times.
 //! `?a owl:sameAs ?b` over a clique of 50,000 is one row.
 
-use std::{
-    hash::{Hash, Hasher},
-    rc::Rc,
-};
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+use std::rc::Rc;
 
 use oxrdf::TermRef;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,6 +15,7 @@ use tessera_store::Id;
 
 /// A variable's position in every row of its query.
 pub(super) type Var = usize;
+pub(super) type Vars = BTreeSet<Var>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Value {

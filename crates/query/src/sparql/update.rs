@@ -3,27 +3,27 @@
 //! Nothing here changes a version, so an operation cannot see what an earlier one in its request did. That is why
 //! only the first may read.
 
-use std::{collections::HashSet, mem::take};
+use std::collections::HashSet;
+use std::mem::take;
 
 use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
-use spargebra::{
-    GraphUpdateOperation as Operation,
-    algebra::{GraphPattern, GraphTarget, QueryDataset},
-    term::{GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern},
+use spargebra::GraphUpdateOperation as Operation;
+use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
+use spargebra::term::{
+    GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern,
 };
 use tessera_api::BatchKind;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
 
-use super::{
-    Dataset, Limits,
-    budget::Budget,
-    compile::compile,
-    evaluate::Evaluator,
-    parse::{Statement, parse_update},
-    plan::Output,
-};
-use crate::{Closure, Error, View, error::Result};
+use super::budget::{Budget, Limits};
+use super::compile::compile;
+use super::dataset::Dataset;
+use super::evaluate::Evaluator;
+use super::parse::{UpdateStatement, parse_update};
+use super::plan::QueryForm;
+use crate::error::Result;
+use crate::{Closure, Error, View};
 
 const CHUNK_BYTES: usize = 4 << 20;
 
@@ -88,7 +88,7 @@ impl Update<'_> {
         take: &mut dyn FnMut(Chunk) -> Result<()>,
     ) -> Result<()> {
         let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
-        let mut batch = Batch {
+        let mut batch = BatchBuilder {
             closure,
             budget,
             scope,
@@ -111,7 +111,7 @@ impl Update<'_> {
         batch.flush()
     }
 
-    fn parse(self) -> Result<Vec<Statement>> {
+    fn parse(self) -> Result<Vec<UpdateStatement>> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
         let (mut statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
         statements.iter_mut().filter(|statement| statement.copies).for_each(resolve_unnamed_graph);
@@ -140,7 +140,7 @@ impl Update<'_> {
 
 /// Has an `ADD`, `COPY` or `MOVE` read the unnamed graph under any of its names, and do nothing if it also writes there.
 /// The parser knows that graph only as `DEFAULT`, and would have it cleared with nothing copied.
-fn resolve_unnamed_graph(statement: &mut Statement) {
+fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
     let mut is_onto_itself = false;
     for operation in &mut statement.operations {
         let Operation::DeleteInsert { insert, pattern, .. } = operation else { continue };
@@ -160,7 +160,7 @@ fn resolve_unnamed_graph(statement: &mut Statement) {
     }
 }
 
-fn reads(statement: &Statement) -> bool {
+fn reads(statement: &UpdateStatement) -> bool {
     statement.operations.iter().any(|operation| match operation {
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
             matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs)
@@ -170,7 +170,7 @@ fn reads(statement: &Statement) -> bool {
 }
 
 /// A batch in the making.
-struct Batch<'a> {
+struct BatchBuilder<'a> {
     closure: &'a Closure,
     budget: &'a Budget<'a>,
     scope: &'a Scope,
@@ -184,7 +184,7 @@ struct Batch<'a> {
 /// The text of the term that a variable of the `WHERE` is bound to.
 type Solution<'a> = &'a dyn Fn(&oxrdf::Variable) -> Option<Vec<u8>>;
 
-impl Batch<'_> {
+impl BatchBuilder<'_> {
     fn apply(
         &mut self,
         operation: Operation,
@@ -236,7 +236,7 @@ impl Batch<'_> {
         dataset: Option<&QueryDataset>,
     ) -> Result<()> {
         let program = compile(query, self.closure, view, dataset, self.budget, false)?;
-        let Output::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
+        let QueryForm::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
         let columns = HashMap::<_, _>::from_iter(columns.iter().map(|(name, variable)| (name, *variable)));
         let makes_nodes = insert
             .iter()

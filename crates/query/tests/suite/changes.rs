@@ -1,7 +1,7 @@
 //! What changed between two versions, whether the later one extends the earlier or was built anew.
 
 use tessera_api::{Changes, Clique};
-use tessera_query::Comparison;
+use tessera_query::VersionPair;
 
 use crate::fixture::{Metered, chunk};
 
@@ -17,7 +17,7 @@ fn changes(base: &str, night: &str) -> impl Iterator<Item = Changes> {
         let earlier = Metered::build(std::slice::from_ref(&base), 3, hub_entries_min).reader();
         [(vec![base.clone(), night.clone()], 3), (vec![whole.clone()], 5)].map(|(nights, partitions)| {
             let later = Metered::build(&nights, partitions, hub_entries_min).reader();
-            Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap()
+            VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap()
         })
     })
 }
@@ -65,7 +65,7 @@ fn cliques_that_split_are_named_with_their_largest_part() {
     let links = ":a7 owl:sameAs :b7 . :x owl:sameAs :y . :c1 :p 1 .";
     let [earlier, later] = [format!("{parts}{links}"), format!("{parts} :c1 owl:sameAs :x .")]
         .map(|input| Metered::build(&[chunk(&input)], 3, usize::MAX).reader());
-    let found = Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
     assert_eq!(sizes(&found.split_cliques)[0], (340, 300));
     assert!(found.split_cliques.iter().all(|clique| clique.members_before != 12));
     // The 40 links to `a0`, two lines for `x` and `y`, and the fact.

@@ -119,7 +119,7 @@ fn a_warm_reader_names_a_hub_like_any_other_term() {
     let shards = Metered::build(&[chunk(&text)], 8, 256);
     let reader = shards.reader();
     assert!(!reader.layout().hubs.is_empty());
-    reader.warm().unwrap();
+    reader.hub_sizes().unwrap();
     assert_eq!(
         ask(&reader, View::Expanded, LIMITS, "SELECT ?g { :n7 :in ?g }").unwrap(),
         ["<http://e/popular>"]

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use tessera_query::{Closure, Comparison, Error, Form, LocalShards, Reply, Request, Shards, answer};
+use tessera_query::{Closure, Error, Form, LocalShards, Reply, Request, Shards, VersionPair, answer};
 use tessera_store::Segment;
 
 use crate::fixture::{Metered, chunk};
@@ -69,7 +69,7 @@ fn sorted_lines(write: impl FnOnce(&mut Vec<u8>) -> Result<u64, Error>) -> Vec<S
     lines
 }
 
-fn check(comparison: Comparison, case: &str) {
+fn check(comparison: VersionPair, case: &str) {
     for form in [Form::Expanded, Form::Canonical] {
         let [before, after] = [comparison.from, comparison.to]
             .map(|(_, closure)| BTreeSet::from_iter(sorted_lines(|out| closure.export(form, 1, out))));
@@ -110,10 +110,10 @@ fn a_patch_is_the_difference_of_the_exports() {
         let version = |number: usize| (number as u64, &versions[number]);
         for (from, to) in [(0, 1), (1, 2), (2, 0)] {
             let case = format!("seed {seed}, {from} to {to}");
-            check(Comparison { from: version(from), to: version(to), same_ids: true }, &case);
+            check(VersionPair { from: version(from), to: version(to), same_ids: true }, &case);
         }
         let rebuilt = Metered::build(&[chunk(&nights[2]), chunk(&nights[0])], 2, hub_entries_min).reader();
-        check(Comparison { from: version(1), to: (9, &rebuilt), same_ids: false }, &format!("seed {seed}"));
+        check(VersionPair { from: version(1), to: (9, &rebuilt), same_ids: false }, &format!("seed {seed}"));
     }
 }
 
@@ -131,7 +131,7 @@ fn the_cost_follows_the_change() {
     for (night, expanded, canonical, work_max) in cases {
         let work = Arc::default();
         let versions = versions(&[format!("{facts}{clique}"), night.to_owned()], usize::MAX, false, &work);
-        let comparison = Comparison { from: (0, &versions[0]), to: (1, &versions[1]), same_ids: true };
+        let comparison = VersionPair { from: (0, &versions[0]), to: (1, &versions[1]), same_ids: true };
         for (form, rows) in [(Form::Expanded, expanded), (Form::Canonical, canonical)] {
             assert_eq!(comparison.patch(form, 1, &mut Vec::new()).unwrap(), rows, "{night}");
             let work = work.swap(0, Relaxed);
@@ -146,6 +146,6 @@ fn what_a_large_rebuild_removed_is_estimated() {
         let facts: String = numbers.map(|n| format!(":s{} :p :o{} . ", n / 500, n % 500)).collect();
         Metered::build(&[chunk(&facts)], 2, usize::MAX).reader()
     });
-    let found = Comparison { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
     assert!(found.removed_is_estimate && (95_000..105_000).contains(&found.removed), "{found:?}");
 }

@@ -8,7 +8,7 @@ use std::sync::{
 use tessera_engine::Tuning;
 use tessera_query::{
     Closure, Error, LocalShards, Reply, Request, Shards, View,
-    sparql::{Limits, Query, Shape},
+    sparql::{Limits, Query, ResultKind},
 };
 use tessera_rdf::{Chunk, Format, parse_document};
 use tessera_rules::{RuleFile, RuleSet};
@@ -118,7 +118,7 @@ pub const LIMITS: Limits = Limits { memory_bytes: 64 << 20, proceed: &|| Ok(()) 
 
 /// The lines of the answer in TSV, without the heading, or in N-Triples.
 pub fn ask(closure: &Closure, view: View, limits: Limits, query: &str) -> Result<Vec<String>, Error> {
-    let choose = |shape: Shape| {
+    let choose = |shape: ResultKind| {
         let wanted = ["text/tab-separated-values", "application/n-triples"];
         Ok::<_, Error>(shape.formats().iter().find(|(name, _)| wanted.contains(name)).unwrap().1)
     };

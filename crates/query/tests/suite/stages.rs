@@ -10,8 +10,8 @@ use std::{
 
 use serde_bytes::ByteBuf;
 use tessera_query::{
-    Closure, Error, Reply, Request, Shards, View,
-    sparql::{Cluster, Extent, Limits, PlanDetail, Query, Stage, Thresholds, run_task},
+    Closure, Cluster, Error, Reply, Request, Shards, SpillExtent, Stage, Thresholds, View,
+    sparql::{Limits, PlanDetail, Query, run_task},
 };
 
 use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
@@ -80,16 +80,16 @@ impl Cluster for Workers {
         Ok(run_task(&self.reader(), SMALL, plan, &task.share)?.into())
     }
 
-    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+    fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
         let mut spilled = self.0.spilled.lock().unwrap();
-        let extent = Extent { node: 0, file: spilled.len() as u64, bytes: 0..bytes.len() as u64 };
+        let extent = SpillExtent { node: 0, file: spilled.len() as u64, bytes: 0..bytes.len() as u64 };
         spilled.push(bytes);
         Ok(extent)
     }
 
-    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+    fn fetch(&self, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
         let spilled = self.0.spilled.lock().unwrap();
-        let read = |Extent { file, bytes, .. }| {
+        let read = |SpillExtent { file, bytes, .. }| {
             let mut bytes = spilled[file as usize][bytes.start as usize..bytes.end as usize].to_vec();
             *bytes.last_mut().unwrap() ^= u8::from(self.0.damages.load(Relaxed));
             bytes.into()

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_query::{
     Error, View,
-    sparql::{Dataset, PlanDetail, Query, Shape},
+    sparql::{Dataset, PlanDetail, Query, ResultKind},
 };
 use tessera_sandbox::{Parent, Task};
 
@@ -100,7 +100,7 @@ impl Task for Evaluation {
         let Self(QueryRequest { text, base_iri, view, dataset, plan, accept, .. }, access) = self;
         let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
         let media_type = Cell::new("text/plain");
-        let choose = |shape: Shape| {
+        let choose = |shape: ResultKind| {
             let Some(&(name, format)) = negotiate(&accept, shape.formats()) else {
                 let names: Vec<_> = shape.formats().iter().map(|(name, _)| *name).collect();
                 return Err(Error::Unwritable(format!(

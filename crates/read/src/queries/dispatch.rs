@@ -16,10 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_bytes::ByteBuf;
 use tessera_catalog::{Health, NodeId};
-use tessera_query::{
-    Error,
-    sparql::{Cluster, Extent, Stage},
-};
+use tessera_query::{Cluster, Error, SpillExtent, Stage};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -181,7 +178,7 @@ impl Cluster for Dispatch<'_> {
         Ok(Vec::from(output).into())
     }
 
-    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+    fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
         let (node, leases) = (&self.queries.versions.node, &self.queries.leases);
         if self.workers.is_some() {
             self.engage(self.me()?, &node.config.advertise);
@@ -216,7 +213,7 @@ impl Cluster for Dispatch<'_> {
         self.wait_for(spill::write_elsewhere(node, refused, others, self.clock.0, bytes.into_vec().into()))
     }
 
-    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+    fn fetch(&self, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
         self.wait_for(spill::fetch(&self.queries.leases, extents))
     }
 }

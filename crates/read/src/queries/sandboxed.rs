@@ -9,8 +9,11 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessera_query::sparql::{Cluster, Extent, Limits, ServiceCall, Stage, Thresholds};
-use tessera_query::{CliqueCache, Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
+use tessera_query::sparql::Limits;
+use tessera_query::{
+    CliqueCache, Closure, Cluster, Error, Estimate, Reply, Request, ServiceCall, Shards, SpillExtent, Stage,
+    Thresholds, Upstream, View,
+};
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
 
@@ -27,7 +30,7 @@ pub(crate) enum Call<P = ()> {
     Start(Stage),
     Next,
     Spill(ByteBuf),
-    Fetch(Vec<Extent>),
+    Fetch(Vec<SpillExtent>),
     Service(ServiceCall),
     Part(P),
 }
@@ -43,7 +46,7 @@ pub(crate) enum Answer<'a> {
     Ask(Vec<Reply>),
     Start(()),
     Next(ByteBuf),
-    Spill(Extent),
+    Spill(SpillExtent),
     Fetch(Vec<ByteBuf>),
     Service(Result<Vec<u8>, Error>),
     Part(()),
@@ -59,9 +62,9 @@ impl<P> Call<P> {
     ) -> Result<Answer<'a>, Error> {
         Ok(match self {
             Self::Layout => Answer::Layout(closure.layout()),
-            Self::HubSizes => Answer::HubSizes(closure.warm()?),
+            Self::HubSizes => Answer::HubSizes(closure.hub_sizes()?),
             Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
-            Self::Estimates(view, patterns) => Answer::Estimates(closure.measure(view, &patterns)?),
+            Self::Estimates(view, patterns) => Answer::Estimates(closure.fetch_estimates(view, &patterns)?),
             Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
             Self::Start(stage) => Answer::Start(cluster.start(stage)?),
             Self::Next => Answer::Next(cluster.next()?),
@@ -138,11 +141,11 @@ impl Cluster for Through {
         Ok(self.0.call(&<Call>::Next))
     }
 
-    fn spill(&self, bytes: ByteBuf) -> Result<Extent, Error> {
+    fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
         Ok(self.0.call(&<Call>::Spill(bytes)))
     }
 
-    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+    fn fetch(&self, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
         Ok(self.0.call(&<Call>::Fetch(extents)))
     }
 
@@ -156,7 +159,7 @@ impl Cluster for Through {
 }
 
 impl Upstream for Through {
-    fn warm(&self) -> BTreeMap<Id, u64> {
+    fn hub_sizes(&self) -> BTreeMap<Id, u64> {
         self.0.call(&<Call>::HubSizes)
     }
 
@@ -164,7 +167,7 @@ impl Upstream for Through {
         self.0.call(&<Call>::NamedGraphs)
     }
 
-    fn measure(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
+    fn fetch_estimates(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
         self.0.call(&<Call>::Estimates(view, patterns))
     }
 

@@ -11,7 +11,7 @@ use reqwest::{
     redirect::Policy,
 };
 use tessera_node::AllowedService;
-use tessera_query::{Error, sparql::ServiceCall};
+use tessera_query::{Error, ServiceCall};
 use tokio::{runtime::Handle, time::timeout};
 
 const REDIRECTS_MAX: usize = 5;

@@ -17,7 +17,7 @@ use serde_bytes::ByteBuf;
 use tessera_catalog::NodeId;
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::Node;
-use tessera_query::{Error, sparql::Extent};
+use tessera_query::{Error, SpillExtent};
 
 use super::leases::{Leases, QueryInfo, SpillFile};
 
@@ -39,7 +39,7 @@ impl<E: std::error::Error> From<E> for SpillError {
 }
 
 /// Adds `bytes` to the query's file on this node.
-pub(super) fn write(leases: &Leases, query: u64, bytes: &[u8]) -> Result<Extent, SpillError> {
+pub(super) fn write(leases: &Leases, query: u64, bytes: &[u8]) -> Result<SpillExtent, SpillError> {
     let node = &leases.node;
     let holder = node.consensus.holder().ok_or(Error::Cancelled)?;
     let spill = {
@@ -70,7 +70,7 @@ pub(super) fn write(leases: &Leases, query: u64, bytes: &[u8]) -> Result<Extent,
     Disk { room: node.files.store.room_bytes()?, own, others }.check(length)?;
     let start = spill.bytes.fetch_add(length, Relaxed);
     spill.file.write_all_at(bytes, start)?;
-    Ok(Extent { node: holder.node.0, file: spill.number, bytes: start..start + length })
+    Ok(SpillExtent { node: holder.node.0, file: spill.number, bytes: start..start + length })
 }
 
 /// As one query sees it, in bytes.
@@ -104,10 +104,10 @@ struct Keep {
 
 impl tessera_peer::Call for Keep {
     const NAME: &'static str = "read.spill";
-    type Reply = Result<Extent, SpillError>;
+    type Reply = Result<SpillExtent, SpillError>;
 }
 
-async fn keep(leases: Arc<Leases>, Keep { query, bytes }: Keep) -> Result<Extent, SpillError> {
+async fn keep(leases: Arc<Leases>, Keep { query, bytes }: Keep) -> Result<SpillExtent, SpillError> {
     leases.begin(query);
     tokio::task::spawn_blocking(move || write(&leases, query.id, &bytes)).await?
 }
@@ -119,7 +119,7 @@ pub(super) async fn write_elsewhere(
     others: Vec<(NodeId, String)>,
     query: QueryInfo,
     bytes: Bytes,
-) -> Result<Extent, Error> {
+) -> Result<SpillExtent, Error> {
     let call = Keep { query, bytes };
     for (other, address) in others {
         match node.network.call(&address, &call, CALL_TIME_MAX).await.unwrap_or_else(|it| Err(it.into())) {
@@ -150,7 +150,7 @@ fn create(leases: &Leases, version: u64) -> std::io::Result<Arc<SpillFile>> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Fetch(Vec<Extent>);
+struct Fetch(Vec<SpillExtent>);
 
 impl tessera_peer::Call for Fetch {
     const NAME: &'static str = "read.spilled";
@@ -164,7 +164,7 @@ pub(super) fn start(leases: &Arc<Leases>) {
 }
 
 async fn read(leases: Arc<Leases>, Fetch(extents): Fetch) -> Result<Vec<ByteBuf>, String> {
-    let read = move |extent: Extent| {
+    let read = move |extent: SpillExtent| {
         let spill = leases.files.lock().get(&extent.file).and_then(Weak::upgrade);
         let spill = spill.filter(|it| extent.bytes.end <= it.bytes.load(Relaxed)).ok_or("they are gone")?;
         let mut bytes = vec![0; extent.bytes.end.saturating_sub(extent.bytes.start) as usize];
@@ -179,7 +179,7 @@ async fn read(leases: Arc<Leases>, Fetch(extents): Fetch) -> Result<Vec<ByteBuf>
 }
 
 /// The bytes of each of `extents`, with one call to each node. There is no other copy to turn to.
-pub(super) async fn fetch(leases: &Arc<Leases>, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+pub(super) async fn fetch(leases: &Arc<Leases>, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
     let node = &leases.node;
     let (holders, catalog) = (Vec::from_iter(extents.iter().map(|it| it.node)), node.consensus.local());
     let mut calls = BTreeMap::<_, Fetch>::new();

@@ -39,7 +39,7 @@ async fn keep_warm(versions: Arc<Versions>) {
         let catalog = consensus.local();
         let latest = holds::latest(&catalog);
         let reading = versions.open_in(&catalog, Some(latest));
-        match async { reading?.without_hold().run(|it| it.warm().map(drop)).await }.await {
+        match async { reading?.without_hold().run(|it| it.hub_sizes().map(drop)).await }.await {
             Ok(()) => warm = latest,
             Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,
         }

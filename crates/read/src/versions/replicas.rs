@@ -326,7 +326,7 @@ pub(super) async fn answer<T: Send + 'static>(
             replies
                 .iter_mut()
                 .flatten()
-                .try_for_each(|it| closure.fold_ends(it))
+                .try_for_each(|it| closure.apply_clique_sizes(it))
                 .map_err(|it| it.to_string())?;
         }
         Ok(pack(replies))

@@ -4,26 +4,23 @@
 //! given its variables their values. Other atoms may come first, unless they could bind a variable that it must find
 //! unbound. In that case it stays one atom together with what it applies to.
 
-use std::{collections::HashSet, ops::Range};
+use std::collections::HashSet;
+use std::ops::Range;
 
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
-use super::{
-    Compiler, Line, Vars,
-    proposal::{Proposal, bounded_variables},
-    search::Labels,
-};
-use crate::sparql::{
-    algebra::{Part, certain, conjuncts, exposed, in_scope, matched, restrictable},
-    plan::Place,
-    row::Var,
-};
+use super::Compiler;
+use super::builder::PlanBuilder;
+use super::proposal::{ValueProposal, bounded_variables};
+use crate::sparql::algebra::{Subtree, certain, conjuncts, exposed, in_scope, matched, restrictable};
+use crate::sparql::plan::Place;
+use crate::sparql::row::{Var, Vars};
 
 /// Conjuncts of filters.
 pub(super) type Tests<'q> = Vec<&'q Expression>;
 
-pub(super) enum Kind<'q> {
+pub(super) enum AtomKind<'q> {
     Triple([Place; 3]),
     Path(&'q Path, [Place; 2]),
     Labels(Labels),
@@ -34,7 +31,7 @@ pub(super) enum Kind<'q> {
         right: &'q GraphPattern,
     },
     Bind(Var, &'q Expression),
-    Filter(Tests<'q>, Option<Proposal<'q>>),
+    Filter(Tests<'q>, Option<ValueProposal<'q>>),
     /// Binds a variable, if it can, to the values between two bounds that filters set. If it is bound already, it does nothing.
     Between(Var, [&'q Expression; 2]),
 }
@@ -49,65 +46,65 @@ pub(super) struct Nested<'q> {
     pub restrictable: Vars,
 }
 
-pub(super) struct Atom<'q> {
-    pub kind: Kind<'q>,
+pub(super) struct QueryAtom<'q> {
+    pub kind: AtomKind<'q>,
     /// The variables that it may bind, and those that it always does.
     pub maybe: Vars,
     pub certain: Vars,
     /// All that it binds or looks at.
     pub uses: Vars,
-    pub waits: Vec<Wait>,
+    pub waits: Vec<Dependency>,
 }
 
 /// Lasts until `variable` is bound for certain, or all of `atoms` have been applied.
-pub(super) struct Wait {
+pub(super) struct Dependency {
     pub variable: Option<Var>,
     pub atoms: Vec<usize>,
 }
 
-impl<'q> Atom<'q> {
+impl<'q> QueryAtom<'q> {
     /// One that binds all the variables of `places`.
-    pub fn binding(kind: Kind<'q>, places: &[Place]) -> Self {
+    pub fn binding(kind: AtomKind<'q>, places: &[Place]) -> Self {
         let certain: Vars = places.iter().filter_map(Place::variable).collect();
         Self { kind, maybe: certain.clone(), uses: certain.clone(), certain, waits: Vec::new() }
     }
 
     pub fn triple(places: [Place; 3]) -> Self {
-        Self::binding(Kind::Triple(places.clone()), &places)
+        Self::binding(AtomKind::Triple(places.clone()), &places)
     }
 
     pub fn path(path: &'q Path, ends: [Place; 2]) -> Self {
-        Self::binding(Kind::Path(path, ends.clone()), &ends)
+        Self::binding(AtomKind::Path(path, ends.clone()), &ends)
     }
 
     /// One that applies to other atoms.
-    fn waiting(kind: Kind<'q>, maybe: Vars, read: Vars, waits: Vec<Wait>) -> Self {
+    fn waiting(kind: AtomKind<'q>, maybe: Vars, read: Vars, waits: Vec<Dependency>) -> Self {
         Self { kind, uses: &maybe | &read, maybe, certain: Vars::new(), waits }
     }
 }
 
 impl Compiler<'_> {
-    /// The atoms that join the rows of `line` with `pattern`, and then keep those that pass `tests`.
+    /// The atoms that join the rows of `plan` with `pattern`, and then keep those that pass `tests`.
     pub(super) fn atoms<'q>(
         &mut self,
-        line: &Line,
+        plan: &PlanBuilder,
         pattern: &'q GraphPattern,
         tests: &[&'q Expression],
-    ) -> Vec<Atom<'q>> {
+    ) -> Vec<QueryAtom<'q>> {
         let mut atoms = Vec::new();
-        self.flatten(line, pattern, &(&line.maybe - &line.substituted), &mut atoms);
+        self.flatten(plan, pattern, &(&plan.maybe - &plan.substituted), &mut atoms);
         self.add_tests(pattern, tests, 0, &mut atoms);
-        super::service::keep_places(&mut atoms);
+        keep_places(&mut atoms);
         atoms
     }
 
-    /// `outside` are the variables that something other than `pattern` may bind, be it another atom or the rows of `line`.
+    /// `outside` are the variables that something other than `pattern` may bind, be it another atom or the rows of `plan`.
     fn flatten<'q>(
         &mut self,
-        line: &Line,
+        plan: &PlanBuilder,
         pattern: &'q GraphPattern,
         outside: &Vars,
-        atoms: &mut Vec<Atom<'q>>,
+        atoms: &mut Vec<QueryAtom<'q>>,
     ) {
         let first = atoms.len();
         if !outside.is_empty() && exposed(pattern).is_some_and(|it| !self.variables(it).is_disjoint(outside))
@@ -117,62 +114,71 @@ impl Compiler<'_> {
         match pattern {
             GraphPattern::Bgp { patterns } => atoms.extend(self.atoms_of(patterns)),
             GraphPattern::Path { subject, path, object } => {
-                atoms.push(Atom::path(path, [subject, object].map(|term| self.place(term))));
+                atoms.push(QueryAtom::path(path, [subject, object].map(|term| self.place(term))));
             }
             GraphPattern::Join { left, right } => {
                 for (one, other) in [(left, right), (right, left)] {
                     let outside = outside | &self.variables(in_scope(other));
-                    if !matches!(**one, GraphPattern::Join { .. }) && line.must_evaluate_once(one) {
+                    if !matches!(**one, GraphPattern::Join { .. }) && plan.must_evaluate_once(one) {
                         atoms.push(self.nested(one, None));
                     } else {
-                        self.flatten(line, one, &outside, atoms);
+                        self.flatten(plan, one, &outside, atoms);
                     }
                 }
             }
             GraphPattern::Filter { expr, inner } => {
-                self.flatten(line, inner, outside, atoms);
+                self.flatten(plan, inner, outside, atoms);
                 self.add_tests(inner, &conjuncts(expr), first, atoms);
             }
             // An EXISTS has given the variable a value, with which the new one must be joined.
-            GraphPattern::Extend { variable, .. } if line.substituted.contains(&self.variable(variable)) => {
+            GraphPattern::Extend { variable, .. } if plan.substituted.contains(&self.variable(variable)) => {
                 atoms.push(self.nested(pattern, None));
             }
             GraphPattern::Extend { inner, variable, expression } => {
-                let (variable, value) = (self.variable(variable), Part::Expression(expression));
-                self.flatten(line, inner, &(outside | &[variable].into()), atoms);
+                let (variable, value) = (self.variable(variable), Subtree::Expression(expression));
+                self.flatten(plan, inner, &(outside | &[variable].into()), atoms);
                 let waits = self.waits(value.mentioned(), value, first..atoms.len(), atoms);
                 let read = self.variables(value.mentioned());
-                atoms.push(Atom::waiting(Kind::Bind(variable, expression), [variable].into(), read, waits));
+                atoms.push(QueryAtom::waiting(
+                    AtomKind::Bind(variable, expression),
+                    [variable].into(),
+                    read,
+                    waits,
+                ));
             }
             GraphPattern::LeftJoin { left, right, expression } => {
                 let (mut read, maybe) = (in_scope(right), self.variables(&in_scope(right) - &certain(left)));
-                self.flatten(line, left, &(outside | &maybe), atoms);
-                read.extend(expression.iter().flat_map(|test| Part::Expression(test).mentioned()));
-                let uses = self.variables(&read | &Part::Pattern(right).mentioned());
-                let waits = self.waits(read, Part::Pattern(pattern), first..atoms.len(), atoms);
-                let kind = Kind::Optional(right, expression.iter().flat_map(conjuncts).collect());
-                atoms.push(Atom::waiting(kind, maybe, uses, waits));
+                self.flatten(plan, left, &(outside | &maybe), atoms);
+                read.extend(expression.iter().flat_map(|test| Subtree::Expression(test).mentioned()));
+                let uses = self.variables(&read | &Subtree::Pattern(right).mentioned());
+                let waits = self.waits(read, Subtree::Pattern(pattern), first..atoms.len(), atoms);
+                let kind = AtomKind::Optional(right, expression.iter().flat_map(conjuncts).collect());
+                atoms.push(QueryAtom::waiting(kind, maybe, uses, waits));
             }
             GraphPattern::Minus { left, right } => {
-                self.flatten(line, left, outside, atoms);
-                let waits = self.waits(in_scope(right), Part::Pattern(right), first..atoms.len(), atoms);
-                let read = self.variables(Part::Pattern(right).mentioned());
-                atoms.push(Atom::waiting(Kind::Minus { left, right }, Vars::new(), read, waits));
+                self.flatten(plan, left, outside, atoms);
+                let waits = self.waits(in_scope(right), Subtree::Pattern(right), first..atoms.len(), atoms);
+                let read = self.variables(Subtree::Pattern(right).mentioned());
+                atoms.push(QueryAtom::waiting(AtomKind::Minus { left, right }, Vars::new(), read, waits));
             }
             _ => atoms.push(self.nested(pattern, exposed(pattern))),
         }
     }
 
-    fn nested<'q>(&mut self, pattern: &'q GraphPattern, exposed: Option<HashSet<&Variable>>) -> Atom<'q> {
+    fn nested<'q>(
+        &mut self,
+        pattern: &'q GraphPattern,
+        exposed: Option<HashSet<&Variable>>,
+    ) -> QueryAtom<'q> {
         let exposed = exposed.map(|variables| self.variables(variables));
         let restrictable = self.variables(restrictable(pattern));
-        let kind = Kind::Nested(Nested { pattern, tests: Vec::new(), exposed, restrictable });
+        let kind = AtomKind::Nested(Nested { pattern, tests: Vec::new(), exposed, restrictable });
         // Only of an endpoint that we ask ourselves is it checked that it binds what it should.
         let binder =
             if let GraphPattern::Service { inner, silent: false, .. } = pattern { inner } else { pattern };
         let [maybe, certain] = [in_scope(pattern), certain(binder)].map(|it| self.variables(it));
-        let uses = &maybe | &self.variables(Part::Pattern(pattern).mentioned());
-        Atom { kind, maybe, certain, uses, waits: Vec::new() }
+        let uses = &maybe | &self.variables(Subtree::Pattern(pattern).mentioned());
+        QueryAtom { kind, maybe, certain, uses, waits: Vec::new() }
     }
 
     /// Adds the tests of `pattern`, whose atoms are those from `first` on.
@@ -181,7 +187,7 @@ impl Compiler<'_> {
         pattern: &'q GraphPattern,
         tests: &[&'q Expression],
         first: usize,
-        atoms: &mut Vec<Atom<'q>>,
+        atoms: &mut Vec<QueryAtom<'q>>,
     ) {
         if tests.is_empty() {
             return;
@@ -189,7 +195,7 @@ impl Compiler<'_> {
         let (tested, matched) = (first..atoms.len(), self.variables(matched(pattern)));
         let [maybe, certain] = [in_scope(pattern), certain(pattern)].map(|it| self.variables(it));
         'tests: for &test in tests {
-            let part = Part::Expression(test);
+            let part = Subtree::Expression(test);
             let read = part.mentioned();
             if let Some(nested) = sole_binder(&self.variables(read.clone()), &mut atoms[tested.clone()])
                 && !part.is_volatile()
@@ -199,7 +205,7 @@ impl Compiler<'_> {
             }
             let proposal = self.proposal(test, &maybe, &certain, &matched);
             for known in &mut atoms[tested.end..] {
-                if let (Kind::Filter(tests, Some(known)), Some(proposal)) = (&mut known.kind, &proposal)
+                if let (AtomKind::Filter(tests, Some(known)), Some(proposal)) = (&mut known.kind, &proposal)
                     && known.narrow(proposal)
                 {
                     tests.push(test);
@@ -207,15 +213,15 @@ impl Compiler<'_> {
                 }
             }
             let (uses, waits) = (self.variables(read.clone()), self.waits(read, part, tested.clone(), atoms));
-            atoms.push(Atom::waiting(Kind::Filter(vec![test], proposal), Vars::new(), uses, waits));
+            atoms.push(QueryAtom::waiting(AtomKind::Filter(vec![test], proposal), Vars::new(), uses, waits));
         }
         for (name, bounds) in bounded_variables(tests) {
-            let (target, read) = (self.variable(name), bounds.map(|it| Part::Expression(it).mentioned()));
-            let (read, part) = (&read[0] | &read[1], Part::Expression(bounds[0]));
+            let (target, read) = (self.variable(name), bounds.map(|it| Subtree::Expression(it).mentioned()));
+            let (read, part) = (&read[0] | &read[1], Subtree::Expression(bounds[0]));
             if matched.contains(&target) && !read.is_empty() && !read.contains(name) {
                 let uses = &self.variables(read.clone()) | &[target].into();
                 let waits = self.waits(read, part, tested.clone(), atoms);
-                atoms.push(Atom::waiting(Kind::Between(target, bounds), Vars::new(), uses, waits));
+                atoms.push(QueryAtom::waiting(AtomKind::Between(target, bounds), Vars::new(), uses, waits));
             }
         }
     }
@@ -224,37 +230,73 @@ impl Compiler<'_> {
     fn waits(
         &mut self,
         read: HashSet<&Variable>,
-        part: Part,
+        part: Subtree,
         before: Range<usize>,
-        atoms: &[Atom],
-    ) -> Vec<Wait> {
+        atoms: &[QueryAtom],
+    ) -> Vec<Dependency> {
         if part.is_volatile() {
-            return vec![Wait { variable: None, atoms: before.collect() }];
+            return vec![Dependency { variable: None, atoms: before.collect() }];
         }
-        let wait = |variable| Wait {
+        let wait = |variable| Dependency {
             variable: Some(variable),
             atoms: before.clone().filter(|&at| atoms[at].maybe.contains(&variable)).collect(),
         };
         // Inside `GRAPH ?g`, a part that matches triples must know its graph, which every pattern binds.
-        let matches = || part.descendants().any(|(part, _)| matches!(part, Part::Pattern(_)));
-        let is_pattern = |&at: &usize| matches!(atoms[at].kind, Kind::Triple(_) | Kind::Nested(_));
-        let graph = self
-            .graph_variable()
-            .filter(|_| matches())
-            .map(|graph| Wait { variable: Some(graph), atoms: before.clone().filter(is_pattern).collect() });
+        let matches = || part.descendants().any(|(part, _)| matches!(part, Subtree::Pattern(_)));
+        let is_pattern = |&at: &usize| matches!(atoms[at].kind, AtomKind::Triple(_) | AtomKind::Nested(_));
+        let graph = self.graph_variable().filter(|_| matches()).map(|graph| Dependency {
+            variable: Some(graph),
+            atoms: before.clone().filter(is_pattern).collect(),
+        });
         self.variables(read).into_iter().map(wait).chain(graph).collect()
     }
 }
 
 /// The nested pattern that a test of these variables can move into, if nothing but nested patterns binds them.
-fn sole_binder<'a, 'q>(read: &Vars, atoms: &'a mut [Atom<'q>]) -> Option<&'a mut Nested<'q>> {
-    if atoms.iter().any(|atom| !matches!(atom.kind, Kind::Nested(_)) && !atom.maybe.is_disjoint(read)) {
+fn sole_binder<'a, 'q>(read: &Vars, atoms: &'a mut [QueryAtom<'q>]) -> Option<&'a mut Nested<'q>> {
+    if atoms.iter().any(|atom| !matches!(atom.kind, AtomKind::Nested(_)) && !atom.maybe.is_disjoint(read)) {
         return None;
     }
     atoms.iter_mut().find_map(|atom| match &mut atom.kind {
         // Inside, an EXISTS would match another graph.
-        Kind::Nested(Nested { pattern: GraphPattern::Graph { .. }, .. }) => None,
-        Kind::Nested(nested) if !read.is_empty() && read.is_subset(&nested.restrictable) => Some(nested),
+        AtomKind::Nested(Nested { pattern: GraphPattern::Graph { .. }, .. }) => None,
+        AtomKind::Nested(nested) if !read.is_empty() && read.is_subset(&nested.restrictable) => Some(nested),
         _ => None,
     })
+}
+
+/// The labels to be found, and the variables for them, their properties and their ranks.
+pub(super) struct Labels {
+    /// `None` if the search is written wrongly.
+    pub words: Option<String>,
+    pub variables: [oxrdf::Variable; 3],
+}
+
+/// Has each atom with a `SERVICE` wait for all before it, and the patterns after it wait for that one.
+fn keep_places(atoms: &mut [QueryAtom]) {
+    let mut last_service = None;
+    for (position, atom) in atoms.iter_mut().enumerate() {
+        let awaited = match atom.kind {
+            AtomKind::Nested(Nested { pattern, .. })
+            | AtomKind::Optional(pattern, _)
+            | AtomKind::Minus { right: pattern, .. }
+                if Subtree::Pattern(pattern).has_service() =>
+            {
+                last_service = Some(position);
+                (0..position).collect()
+            }
+            AtomKind::Filter(..) | AtomKind::Bind(..) => continue,
+            _ if last_service.is_none() => continue,
+            _ => Vec::from_iter(last_service),
+        };
+        atom.waits.push(Dependency { variable: None, atoms: awaited });
+    }
+}
+
+impl Nested<'_> {
+    /// Whether it means the same when it starts from rows that may bind `maybe`, and are those of `plan` or extend them.
+    pub fn is_open_to(&self, maybe: &Vars, plan: &PlanBuilder) -> bool {
+        let is_hidden = |variable: &Var| !maybe.contains(variable) || plan.substituted.contains(variable);
+        self.exposed.as_ref().is_some_and(|exposed| exposed.iter().all(is_hidden))
+    }
 }

@@ -4,21 +4,16 @@ use std::rc::Rc;
 
 use spargebra::algebra::GraphPattern;
 
-use super::{
-    Compiler, Line, Vars,
-    atoms::{Atom, Kind, Nested},
-    order::{Home, Order, Search, Way},
-    proposal::Proposal,
-    size::{Relation, Size},
-};
-use crate::{
-    error::Result,
-    sparql::{
-        algebra::{Part, as_exists},
-        plan::Place,
-        row::Var,
-    },
-};
+use super::Compiler;
+use super::atoms::{AtomKind, Nested, QueryAtom};
+use super::builder::PlanBuilder;
+use super::cardinality::{Cardinality, CostEstimate, SELECTIVITY};
+use super::order::{JoinMethod, JoinOrder, Locality};
+use super::proposal::ValueProposal;
+use crate::error::Result;
+use crate::sparql::algebra::{Subtree, as_exists};
+use crate::sparql::plan::Place;
+use crate::sparql::row::{Var, Vars};
 
 // Costs, in which the unit is about a quarter of a microsecond.
 /// Making a row.
@@ -37,8 +32,6 @@ pub(super) const CHEAP: f64 = 5000.0;
 /// Fewer are not worth a step that only makes later ones cheaper.
 pub(super) const MANY_ROWS: f64 = 1000.0;
 
-/// The share of the rows that is taken to pass a test of which nothing is known.
-pub(super) const PASSING: f64 = 0.4;
 /// The share of a variable's values that is taken to lie between two bounds that are not constants.
 const BETWEEN: f64 = 0.02;
 /// That is a mere guess, so it is relied on only where the other ways cost more than this.
@@ -49,169 +42,202 @@ const MEMORY_BYTES_PER_TABLE_ROW: f64 = 8192.0;
 
 /// What it would mean to apply one more atom.
 #[derive(Clone, Copy)]
-pub(super) struct Trial {
-    pub way: Way,
+pub(super) struct StepCost {
+    pub method: JoinMethod,
     pub cost: f64,
     pub fan_out: f64,
-    pub home: Option<Home>,
+    pub locality: Option<Locality>,
 }
 
 impl Compiler<'_> {
     /// The subject of a UNION, OPTIONAL, MINUS or EXISTS that is nothing but triple patterns with one subject.
-    pub(super) fn star(&mut self, atom: &Atom) -> Option<Home> {
+    pub(super) fn star(&mut self, atom: &QueryAtom) -> Option<Locality> {
         let pattern = match &atom.kind {
-            Kind::Optional(pattern, tests) | Kind::Nested(Nested { pattern, tests, .. })
+            AtomKind::Optional(pattern, tests) | AtomKind::Nested(Nested { pattern, tests, .. })
                 if tests.is_empty() =>
             {
                 pattern
             }
-            Kind::Minus { right, .. } => right,
-            Kind::Filter(tests, _) => as_exists(tests[0])?.0,
+            AtomKind::Minus { right, .. } => right,
+            AtomKind::Filter(tests, _) => as_exists(tests[0])?.0,
             _ => return None,
         };
         let mut subjects = Vec::new();
-        for (part, _) in Part::Pattern(pattern).descendants() {
+        for (part, _) in Subtree::Pattern(pattern).descendants() {
             match part {
-                Part::Pattern(GraphPattern::Bgp { patterns }) => {
+                Subtree::Pattern(GraphPattern::Bgp { patterns }) => {
                     subjects.extend(patterns.iter().map(|it| &it.subject))
                 }
-                Part::Pattern(GraphPattern::Union { .. }) => {}
+                Subtree::Pattern(GraphPattern::Union { .. }) => {}
                 _ => return None,
             }
         }
         subjects.dedup();
-        if let [subject] = subjects[..] { Some(Home::of(&self.place(subject))) } else { None }
+        if let [subject] = subjects[..] { Some(Locality::of(&self.place(subject))) } else { None }
     }
 
     /// For each atom, what it is joined with, if that is known. It takes a round trip to know it of ranges.
     pub(super) fn relations_of(
         &mut self,
-        atoms: &[Atom],
+        atoms: &[QueryAtom],
         with_ranges: bool,
-    ) -> Result<Vec<Option<Rc<Relation>>>> {
-        let listed = |size: Size| Rc::new(Relation { cost: ROUND_TRIP + size.rows * ROW, size });
-        let relation = |atom: &Atom| {
+    ) -> Result<Vec<Option<Rc<CostEstimate>>>> {
+        let listed = |size: Cardinality| Rc::new(CostEstimate { cost: ROUND_TRIP + size.rows * ROW, size });
+        let relation = |atom: &QueryAtom| {
             Ok(Some(match &atom.kind {
-                Kind::Triple(triple) => listed(self.facts.size(triple)),
-                Kind::Path(path, ends) => {
+                AtomKind::Triple(triple) => listed(self.statistics.size(triple)),
+                AtomKind::Path(path, ends) => {
                     let size = self.path_size(path, ends);
-                    Rc::new(Relation { cost: size.rows * LOOK_UP, size })
+                    Rc::new(CostEstimate { cost: size.rows * LOOK_UP, size })
                 }
-                Kind::Labels(_) => listed(Size::of(LABEL_ROWS, atom.certain.clone())),
-                Kind::Nested(Nested { pattern, tests, .. }) => self.relation(pattern, tests)?,
-                Kind::Optional(pattern, _) | Kind::Minus { right: pattern, .. } => {
+                AtomKind::Labels(_) => listed(Cardinality::of(LABEL_ROWS, atom.certain.clone())),
+                AtomKind::Nested(Nested { pattern, tests, .. }) => self.relation(pattern, tests)?,
+                AtomKind::Optional(pattern, _) | AtomKind::Minus { right: pattern, .. } => {
                     self.relation(pattern, &[])?
                 }
-                Kind::Filter(_, Some(Proposal::Terms(variable, rows))) => {
-                    listed(Size::of(rows.len() as f64, [self.variable(variable)]))
+                AtomKind::Filter(_, Some(ValueProposal::Terms(variable, rows))) => {
+                    listed(Cardinality::of(rows.len() as f64, [self.variable(variable)]))
                 }
-                &Kind::Filter(_, Some(Proposal::Range(variable, range))) if with_ranges => {
-                    listed(Size::of(self.facts.closure.literals_within(range)?, [variable]))
+                &AtomKind::Filter(_, Some(ValueProposal::Range(variable, range))) if with_ranges => {
+                    listed(Cardinality::of(self.statistics.closure.literals_within(range)?, [variable]))
                 }
-                Kind::Filter(_, Some(Proposal::Exists(pattern, shared))) => {
-                    let Relation { size, cost } = &*self.relation(pattern, &[])?;
-                    Rc::new(Relation { size: size.grouped(shared), cost: cost + size.rows * BUILD })
+                AtomKind::Filter(_, Some(ValueProposal::Exists(pattern, shared))) => {
+                    let CostEstimate { size, cost } = &*self.relation(pattern, &[])?;
+                    Rc::new(CostEstimate { size: size.grouped(shared), cost: cost + size.rows * BUILD })
                 }
-                &Kind::Between(target, _) => {
-                    let values = |atom: &Atom| match &atom.kind {
-                        Kind::Triple(triple) => self.facts.size(triple).values.get(&target).copied(),
+                &AtomKind::Between(target, _) => {
+                    let values = |atom: &QueryAtom| match &atom.kind {
+                        AtomKind::Triple(triple) => self.statistics.size(triple).values.get(&target).copied(),
                         _ => None,
                     };
                     let Some(values) = atoms.iter().filter_map(values).reduce(f64::min) else {
                         return Ok(None);
                     };
-                    listed(Size::of(values, [target]))
+                    listed(Cardinality::of(values, [target]))
                 }
-                Kind::Filter(..) | Kind::Bind(..) => return Ok(None),
+                AtomKind::Filter(..) | AtomKind::Bind(..) => return Ok(None),
             }))
         };
         atoms.iter().map(relation).collect()
     }
 
-    /// What it costs to hash-join the rows of `line` with `other`, if that may take the place of starting from them.
-    pub(super) fn cost_alone(&self, line: &Line, other: &Relation, always_bound: &Vars) -> Option<f64> {
-        let is_key = |variable: &Var| line.certain.contains(variable) && always_bound.contains(variable);
-        self.may_evaluate_alone(line, other, true).then(|| hash_join(&line.size, other, is_key))
+    /// What it costs to hash-join the rows of `plan` with `other`, if that may take the place of starting from them.
+    pub(super) fn cost_alone(
+        &self,
+        plan: &PlanBuilder,
+        other: &CostEstimate,
+        always_bound: &Vars,
+    ) -> Option<f64> {
+        let is_key = |variable: &Var| plan.certain.contains(variable) && always_bound.contains(variable);
+        self.may_evaluate_alone(plan, other, true).then(|| hash_join(&plan.size, other, is_key))
     }
 
     /// All the parts of an EXISTS must see its row. And a query that stops early should not begin with a large table.
-    fn may_evaluate_alone(&self, line: &Line, other: &Relation, is_next: bool) -> bool {
-        line.substituted.is_empty()
+    fn may_evaluate_alone(&self, plan: &PlanBuilder, other: &CostEstimate, is_next: bool) -> bool {
+        plan.substituted.is_empty()
             && other.cost <= CHEAP.max(self.rows_wanted * LOOK_UP)
-            && self.has_room_for(line, other, is_next)
+            && self.has_room_for(plan, other, is_next)
     }
 
-    fn has_room_for(&self, line: &Line, table: &Relation, is_next: bool) -> bool {
-        line.can_shuffle(is_next)
+    fn has_room_for(&self, plan: &PlanBuilder, table: &CostEstimate, is_next: bool) -> bool {
+        plan.can_shuffle(is_next)
             || table.size.rows * MEMORY_BYTES_PER_TABLE_ROW <= self.budget.memory_bytes() as f64
     }
 }
 
-impl Search<'_> {
+pub(super) struct CostModel<'a> {
+    pub compiler: &'a Compiler<'a>,
+    pub plan: &'a PlanBuilder,
+    pub atoms: &'a [QueryAtom<'a>],
+    pub relations: Vec<Option<Rc<CostEstimate>>>,
+    /// For each atom that owners can do as a clause, the subject of its patterns.
+    pub stars: &'a [Option<Locality>],
+}
+
+impl CostModel<'_> {
+    pub fn size<'o>(&'o self, order: &'o JoinOrder) -> &'o Cardinality {
+        order.size().unwrap_or(&self.plan.size)
+    }
+
     /// `None` if the atom must wait.
-    pub(super) fn try_atom(&self, order: &Order, position: usize) -> Option<Trial> {
+    pub(super) fn try_atom(&self, order: &JoinOrder, position: usize) -> Option<StepCost> {
         let (atom, size, relation) =
             (&self.atoms[position], self.size(order), self.relations[position].as_deref());
         if !atom.waits.iter().all(|wait| order.ends(wait)) {
             return self.try_proposal(order, atom, relation);
         }
-        let driven = |each: f64, fan_out: f64| Trial {
-            way: Way::Driven,
+        let nested_loop = |each: f64, fan_out: f64| StepCost {
+            method: JoinMethod::NestedLoop,
             cost: ROUND_TRIP + size.rows * (each + fan_out * ROW),
             fan_out,
-            home: None,
+            locality: None,
         };
-        if let Kind::Between(target, _) = atom.kind {
+        if let AtomKind::Between(target, _) = atom.kind {
             let Some(all) = relation.filter(|_| !order.maybe.contains(&target)) else {
-                return Some(Trial { way: Way::Local, cost: 0.0, fan_out: 1.0, home: order.home });
+                return Some(StepCost {
+                    method: JoinMethod::Local,
+                    cost: 0.0,
+                    fan_out: 1.0,
+                    locality: order.locality,
+                });
             };
-            let partitions = self.compiler.facts.closure.layout().partitions as f64;
-            let seek = driven(COMPUTE + partitions * LOCAL_LOOK_UP, (all.size.rows * BETWEEN).max(1.0));
-            return Some(Trial { way: Way::Proposing(target), cost: seek.cost + GUESSING, ..seek });
+            let partitions = self.compiler.statistics.closure.layout().partitions as f64;
+            let seek = nested_loop(COMPUTE + partitions * LOCAL_LOOK_UP, (all.size.rows * BETWEEN).max(1.0));
+            return Some(StepCost {
+                method: JoinMethod::Proposing(target),
+                cost: seek.cost + GUESSING,
+                ..seek
+            });
         }
-        if order.home.is_some() && order.home == self.stars[position] {
-            let fan_out = relation.map_or(PASSING, |relation| size.fan_out(&relation.size));
+        if order.locality.is_some() && order.locality == self.stars[position] {
+            let fan_out = relation.map_or(SELECTIVITY, |relation| size.fan_out(&relation.size));
             let fan_out = match atom.kind {
-                Kind::Optional(..) => fan_out.max(1.0),
-                Kind::Minus { .. } => (1.0 - fan_out).max(PASSING),
-                Kind::Nested(_) => fan_out,
+                AtomKind::Optional(..) => fan_out.max(1.0),
+                AtomKind::Minus { .. } => (1.0 - fan_out).max(SELECTIVITY),
+                AtomKind::Nested(_) => fan_out,
                 _ => fan_out.min(1.0),
             };
             let cost = size.rows * (LOCAL_LOOK_UP + fan_out * ROW);
-            return Some(Trial { way: Way::Local, cost, fan_out, home: order.home });
+            return Some(StepCost { method: JoinMethod::Local, cost, fan_out, locality: order.locality });
         }
         let Some(relation) = relation else {
             return Some(match &atom.kind {
-                Kind::Filter(_, Some(Proposal::Equal(sides))) => {
+                AtomKind::Filter(_, Some(ValueProposal::Equal(sides))) => {
                     let values = sides.iter().filter_map(|(side, _)| size.values.get(side));
-                    driven(COMPUTE, 1.0 / values.fold(1.0, |most, &it| it.max(most)))
+                    nested_loop(COMPUTE, 1.0 / values.fold(1.0, |most, &it| it.max(most)))
                 }
-                Kind::Filter(tests, _) => {
-                    driven(if as_exists(tests[0]).is_some() { 2.0 * LOOK_UP } else { COMPUTE }, PASSING)
-                }
-                _ => driven(COMPUTE, 1.0),
+                AtomKind::Filter(tests, _) => nested_loop(
+                    if as_exists(tests[0]).is_some() { 2.0 * LOOK_UP } else { COMPUTE },
+                    SELECTIVITY,
+                ),
+                _ => nested_loop(COMPUTE, 1.0),
             });
         };
         let fan_out = size.fan_out(&relation.size);
         // A part of a pattern's rows is taken to cost that part of the whole.
         let share = LOOK_UP + relation.cost * fan_out / relation.size.rows.max(1.0);
         let is_key = |variable: &Var| order.certain.contains(variable) && atom.certain.contains(variable);
-        let alone = Trial { way: Way::Alone, cost: hash_join(size, relation, is_key), fan_out, home: None };
-        let or_alone = |driven: Trial| {
-            let is_better = alone.cost < driven.cost
-                && self.compiler.may_evaluate_alone(self.line, relation, order.choices.is_empty());
-            if is_better && size.rows > 1.0 { alone } else { driven }
+        let alone = StepCost {
+            method: JoinMethod::Hash,
+            cost: hash_join(size, relation, is_key),
+            fan_out,
+            locality: None,
+        };
+        let or_alone = |nested_loop: StepCost| {
+            let is_better = alone.cost < nested_loop.cost
+                && self.compiler.may_evaluate_alone(self.plan, relation, order.choices.is_empty());
+            if is_better && size.rows > 1.0 { alone } else { nested_loop }
         };
         Some(match &atom.kind {
             // Rows that stay with the owners of the data cost less than any join here.
-            Kind::Triple(triple) if order.home.is_some() => self.try_triple(order, triple, fan_out),
-            Kind::Triple(triple) => or_alone(self.try_triple(order, triple, fan_out)),
-            Kind::Path(..) => driven(share * 2.0, fan_out),
-            Kind::Labels(_) => alone,
-            Kind::Nested(nested) if nested.is_open_to(&order.maybe, self.line) => {
-                or_alone(driven(share, fan_out))
+            AtomKind::Triple(triple) if order.locality.is_some() => self.try_triple(order, triple, fan_out),
+            AtomKind::Triple(triple) => or_alone(self.try_triple(order, triple, fan_out)),
+            AtomKind::Path(..) => nested_loop(share * 2.0, fan_out),
+            AtomKind::Labels(_) => alone,
+            AtomKind::Nested(nested) if nested.is_open_to(&order.maybe, self.plan) => {
+                or_alone(nested_loop(share, fan_out))
             }
-            Kind::Nested(nested) => {
+            AtomKind::Nested(nested) => {
                 let seeds = &nested.restrictable & &order.certain;
                 let found =
                     size.combinations(&seeds) * size.fan_out_on(&relation.size, |it| seeds.contains(it));
@@ -219,68 +245,76 @@ impl Search<'_> {
                 // Seeds may lead it into a worse order than it would take by itself.
                 let saved = (1.0 - 2.0 * part) * (relation.cost + relation.size.rows * BUILD);
                 let cost = alone.cost - saved + size.combinations(&seeds) * LOOK_UP;
-                let has_room = self.compiler.has_room_for(self.line, relation, order.choices.is_empty());
+                let has_room = self.compiler.has_room_for(self.plan, relation, order.choices.is_empty());
                 let is_better = !seeds.is_empty() && (cost < alone.cost || !has_room);
-                if is_better { Trial { way: Way::Driven, cost, ..alone } } else { alone }
+                if is_better { StepCost { method: JoinMethod::NestedLoop, cost, ..alone } } else { alone }
             }
-            Kind::Optional(..) => driven(share, fan_out.max(1.0)),
-            Kind::Minus { .. } => driven(share, (1.0 - fan_out).max(PASSING)),
-            Kind::Filter(..) | Kind::Bind(..) | Kind::Between(..) => driven(COMPUTE, fan_out.min(1.0)),
+            AtomKind::Optional(..) => nested_loop(share, fan_out.max(1.0)),
+            AtomKind::Minus { .. } => nested_loop(share, (1.0 - fan_out).max(SELECTIVITY)),
+            AtomKind::Filter(..) | AtomKind::Bind(..) | AtomKind::Between(..) => {
+                nested_loop(COMPUTE, fan_out.min(1.0))
+            }
         })
     }
 
-    fn try_triple(&self, order: &Order, triple: &[Place; 3], fan_out: f64) -> Trial {
+    fn try_triple(&self, order: &JoinOrder, triple: &[Place; 3], fan_out: f64) -> StepCost {
         let size = self.size(order);
         let is_bound = |place: &Place| place.variable().is_none_or(|it| size.values.contains_key(&it));
-        let ([subject, predicate, object], layout) = (triple, self.compiler.facts.closure.layout());
-        let is_hub = matches!(Home::of(object), Home::Constant(Some(id)) if layout.is_hub(id));
-        let home = Home::of(if !is_bound(subject) && is_bound(object) && !is_hub { object } else { subject });
-        let (round_trip, look_up) = match order.home == Some(home) {
+        let ([subject, predicate, object], layout) = (triple, self.compiler.statistics.closure.layout());
+        let is_hub = matches!(Locality::of(object), Locality::Constant(Some(id)) if layout.is_hub(id));
+        let locality =
+            Locality::of(if !is_bound(subject) && is_bound(object) && !is_hub { object } else { subject });
+        let (round_trip, look_up) = match order.locality == Some(locality) {
             true => (0.0, LOCAL_LOOK_UP),
             false if is_bound(subject) || is_bound(object) && !is_hub => (ROUND_TRIP, LOOK_UP),
             false => (ROUND_TRIP, LOCAL_LOOK_UP * layout.partitions as f64 + LOOK_UP),
         };
         // Without a predicate, it is one look-up for each that there is.
         let look_up = if is_bound(predicate) { look_up } else { look_up + 30.0 * LOCAL_LOOK_UP };
-        Trial {
-            way: if order.home == Some(home) { Way::Local } else { Way::Driven },
+        StepCost {
+            method: if order.locality == Some(locality) { JoinMethod::Local } else { JoinMethod::NestedLoop },
             cost: round_trip + size.rows * (look_up + fan_out * ROW),
             fan_out,
-            home: Some(home),
+            locality: Some(locality),
         }
     }
 
     /// A test whose variables are not all bound may bind one.
-    fn try_proposal(&self, order: &Order, atom: &Atom, relation: Option<&Relation>) -> Option<Trial> {
-        let (Kind::Filter(_, Some(proposal)), size) = (&atom.kind, self.size(order)) else { return None };
+    fn try_proposal(
+        &self,
+        order: &JoinOrder,
+        atom: &QueryAtom,
+        relation: Option<&CostEstimate>,
+    ) -> Option<StepCost> {
+        let (AtomKind::Filter(_, Some(proposal)), size) = (&atom.kind, self.size(order)) else { return None };
         let mut waiting = atom.waits.iter().filter(|wait| !order.ends(wait));
         let (target, is_only) = (waiting.next()?.variable?, waiting.next().is_none());
         let (cost, fan_out) = match (proposal, relation) {
-            (Proposal::Equal(sides), _) if is_only && sides.iter().any(|&(side, _)| side == target) => {
+            (ValueProposal::Equal(sides), _) if is_only && sides.iter().any(|&(side, _)| side == target) => {
                 (ROUND_TRIP + size.rows * (2.0 * COMPUTE + LOOK_UP), 1.0)
             }
-            (Proposal::Range(..), Some(range)) if is_only => {
+            (ValueProposal::Range(..), Some(range)) if is_only => {
                 (3.0 * ROUND_TRIP + size.rows * range.size.rows * (ROW + COMPUTE), range.size.rows)
             }
-            (Proposal::Terms(..), Some(terms)) if is_only => {
+            (ValueProposal::Terms(..), Some(terms)) if is_only => {
                 (size.rows * terms.size.rows * ROW, terms.size.rows)
             }
-            (Proposal::Exists(..), Some(inside))
-                if self.compiler.may_evaluate_alone(self.line, inside, order.choices.is_empty())
+            (ValueProposal::Exists(..), Some(inside))
+                if self.compiler.may_evaluate_alone(self.plan, inside, order.choices.is_empty())
                     && atom.waits.iter().all(|wait| {
                         !wait.atoms.is_empty()
-                            || wait.variable.is_none_or(|it| !self.line.maybe.contains(&it))
+                            || wait.variable.is_none_or(|it| !self.plan.maybe.contains(&it))
                     }) =>
             {
                 (hash_join(size, inside, |it| order.certain.contains(it)), size.fan_out(&inside.size))
             }
             _ => return None,
         };
-        Some(Trial { way: Way::Proposing(target), cost, fan_out, home: None })
+        Some(StepCost { method: JoinMethod::Proposing(target), cost, fan_out, locality: None })
     }
 }
 
 /// The cost of finding `other` and joining rows of `size` with it, through a table on the variables that `is_key` accepts.
-fn hash_join(size: &Size, other: &Relation, is_key: impl Fn(&Var) -> bool) -> f64 {
+fn hash_join(size: &Cardinality, other: &CostEstimate, is_key: impl Fn(&Var) -> bool) -> f64 {
     other.cost + other.size.rows * BUILD + size.rows * (PROBE + size.fan_out_on(&other.size, is_key) * ROW)
 }

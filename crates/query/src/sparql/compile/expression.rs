@@ -6,16 +6,14 @@ use tessera_expression::{Context, Formula, Reads};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::{Compiler, Line, Vars, cost::MANY_ROWS};
-use crate::{
-    View,
-    error::Result,
-    sparql::{
-        algebra::{Part, as_exists, operands_mut},
-        plan::{Computation, Input, Match, Step},
-        row::{Var, some_term_of},
-    },
-};
+use super::Compiler;
+use super::builder::PlanBuilder;
+use super::cost::MANY_ROWS;
+use crate::View;
+use crate::error::Result;
+use crate::sparql::algebra::{Subtree, as_exists, operands_mut};
+use crate::sparql::plan::{Computation, Input, Match, Step};
+use crate::sparql::row::{Var, Vars, some_term_of};
 
 /// The parts of an expression that only the evaluator can work out. In their places stand the variables `#0`, `#1` and so on,
 /// which no query can name.
@@ -27,44 +25,45 @@ struct Extracted {
 }
 
 impl Compiler<'_> {
-    pub(super) fn filter(&mut self, line: &mut Line, test: &Expression) -> Result<()> {
-        if let Some((pattern, is_wanted)) = as_exists(test).filter(|_| !Part::Expression(test).is_volatile())
+    pub(super) fn filter(&mut self, plan: &mut PlanBuilder, test: &Expression) -> Result<()> {
+        if let Some((pattern, is_wanted)) =
+            as_exists(test).filter(|_| !Subtree::Expression(test).is_volatile())
         {
-            let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
+            let mut inner = PlanBuilder { substituted: plan.maybe.clone(), ..plan.branch() };
             self.append(&mut inner, pattern, &[])?;
-            line.decode(inner.told_apart);
-            line.steps.push(if is_wanted { Step::With(inner.steps) } else { Step::Without(inner.steps) });
+            plan.decode(inner.maybe_decoded);
+            plan.steps.push(if is_wanted { Step::With(inner.steps) } else { Step::Without(inner.steps) });
             return Ok(());
         }
-        let computation = self.prepare(line, test)?;
+        let computation = self.prepare(plan, test)?;
         if let [Input::Kind(variable)] = computation.inputs[..]
             && computation.formula.volatile_function().is_none()
         {
-            skip_other_kinds(&mut line.steps, variable, &computation.formula);
+            skip_other_kinds(&mut plan.steps, variable, &computation.formula);
         }
-        line.steps.push(Step::Filter(computation));
+        plan.steps.push(Step::Filter(computation));
         Ok(())
     }
 
-    pub(super) fn bind(&mut self, line: &mut Line, variable: Var, value: &Expression) -> Result<()> {
-        let computation = self.prepare(line, value)?;
-        line.steps.push(Step::Bind(variable, computation));
-        line.maybe.insert(variable);
-        line.told_apart.insert(variable);
-        line.decoded.insert(variable);
+    pub(super) fn bind(&mut self, plan: &mut PlanBuilder, variable: Var, value: &Expression) -> Result<()> {
+        let computation = self.prepare(plan, value)?;
+        plan.steps.push(Step::Bind(variable, computation));
+        plan.maybe.insert(variable);
+        plan.maybe_decoded.insert(variable);
+        plan.decoded.insert(variable);
         if matches!(value, Expression::NamedNode(_) | Expression::Literal(_)) {
-            line.certain.insert(variable);
+            plan.certain.insert(variable);
         }
         Ok(())
     }
 
     /// A variable that holds the value of `expression`.
-    pub(super) fn operand(&mut self, line: &mut Line, expression: &Expression) -> Result<Var> {
+    pub(super) fn operand(&mut self, plan: &mut PlanBuilder, expression: &Expression) -> Result<Var> {
         if let Expression::Variable(variable) = expression {
             return Ok(self.variable(variable));
         }
         let variable = self.fresh();
-        self.bind(line, variable, expression)?;
+        self.bind(plan, variable, expression)?;
         Ok(variable)
     }
 
@@ -77,10 +76,10 @@ impl Compiler<'_> {
     }
 
     /// Appends the steps that must come before `expression`.
-    fn prepare(&mut self, line: &mut Line, expression: &Expression) -> Result<Computation> {
+    fn prepare(&mut self, plan: &mut PlanBuilder, expression: &Expression) -> Result<Computation> {
         self.budget.proceed()?;
         let (mut plain, mut extracted) = (expression.clone(), Extracted::default());
-        self.extract(line, &mut plain, &mut extracted)?;
+        self.extract(plan, &mut plain, &mut extracted)?;
         let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
         let formula =
             Formula::compile(&plain, &Context { base_iri, now: Some(self.now), is_limited: false })?;
@@ -95,7 +94,7 @@ impl Compiler<'_> {
             let variable = self.variable(&Variable::new_unchecked(name));
             inputs.push(match formula.reads(position) {
                 Reads::Literality => Input::Kind(variable),
-                Reads::Kinds if self.keys_tell_kinds(line)? => Input::Kind(variable),
+                Reads::Kinds if self.keys_tell_kinds(plan)? => Input::Kind(variable),
                 _ if compared.is_some() => Input::Compared(variable),
                 _ => {
                     extracted.decoded.insert(variable);
@@ -103,49 +102,49 @@ impl Compiler<'_> {
                 }
             });
         }
-        if Part::Expression(expression).is_volatile() {
-            line.decode(line.maybe.clone());
-            line.steps.push(Step::Repeat);
+        if Subtree::Expression(expression).is_volatile() {
+            plan.decode(plan.maybe.clone());
+            plan.steps.push(Step::Repeat);
         }
-        line.decode(extracted.decoded);
-        if let Some(pair) = compared.filter(|pair| !pair.iter().all(|it| line.decoded.contains(it))) {
-            line.told_apart.extend(pair.into_iter().filter(|it| line.maybe.contains(it)));
-            line.steps.push(Step::DecodeAlike(pair));
+        plan.decode(extracted.decoded);
+        if let Some(pair) = compared.filter(|pair| !pair.iter().all(|it| plan.decoded.contains(it))) {
+            plan.maybe_decoded.extend(pair.into_iter().filter(|it| plan.maybe.contains(it)));
+            plan.steps.push(Step::DecodeAlike(pair));
         }
         Ok(Computation { inputs, formula, text: expression.to_string() })
     }
 
     /// An id tells the kind of its own term, but a clique may have both IRIs and blank nodes. For a few rows it is cheaper
     /// to fetch their terms than to ask every partition about that.
-    fn keys_tell_kinds(&self, line: &Line) -> Result<bool> {
-        Ok(match self.facts.view {
+    fn keys_tell_kinds(&self, plan: &PlanBuilder) -> Result<bool> {
+        Ok(match self.statistics.view {
             View::Asserted | View::Stored => true,
-            _ => line.size.rows > MANY_ROWS && self.facts.closure.aliases()?.of_blank_nodes == 0,
+            _ => plan.size.rows > MANY_ROWS && self.statistics.closure.aliases()?.of_blank_nodes == 0,
         })
     }
 
     fn extract(
         &mut self,
-        line: &mut Line,
+        plan: &mut PlanBuilder,
         expression: &mut Expression,
         extracted: &mut Extracted,
     ) -> Result<()> {
         operands_mut(expression)
             .into_iter()
-            .try_for_each(|operand| self.extract(line, operand, extracted))?;
+            .try_for_each(|operand| self.extract(plan, operand, extracted))?;
         match expression {
             Expression::Exists(pattern) => {
-                let mut inner = Line { substituted: line.maybe.clone(), ..line.branch() };
+                let mut inner = PlanBuilder { substituted: plan.maybe.clone(), ..plan.branch() };
                 // The pattern is a copy, whose addresses will be used again.
                 let relations = std::mem::take(&mut self.relations);
                 self.append(&mut inner, pattern, &[])?;
                 self.relations = relations;
-                extracted.decoded.extend(inner.told_apart);
+                extracted.decoded.extend(inner.maybe_decoded);
                 *expression = extracted.add(Input::Exists(inner.steps));
             }
             // The same label means the same node within one solution only, and never a node of the data.
             Expression::FunctionCall(Function::BNode, label) if !label.is_empty() => {
-                let salt = extracted.add(Input::Read(self.solution_id(line)?));
+                let salt = extracted.add(Input::Read(self.solution_id(plan)?));
                 let salted = Expression::FunctionCall(Function::Concat, vec![salt, label.remove(0)]);
                 label.push(Expression::FunctionCall(Function::Md5, vec![salted]));
             }
@@ -155,7 +154,7 @@ impl Compiler<'_> {
     }
 
     /// A variable with a random string for each solution. Steps that only compute or test leave a solution the same one.
-    fn solution_id(&mut self, line: &mut Line) -> Result<Var> {
+    fn solution_id(&mut self, plan: &mut PlanBuilder) -> Result<Var> {
         let random = Expression::FunctionCall(Function::StrUuid, Vec::new());
         let keeps_solutions = |step: &&Step| {
             step.only_reads().is_some()
@@ -164,11 +163,11 @@ impl Compiler<'_> {
                     Step::Bind(..) | Step::Filter(_) | Step::With(_) | Step::Without(_) | Step::Repeat
                 )
         };
-        let known = line.steps.iter().rev().take_while(keeps_solutions).find_map(|step| match step {
+        let known = plan.steps.iter().rev().take_while(keeps_solutions).find_map(|step| match step {
             Step::Bind(variable, value) if value.text == random.to_string() => Some(*variable),
             _ => None,
         });
-        known.map_or_else(|| self.operand(line, &random), Ok)
+        known.map_or_else(|| self.operand(plan, &random), Ok)
     }
 }
 

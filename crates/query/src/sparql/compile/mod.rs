@@ -1,57 +1,51 @@
-//! Turns SPARQL algebra into a [`Plan`].
+//! Turns SPARQL algebra into a [`Plan`](super::plan::Plan).
 //!
 //! SPARQL is defined bottom-up, but evaluating a part alone may fetch a whole predicate. So each part is given
 //! the rows so far wherever that cannot change its meaning, and is hash-joined otherwise. A subquery still
-//! starts from the values that it will be joined on. The compiler also tracks which variables some step tells
-//! the members of a clique apart by, and decodes only those.
+//! starts from the values that it will be joined on. A variable holds a key, which stands for a whole clique, until
+//! some step needs its terms. The compiler tracks which do, and decodes only those.
 
 mod atoms;
+mod builder;
+mod cardinality;
 mod conjunction;
 mod cost;
+mod estimate;
 mod expression;
-mod facts;
 mod graph;
-mod leading;
+mod labels;
 mod modifiers;
 mod order;
 mod path;
 mod proposal;
 mod search;
 mod service;
-mod size;
+mod statistics;
+mod top_k;
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    rc::Rc,
-};
+use std::collections::HashMap;
+use std::rc::Rc;
 
 use oxiri::Iri;
 use oxrdf::{BlankNode, Variable};
-use spargebra::{
-    Query,
-    algebra::{GraphPattern, QueryDataset},
-    term::{GroundTerm, TermPattern, TriplePattern},
-};
+use spargebra::Query;
+use spargebra::algebra::{GraphPattern, QueryDataset};
+use spargebra::term::{GroundTerm, TermPattern, TriplePattern};
 
-use self::{
-    facts::Facts,
-    graph::Active,
-    size::{Relation, Size},
-};
-use super::{
-    algebra::{Part, positions},
-    budget::Budget,
-    dataset::Sources,
-    plan::{Join, Output, Place, Plan, Program, Source, Step},
-    row::{Term, Var},
-};
-use crate::{Closure, Error, View, error::Result};
+use self::builder::PlanBuilder;
+use self::cardinality::{Cardinality, CostEstimate};
+use self::statistics::Statistics;
+use super::algebra::{Subtree, positions};
+use super::budget::Budget;
+use super::dataset::DatasetIds;
+use super::plan::{CompiledQuery, Join, Place, QueryForm, Source, Step};
+use super::row::{Term, Var, Vars};
+use crate::error::Result;
+use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
 /// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
 const STORED_BLANK: &str = "urn:tessera:blank:";
-
-type Vars = BTreeSet<Var>;
 
 /// A dataset that is `given` overrides that of the query. A plan that `is_shown` counts its solutions.
 pub(super) fn compile(
@@ -61,25 +55,25 @@ pub(super) fn compile(
     given: Option<&QueryDataset>,
     budget: &Budget,
     is_shown: bool,
-) -> Result<Program> {
+) -> Result<CompiledQuery> {
     let (Query::Select { pattern, base_iri, dataset }
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
-    let sources = Sources::look_up(given.or(dataset.as_ref()), closure)?;
-    let mut parts = Part::Pattern(pattern).descendants();
-    let has_graph = parts.any(|(part, _)| matches!(part, Part::Pattern(GraphPattern::Graph { .. })));
+    let dataset = DatasetIds::look_up(given.or(dataset.as_ref()), closure)?;
+    let mut parts = Subtree::Pattern(pattern).descendants();
+    let has_graph = parts.any(|(part, _)| matches!(part, Subtree::Pattern(GraphPattern::Graph { .. })));
     // Changing views costs a fetch of terms, which a query that reads only named graphs is spared.
     let reads_default =
-        matches!(query, Query::Describe { .. }) || Part::Pattern(pattern).reads_default_graph();
-    let view = if sources.default.is_none() && reads_default { view } else { View::Asserted };
+        matches!(query, Query::Describe { .. }) || Subtree::Pattern(pattern).reads_default_graph();
+    let view = if dataset.default.is_none() && reads_default { view } else { View::Asserted };
     let changes_view = has_graph && view != View::Asserted;
     let mut compiler = Compiler {
-        facts: Facts::gather(pattern, closure, view, is_shown)?,
-        other_facts: changes_view
-            .then(|| Facts::gather(pattern, closure, View::Asserted, is_shown))
+        statistics: Statistics::gather(pattern, closure, view, is_shown)?,
+        other_statistics: changes_view
+            .then(|| Statistics::gather(pattern, closure, View::Asserted, is_shown))
             .transpose()?,
-        active: if sources.default.is_some() { Active::Given } else { Active::View },
+        active: if dataset.default.is_some() { ActiveGraph::Given } else { ActiveGraph::View },
         budget,
         base_iri: base_iri.clone(),
         now: oxsdatatypes::DateTime::now(),
@@ -92,33 +86,33 @@ pub(super) fn compile(
         rows_wanted: if matches!(query, Query::Ask { .. }) { 1.0 } else { f64::INFINITY },
     };
     let counted = matches!(query, Query::Select { .. } | Query::Construct { .. });
-    let mut line = compiler.alone(pattern, counted, Line::default(), &[])?;
+    let mut plan = compiler.alone(pattern, counted, PlanBuilder::default(), &[])?;
     let output = match query {
-        Query::Ask { .. } => Output::Ask,
+        Query::Ask { .. } => QueryForm::Ask,
         Query::Select { .. } => {
             let mut columns = Vec::new();
             pattern.on_in_scope_variable(|variable| {
                 columns.push((variable.clone(), compiler.variable(variable)))
             });
-            Output::Select(columns)
+            QueryForm::Select(columns)
         }
-        Query::Construct { template, .. } => compiler.construct(template, &mut line),
-        Query::Describe { .. } => compiler.describe(&mut line),
+        Query::Construct { template, .. } => compiler.construct(template, &mut plan),
+        Query::Describe { .. } => compiler.describe(&mut plan),
     };
-    if !matches!(output, Output::Ask) {
-        line.decode(line.maybe.clone());
+    if !matches!(output, QueryForm::Ask) {
+        plan.decode(plan.maybe.clone());
     }
     if compiler.names.len() > VARIABLES_MAX {
         return Err(Error::BadQuery(format!("the query has more than {VARIABLES_MAX} variables")));
     }
-    Ok(Program { view, sources, plan: line.steps, output, names: compiler.names })
+    Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names: compiler.names })
 }
 
 struct Compiler<'a> {
-    facts: Facts<'a>,
+    statistics: Statistics<'a>,
     /// Those of the other side of `GRAPH`, if the two sides read different views.
-    other_facts: Option<Facts<'a>>,
-    active: Active,
+    other_statistics: Option<Statistics<'a>>,
+    active: ActiveGraph,
     budget: &'a Budget<'a>,
     base_iri: Option<Iri<String>>,
     now: oxsdatatypes::DateTime,
@@ -127,104 +121,11 @@ struct Compiler<'a> {
     joins: usize,
     is_shown: bool,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
-    relations: HashMap<(*const GraphPattern, usize), Rc<Relation>>,
+    relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
     /// After how many rows a LIMIT will stop what is being compiled.
     rows_wanted: f64,
     /// Only a large query finds out that there are none.
     has_cliques: bool,
-}
-
-/// A plan in the making, and what is known of the rows at its end.
-#[derive(Default)]
-struct Line {
-    steps: Plan,
-    /// Whether rows enter it from outside. Otherwise it starts from one empty row.
-    driven: bool,
-    /// Whether it is the inside of an OPTIONAL or MINUS whose first join can be shuffled.
-    has_leading_join: bool,
-    maybe: Vars,
-    certain: Vars,
-    /// Variables whose values these steps may decode, or bind to particular terms.
-    told_apart: Vars,
-    /// Variables that hold no key.
-    decoded: Vars,
-    /// Variables from outside an EXISTS, which all of its parts are meant to see.
-    substituted: Vars,
-    /// Variables whose values it starts from, and which the join that it is the other side of provides.
-    seeds: Vars,
-    size: Size,
-    /// How many solutions a LIMIT takes of the ORDER BY that is about to be compiled.
-    first: Option<usize>,
-    /// What matters of the rows once the pattern that is being appended is done, unless everything does.
-    needed: Option<Needed>,
-}
-
-#[derive(Clone)]
-struct Needed {
-    variables: Vars,
-    /// Whether it matters how often a solution comes.
-    counted: bool,
-}
-
-impl Line {
-    /// A plan that starts from values for `seeds`, which it is given while it runs.
-    fn seeded(seeds: Vars, size: Size) -> Self {
-        let steps = vec![Step::Source(Source::Seeds(seeds.iter().copied().collect()))];
-        Self { steps, maybe: seeds.clone(), certain: seeds.clone(), seeds, size, ..Self::default() }
-    }
-
-    /// An empty plan for the rows at the end of this one.
-    fn branch(&self) -> Line {
-        Line {
-            driven: true,
-            maybe: self.maybe.clone(),
-            certain: self.certain.clone(),
-            substituted: self.substituted.clone(),
-            size: self.size.clone(),
-            ..Line::default()
-        }
-    }
-
-    /// Whether a heavy query could shuffle a join that came next, or after some more steps. If not, its table must fit the memory.
-    fn can_shuffle(&self, is_next: bool) -> bool {
-        !self.driven && self.seeds.is_empty() || self.has_leading_join && is_next && self.steps.is_empty()
-    }
-
-    /// A [branch](Self::branch) for an OPTIONAL or MINUS.
-    fn clause(&self) -> Line {
-        Line { has_leading_join: self.can_shuffle(false), ..self.branch() }
-    }
-
-    /// Whether `pattern` must not start from these rows, because it would then call `RAND()` or the like once for each of them.
-    /// Inside an EXISTS it has to, since it must see the row that is tested.
-    fn must_evaluate_once(&self, pattern: &GraphPattern) -> bool {
-        self.substituted.is_empty() && Part::Pattern(pattern).is_volatile()
-    }
-
-    fn is_at_start(&self) -> bool {
-        !self.driven && self.steps.is_empty()
-    }
-
-    fn decode(&mut self, variables: Vars) {
-        let variables = &(&variables & &self.maybe) - &self.decoded;
-        if !variables.is_empty() {
-            self.steps.push(Step::Decode(variables.iter().copied().collect()));
-            self.told_apart.extend(&variables);
-            self.decoded.extend(variables);
-        }
-    }
-
-    /// Notes that the last step may have bound `variables` to keys.
-    fn may_bind(&mut self, variables: &Vars) {
-        self.decoded = &self.decoded - &(variables - &self.certain);
-        self.maybe.extend(variables);
-    }
-
-    /// Notes that the last step has bound `variables`, perhaps to keys.
-    fn binds(&mut self, variables: Vars) {
-        self.may_bind(&variables);
-        self.certain.extend(variables);
-    }
 }
 
 impl<'a> Compiler<'a> {
@@ -252,32 +153,25 @@ impl<'a> Compiler<'a> {
         match term {
             TermPattern::Variable(variable) => Place::Variable(self.variable(variable)),
             TermPattern::BlankNode(node) => Place::Variable(self.named(node.to_string())),
-            TermPattern::NamedNode(iri) => Place::Constant(self.facts.constant(iri)),
-            TermPattern::Literal(literal) => Place::Constant(self.facts.constant(literal)),
+            TermPattern::NamedNode(iri) => Place::Constant(self.statistics.constant(iri)),
+            TermPattern::Literal(literal) => Place::Constant(self.statistics.constant(literal)),
         }
     }
 
-    fn measure(&self, line: &mut Line) {
-        let expected = line.size.solutions();
-        line.steps.extend(self.is_shown.then(|| Step::Measure { expected, found: 0.into() }));
+    fn measure(&self, plan: &mut PlanBuilder) {
+        let expected = plan.size.solutions();
+        plan.steps.extend(self.is_shown.then(|| Step::Measure { expected, found: 0.into() }));
     }
 
-    fn unite(line: &mut Line, [left, right]: [Line; 2]) {
-        line.may_bind(&(&left.maybe | &right.maybe));
-        line.certain = &left.certain & &right.certain;
-        line.told_apart.extend(&left.told_apart | &right.told_apart);
-        line.steps.push(Step::Union(vec![left.steps, right.steps]));
-    }
-
-    /// Appends a join with a plan that does not see the rows of `line`.
-    fn join(&mut self, line: &mut Line, other: Line, overlap: Option<Vars>) {
-        if line.is_at_start() {
-            (line.steps, line.decoded) = (other.steps, other.decoded);
+    /// Appends a join with a plan that does not see the rows of `plan`.
+    fn join(&mut self, plan: &mut PlanBuilder, other: PlanBuilder, overlap: Option<Vars>) {
+        if plan.is_at_start() {
+            (plan.steps, plan.decoded) = (other.steps, other.decoded);
         } else {
-            let keys = (&line.certain & &other.certain).into_iter().collect();
-            let shared = (&line.maybe & &other.maybe).into_iter().collect();
+            let keys = (&plan.certain & &other.certain).into_iter().collect();
+            let shared = (&plan.maybe & &other.maybe).into_iter().collect();
             let overlap = overlap.map(|variables| variables.into_iter().collect());
-            line.steps.push(Step::Join(Join {
+            plan.steps.push(Step::Join(Join {
                 number: self.joins,
                 other: other.steps,
                 keys,
@@ -285,15 +179,15 @@ impl<'a> Compiler<'a> {
                 shared,
                 overlap,
             }));
-            line.may_bind(&other.maybe);
+            plan.may_bind(&other.maybe);
             self.joins += 1;
         }
-        line.told_apart.extend(&other.told_apart & &other.maybe);
-        line.maybe.extend(other.maybe);
-        line.certain.extend(other.certain);
+        plan.maybe_decoded.extend(&other.maybe_decoded & &other.maybe);
+        plan.maybe.extend(other.maybe);
+        plan.certain.extend(other.certain);
     }
 
-    fn values(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> Line {
+    fn values(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> PlanBuilder {
         let term = |term: &GroundTerm| match term {
             GroundTerm::NamedNode(iri)
                 if let Some(Ok(node)) = iri.as_str().strip_prefix(STORED_BLANK).map(BlankNode::new) =>
@@ -307,18 +201,18 @@ impl<'a> Compiler<'a> {
         let variables: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();
         let always = (0..variables.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
         let all: Vars = variables.iter().copied().collect();
-        Line {
-            size: Size::of(rows.len() as f64, all.clone()),
+        PlanBuilder {
+            size: Cardinality::of(rows.len() as f64, all.clone()),
             certain: always.map(|column| variables[column]).collect(),
             steps: vec![Step::Source(Source::Values { variables, rows })],
             maybe: all.clone(),
-            told_apart: all.clone(),
+            maybe_decoded: all.clone(),
             decoded: all,
-            ..Line::default()
+            ..PlanBuilder::default()
         }
     }
 
-    fn construct(&mut self, template: &[TriplePattern], line: &mut Line) -> Output {
+    fn construct(&mut self, template: &[TriplePattern], plan: &mut PlanBuilder) -> QueryForm {
         let mut fresh = HashMap::<BlankNode, Var>::new();
         let mut place = |term| match term {
             TermPattern::BlankNode(node) => {
@@ -327,25 +221,32 @@ impl<'a> Compiler<'a> {
             term => self.place(&term),
         };
         let template: Vec<_> = template.iter().map(|triple| positions(triple).map(&mut place)).collect();
-        Self::keep_only(
-            line,
-            &template.iter().flatten().filter_map(Place::variable).collect(),
-            !fresh.is_empty(),
-        );
-        Output::Construct { template, fresh: fresh.into_values().collect() }
+        plan.keep_only(&template.iter().flatten().filter_map(Place::variable).collect(), !fresh.is_empty());
+        QueryForm::Construct { template, fresh: fresh.into_values().collect() }
     }
 
     /// The description of a resource is the triples that have it as subject.
-    fn describe(&mut self, line: &mut Line) -> Output {
+    fn describe(&mut self, plan: &mut PlanBuilder) -> QueryForm {
         let triple = [(); 3].map(|()| self.fresh());
-        line.decode(line.maybe.clone());
+        plan.decode(plan.maybe.clone());
         let copy = |&variable: &Var| vec![Step::Bind(triple[0], self.copy(variable))];
-        line.steps.push(Step::Union(line.maybe.iter().map(copy).collect()));
-        line.steps.push(Step::Filter(self.is_bound(triple[0])));
-        line.binds([triple[0]].into());
-        Self::keep_only(line, &[triple[0]].into(), false);
-        Self::distinct(line);
-        self.match_triple(line, triple.map(Place::Variable));
-        Output::Construct { template: vec![triple.map(Place::Variable)], fresh: Vec::new() }
+        plan.steps.push(Step::Union(plan.maybe.iter().map(copy).collect()));
+        plan.steps.push(Step::Filter(self.is_bound(triple[0])));
+        plan.binds([triple[0]].into());
+        plan.keep_only(&[triple[0]].into(), false);
+        plan.distinct();
+        self.match_triple(plan, triple.map(Place::Variable));
+        QueryForm::Construct { template: vec![triple.map(Place::Variable)], fresh: Vec::new() }
     }
+}
+
+/// What the triple patterns that are being compiled match.
+#[derive(Clone, Copy)]
+enum ActiveGraph {
+    /// The whole view.
+    View,
+    /// The graphs that the evaluator has been given.
+    Given,
+    /// Any named graph, which this variable holds.
+    Variable(Var),
 }

@@ -6,16 +6,13 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 use tessera_expression::Aggregate as Function;
 
-use super::{Compiler, Line, Needed, Vars};
-use crate::{
-    Error,
-    error::Result,
-    sparql::{
-        algebra::{Part, certain, in_scope},
-        plan::{Aggregate, Match, Plan, Source, Step},
-        row::Var,
-    },
-};
+use super::Compiler;
+use super::builder::{Needed, PlanBuilder};
+use crate::Error;
+use crate::error::Result;
+use crate::sparql::algebra::{Subtree, certain, in_scope};
+use crate::sparql::plan::{Aggregate, Match, Plan, Source, Step};
+use crate::sparql::row::{Var, Vars};
 
 impl Compiler<'_> {
     /// A plan for `pattern` by itself. Unless `counted`, it does not matter how often a solution comes.
@@ -24,10 +21,10 @@ impl Compiler<'_> {
         &mut self,
         pattern: &GraphPattern,
         counted: bool,
-        mut start: Line,
+        mut start: PlanBuilder,
         tests: &[&Expression],
-    ) -> Result<Line> {
-        let (mut line, seeds, rows_wanted);
+    ) -> Result<PlanBuilder> {
+        let (mut plan, seeds, rows_wanted);
         (seeds, rows_wanted) = (start.seeds.clone(), self.rows_wanted);
         self.rows_wanted = match pattern {
             GraphPattern::Slice { start, length: Some(length), .. } => length.saturating_add(*start) as f64,
@@ -35,34 +32,33 @@ impl Compiler<'_> {
             _ => rows_wanted,
         };
         match pattern {
-            GraphPattern::Values { variables, bindings } => line = self.values(variables, bindings),
+            GraphPattern::Values { variables, bindings } => plan = self.values(variables, bindings),
             GraphPattern::Project { inner, variables } => {
                 start.needed = self.needed(pattern, variables, counted);
-                line = self.alone(inner, counted, start, tests)?;
-                Self::keep_only(&mut line, &self.variables(variables), counted);
+                plan = self.alone(inner, counted, start, tests)?;
+                plan.keep_only(&self.variables(variables), counted);
             }
             GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } => {
-                line = self.alone(inner, false, start, tests)?;
-                Self::distinct(&mut line);
+                plan = self.alone(inner, false, start, tests)?;
+                plan.distinct();
             }
             GraphPattern::OrderBy { inner, expression } => {
                 for OrderExpression::Asc(key) | OrderExpression::Desc(key) in expression {
-                    let read = self.variables(Part::Expression(key).mentioned());
+                    let read = self.variables(Subtree::Expression(key).mentioned());
                     start.needed.iter_mut().for_each(|needed| needed.variables.extend(&read));
                 }
-                let leading =
-                    start.first.take().map(|first| self.leading(inner, &expression[0], first, &start));
-                line = match leading.transpose()?.flatten() {
-                    Some(line) => line,
+                let top_k = start.first.take().map(|first| self.top_k(inner, &expression[0], first, &start));
+                plan = match top_k.transpose()?.flatten() {
+                    Some(plan) => plan,
                     None => self.alone(inner, counted, start, tests)?,
                 };
                 let mut keys = Vec::new();
                 for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
-                    keys.push((self.operand(&mut line, key)?, matches!(order, OrderExpression::Desc(_))));
+                    keys.push((self.operand(&mut plan, key)?, matches!(order, OrderExpression::Desc(_))));
                 }
-                line.decode(keys.iter().map(|&(key, _)| key).collect());
-                line.steps =
-                    vec![Step::Source(Source::Sort { input: take(&mut line.steps), keys, needed: None })];
+                plan.decode(keys.iter().map(|&(key, _)| key).collect());
+                plan.steps =
+                    vec![Step::Source(Source::Sort { input: take(&mut plan.steps), keys, needed: None })];
             }
             GraphPattern::Slice { inner, start: offset, length } => {
                 if let GraphPattern::Project { inner, .. } = &**inner
@@ -70,38 +66,38 @@ impl Compiler<'_> {
                 {
                     start.first = length.map(|length| length.saturating_add(*offset));
                 }
-                line = self.alone(inner, true, start, tests)?;
+                plan = self.alone(inner, true, start, tests)?;
                 if let [Step::Source(Source::Sort { input, keys, needed })]
                 | [Step::Source(Source::Sort { input, keys, needed }), Step::Forget { .. }] =
-                    &mut line.steps[..]
+                    &mut plan.steps[..]
                 {
                     *needed = length.map(|length| length.saturating_add(*offset));
                     if let Some(counted) = self.sorted_by_count(input, keys) {
                         counted.largest = *needed;
                     }
                 }
-                line.decode(line.maybe.clone());
-                let slice = Source::Slice { input: take(&mut line.steps), offset: *offset, limit: *length };
-                line.size = line.size.sliced(*offset, *length);
-                line.steps = vec![Step::Source(slice)];
+                plan.decode(plan.maybe.clone());
+                let slice = Source::Slice { input: take(&mut plan.steps), offset: *offset, limit: *length };
+                plan.size = plan.size.sliced(*offset, *length);
+                plan.steps = vec![Step::Source(slice)];
             }
             GraphPattern::Group { inner, variables, aggregates } => {
                 let (read, counted) = read_by(aggregates, inner);
                 start.needed = self.needed(pattern, variables.iter().chain(read), counted);
-                line = self.group(inner, variables, aggregates, start, tests)?
+                plan = self.group(inner, variables, aggregates, start, tests)?
             }
             _ => {
-                line = start;
-                self.append(&mut line, pattern, tests)?;
+                plan = start;
+                self.append(&mut plan, pattern, tests)?;
             }
         }
         if let GraphPattern::Distinct { .. } | GraphPattern::Slice { .. } | GraphPattern::Group { .. } =
             pattern
         {
-            self.measure(&mut line);
+            self.measure(&mut plan);
         }
         self.rows_wanted = rows_wanted;
-        Ok(Line { seeds, needed: None, ..line })
+        Ok(PlanBuilder { seeds, needed: None, ..plan })
     }
 
     /// Which solution a volatile function is called for depends on all of its variables.
@@ -111,7 +107,7 @@ impl Compiler<'_> {
         variables: impl IntoIterator<Item = &'v Variable>,
         counted: bool,
     ) -> Option<Needed> {
-        (!Part::Pattern(pattern).is_volatile())
+        (!Subtree::Pattern(pattern).is_volatile())
             .then(|| Needed { variables: self.variables(variables), counted })
     }
 
@@ -137,44 +133,15 @@ impl Compiler<'_> {
         is_so.then_some(counted)
     }
 
-    pub(super) fn keep_only(line: &mut Line, kept: &Vars, counted: bool) {
-        let forgotten = &line.maybe - kept;
-        if forgotten.is_empty() {
-            return;
-        }
-        // Steps that only test or decode other variables may stand between the match and the forgetting.
-        let mut still_needed = Vars::new();
-        let last =
-            line.steps.iter_mut().rfind(|step| step.only_reads().map(|it| still_needed.extend(it)).is_none());
-        if let Some(Step::Match(last)) = last {
-            let matched = last.variables().into_iter().filter(|variable| !still_needed.contains(variable));
-            last.counted = counted;
-            last.folded = (&matched.collect::<Vars>() & &forgotten).into_iter().collect();
-        }
-        line.steps.push(Step::Forget { variables: forgotten.into_iter().collect(), counted });
-        for known in [&mut line.maybe, &mut line.certain, &mut line.told_apart, &mut line.decoded] {
-            known.retain(|variable| kept.contains(variable));
-        }
-    }
-
-    /// Two keys stand for the same terms or for none in common, so only a variable that may hold a key in one
-    /// row and a term in another needs decoding.
-    pub(super) fn distinct(line: &mut Line) {
-        line.decode(line.told_apart.clone());
-        line.size = line.size.grouped(&line.maybe);
-        let variables = line.maybe.iter().copied().collect();
-        line.steps = vec![Step::Source(Source::Distinct { input: take(&mut line.steps), variables })];
-    }
-
     fn group(
         &mut self,
         inner: &GraphPattern,
         keys: &[Variable],
         calls: &[(Variable, AggregateExpression)],
-        start: Line,
+        start: PlanBuilder,
         tests: &[&Expression],
-    ) -> Result<Line> {
-        let (mut line, keys) = (self.alone(inner, true, start, tests)?, self.variables(keys));
+    ) -> Result<PlanBuilder> {
+        let (mut plan, keys) = (self.alone(inner, true, start, tests)?, self.variables(keys));
         let mut aggregates = Vec::new();
         for (output, call) in calls {
             let (function, arguments, distinct) = match call {
@@ -190,7 +157,7 @@ impl Compiler<'_> {
                     return Err(Error::BadQuery(format!("the aggregate {name} is not supported")));
                 }
                 AggregateExpression::FunctionCall { name, expr, distinct } => {
-                    let argument = (!counts_all(call, inner)).then(|| self.operand(&mut line, expr));
+                    let argument = (!counts_all(call, inner)).then(|| self.operand(&mut plan, expr));
                     (name.clone(), Vec::from_iter(argument.transpose()?), *distinct)
                 }
             };
@@ -205,23 +172,23 @@ impl Compiler<'_> {
         }
 
         // A group whose key is a clique stands for one group for each member, all with the same aggregates.
-        // Counting values needs only the sizes of their cliques.
+        // CountSpec values needs only the sizes of their cliques.
         let arguments: Vars = aggregates.iter().flat_map(|aggregate| aggregate.arguments.clone()).collect();
         let by_size = aggregates.iter().all(|it| it.distinct && it.function == Function::Count);
-        Self::keep_only(&mut line, &(&keys | &arguments), !by_size);
+        plan.keep_only(&(&keys | &arguments), !by_size);
         let read = aggregates.iter().filter(|it| it.function != Function::Count).flat_map(|it| &it.arguments);
-        line.decode(read.chain(&line.told_apart).chain(arguments.intersection(&keys)).copied().collect());
+        plan.decode(read.chain(&plan.maybe_decoded).chain(arguments.intersection(&keys)).copied().collect());
 
         let outputs: Vars = aggregates.iter().map(|aggregate| aggregate.output).collect();
-        let group = Source::Group { input: line.steps, keys: keys.iter().copied().collect(), aggregates };
-        Ok(Line {
+        let group = Source::Group { input: plan.steps, keys: keys.iter().copied().collect(), aggregates };
+        Ok(PlanBuilder {
             steps: vec![Step::Source(group)],
-            size: line.size.grouped(&keys),
-            maybe: &(&line.maybe & &keys) | &outputs,
-            certain: &line.certain & &keys,
-            told_apart: &(&line.told_apart & &keys) | &outputs,
-            decoded: &(&line.decoded & &keys) | &outputs,
-            ..Line::default()
+            size: plan.size.grouped(&keys),
+            maybe: &(&plan.maybe & &keys) | &outputs,
+            certain: &plan.certain & &keys,
+            maybe_decoded: &(&plan.maybe_decoded & &keys) | &outputs,
+            decoded: &(&plan.decoded & &keys) | &outputs,
+            ..PlanBuilder::default()
         })
     }
 }
@@ -252,7 +219,9 @@ fn read_by<'q>(
         match call {
             _ if counts_all(call, pattern) => {}
             AggregateExpression::CountSolutions { .. } => read.extend(in_scope(pattern)),
-            AggregateExpression::FunctionCall { expr, .. } => read.extend(Part::Expression(expr).mentioned()),
+            AggregateExpression::FunctionCall { expr, .. } => {
+                read.extend(Subtree::Expression(expr).mentioned())
+            }
         }
     }
     (read, counted)

@@ -5,14 +5,12 @@ use spargebra::algebra::PropertyPathExpression as Expression;
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::{Compiler, Line, Vars, atoms::Atom};
-use crate::{
-    error::Result,
-    sparql::{
-        plan::{Automaton, Edge, Path, Place, Predicate, Step},
-        row::Term,
-    },
-};
+use super::Compiler;
+use super::atoms::QueryAtom;
+use super::builder::PlanBuilder;
+use crate::error::Result;
+use crate::sparql::plan::{Automaton, Edge, EdgeLabel, Path, Place, Step};
+use crate::sparql::row::{Term, Vars};
 
 /// The edges that a part of a path can start and end with, and whether it can be empty.
 struct Fragment {
@@ -22,26 +20,34 @@ struct Fragment {
 }
 
 impl Compiler<'_> {
-    pub(super) fn path(&mut self, line: &mut Line, path: &Expression, [from, to]: [Place; 2]) -> Result<()> {
+    pub(super) fn path(
+        &mut self,
+        plan: &mut PlanBuilder,
+        path: &Expression,
+        [from, to]: [Place; 2],
+    ) -> Result<()> {
         match path {
             Expression::NamedNode(iri) => {
-                let triple = [from, Place::Constant(self.facts.constant(iri)), to];
-                self.match_triple(line, triple);
+                let triple = [from, Place::Constant(self.statistics.constant(iri)), to];
+                self.match_triple(plan, triple);
                 Ok(())
             }
-            Expression::Reverse(path) => self.path(line, path, [to, from]),
+            Expression::Reverse(path) => self.path(plan, path, [to, from]),
             Expression::Sequence(first, second) => {
                 let middle = Place::Variable(self.fresh());
-                let atoms = vec![Atom::path(first, [from, middle.clone()]), Atom::path(second, [middle, to])];
-                let order = self.order(line, &atoms)?;
-                self.apply(line, atoms, order)
+                let atoms = vec![
+                    QueryAtom::path(first, [from, middle.clone()]),
+                    QueryAtom::path(second, [middle, to]),
+                ];
+                let order = self.order(plan, &atoms)?;
+                self.apply(plan, atoms, order)
             }
             Expression::Alternative(left, right) => {
-                let mut branches = [line.branch(), line.branch()];
+                let mut branches = [plan.branch(), plan.branch()];
                 for (branch, path) in branches.iter_mut().zip([left, right]) {
                     self.path(branch, path, [from.clone(), to.clone()])?;
                 }
-                Self::unite(line, branches);
+                plan.unite(branches);
                 Ok(())
             }
             Expression::NegatedPropertySet(_)
@@ -52,15 +58,15 @@ impl Compiler<'_> {
                 let variables: Vars = [&from, &to].into_iter().filter_map(Place::variable).collect();
                 // The empty path leads from a term to itself, not to the rest of its clique.
                 if automata[0].nullable {
-                    line.decode(variables.clone());
-                    line.told_apart.extend(&variables);
+                    plan.decode(variables.clone());
+                    plan.maybe_decoded.extend(&variables);
                 }
-                line.steps.push(Step::Path(Box::new(Path {
+                plan.steps.push(Step::Path(Box::new(Path {
                     ends: [from, to],
                     automata,
                     text: path.to_string(),
                 })));
-                line.binds(variables);
+                plan.binds(variables);
                 Ok(())
             }
         }
@@ -74,8 +80,8 @@ impl Compiler<'_> {
 
     fn fragment(&self, path: &Expression, backwards: bool, automaton: &mut Automaton) -> Result<Fragment> {
         let predicate = match path {
-            Expression::NamedNode(iri) => Predicate::Only(self.facts.constant(iri).key.flatten()),
-            Expression::NegatedPropertySet(iris) => Predicate::Except(self.keys_named_only_by(iris)?),
+            Expression::NamedNode(iri) => EdgeLabel::Only(self.statistics.constant(iri).key.flatten()),
+            Expression::NegatedPropertySet(iris) => EdgeLabel::Except(self.keys_named_only_by(iris)?),
             Expression::Reverse(path) => return self.fragment(path, !backwards, automaton),
             Expression::Alternative(left, right) => {
                 let (left, right) =
@@ -113,9 +119,9 @@ impl Compiler<'_> {
 
     /// A predicate with an alias outside `iris` is not excluded: its triples also hold under that alias.
     fn keys_named_only_by(&self, iris: &[NamedNode]) -> Result<Vec<Id>> {
-        let excluded: Vec<Term> = iris.iter().map(|iri| self.facts.constant(iri)).collect();
+        let excluded: Vec<Term> = iris.iter().map(|iri| self.statistics.constant(iri)).collect();
         let mut keys: Vec<Id> = excluded.iter().filter_map(|term| term.key.flatten()).collect();
-        let names = self.facts.closure.names(self.facts.view, keys.clone())?;
+        let names = self.statistics.closure.names(self.statistics.view, keys.clone())?;
         let is_excluded =
             |name: &[u8]| Kind::of(name) != Kind::Iri || excluded.iter().any(|term| *term.text == *name);
         keys.retain(|&key| names.of(key).all(is_excluded));

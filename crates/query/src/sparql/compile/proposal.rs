@@ -2,27 +2,20 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use oxrdf::{
-    Variable,
-    vocab::{rdf, xsd},
-};
-use spargebra::{
-    algebra::{Expression, GraphPattern},
-    term::GroundTerm,
-};
+use oxrdf::Variable;
+use oxrdf::vocab::{rdf, xsd};
+use spargebra::algebra::{Expression, GraphPattern};
+use spargebra::term::GroundTerm;
 use tessera_expression::{Context, Formula, ValueRange};
 
-use super::{Compiler, Line, Vars};
-use crate::{
-    error::Result,
-    sparql::{
-        algebra::{Part, certain, exposed},
-        plan::{Candidates, Step},
-        row::Var,
-    },
-};
+use super::Compiler;
+use super::builder::PlanBuilder;
+use crate::error::Result;
+use crate::sparql::algebra::{Subtree, certain, exposed};
+use crate::sparql::plan::{Seek, Step};
+use crate::sparql::row::{Var, Vars};
 
-pub(super) enum Proposal<'q> {
+pub(super) enum ValueProposal<'q> {
     /// `?x = <a> || ?x IN (<b>, "c")`
     Terms(&'q Variable, Vec<Vec<Option<GroundTerm>>>),
     /// `?x >= 3 && ?x < 5`
@@ -33,7 +26,7 @@ pub(super) enum Proposal<'q> {
     Exists(&'q GraphPattern, Vars),
 }
 
-impl Proposal<'_> {
+impl ValueProposal<'_> {
     /// Takes in `other`, if both are ranges of one variable.
     pub fn narrow(&mut self, other: &Self) -> bool {
         match (self, other) {
@@ -55,14 +48,16 @@ impl Compiler<'_> {
         maybe: &Vars,
         certain: &Vars,
         matched: &Vars,
-    ) -> Option<Proposal<'q>> {
+    ) -> Option<ValueProposal<'q>> {
         use Expression::{Equal, Exists, SameTerm};
-        if Part::Expression(test).is_volatile() {
+        if Subtree::Expression(test).is_volatile() {
             return None;
         }
         if let Some((variable, terms)) = allowed_terms(test) {
             let rows = terms.into_iter().map(|term| vec![Some(term)]).collect();
-            return certain.contains(&self.variable(variable)).then_some(Proposal::Terms(variable, rows));
+            return certain
+                .contains(&self.variable(variable))
+                .then_some(ValueProposal::Terms(variable, rows));
         }
         let mut target = |side: &Expression| match side {
             Expression::Variable(variable) => Some(self.variable(variable)).filter(|it| matched.contains(it)),
@@ -70,26 +65,28 @@ impl Compiler<'_> {
         };
         match test {
             _ if let Some([low, high]) = as_ordering(test) => match (target(low), target(high)) {
-                (Some(variable), _) => Some(Proposal::Range(variable, self.range_of(high)?.or_less()?)),
-                (_, variable) => Some(Proposal::Range(variable?, self.range_of(low)?.or_more()?)),
+                (Some(variable), _) => Some(ValueProposal::Range(variable, self.range_of(high)?.or_less()?)),
+                (_, variable) => Some(ValueProposal::Range(variable?, self.range_of(low)?.or_more()?)),
             },
             Equal(one, other) | SameTerm(one, other) => {
                 let sides = [(one, other), (other, one)].map(|(side, value)| Some((target(side)?, &**value)));
                 let mut sides = Vec::from_iter(sides.into_iter().flatten());
-                sides.retain(|(it, value)| !self.variables(Part::Expression(value).mentioned()).contains(it));
+                sides.retain(|(it, value)| {
+                    !self.variables(Subtree::Expression(value).mentioned()).contains(it)
+                });
                 match sides[..] {
                     [] => None,
                     [(variable, value)] if let Some(range) = self.range_of(value) => {
-                        Some(Proposal::Range(variable, range))
+                        Some(ValueProposal::Range(variable, range))
                     }
-                    _ => Some(Proposal::Equal(sides)),
+                    _ => Some(ValueProposal::Equal(sides)),
                 }
             }
             Exists(pattern) => {
-                let shared = &self.variables(Part::Pattern(pattern).mentioned()) & maybe;
+                let shared = &self.variables(Subtree::Pattern(pattern).mentioned()) & maybe;
                 let is_join =
                     !shared.is_empty() && shared.is_subset(certain) && self.is_join(pattern, &shared);
-                (is_join && self.graph_variable().is_none()).then_some(Proposal::Exists(pattern, shared))
+                (is_join && self.graph_variable().is_none()).then_some(ValueProposal::Exists(pattern, shared))
             }
             _ => None,
         }
@@ -98,11 +95,11 @@ impl Compiler<'_> {
     /// Whether it is the same to put values for `variables` into `pattern`, or to join them with its solutions.
     fn is_join(&mut self, pattern: &GraphPattern, variables: &Vars) -> bool {
         variables.is_subset(&self.variables(certain(pattern)))
-            && Part::Pattern(pattern).descendants().all(|(part, _)| match part {
-                Part::Pattern(inner) => {
+            && Subtree::Pattern(pattern).descendants().all(|(part, _)| match part {
+                Subtree::Pattern(inner) => {
                     exposed(inner).is_some_and(|it| self.variables(it).is_disjoint(variables))
                 }
-                Part::Expression(_) | Part::Path(_) => true,
+                Subtree::Expression(_) | Subtree::Path(_) => true,
             })
     }
 
@@ -116,48 +113,48 @@ impl Compiler<'_> {
     /// Appends the steps that bind `target` as `proposal` allows, and then those of its `tests` that this may not satisfy.
     pub(super) fn propose(
         &mut self,
-        line: &mut Line,
-        proposal: Proposal,
+        plan: &mut PlanBuilder,
+        proposal: ValueProposal,
         target: Var,
         tests: &[&Expression],
     ) -> Result<()> {
         let candidates = match proposal {
-            Proposal::Terms(variable, rows) => {
+            ValueProposal::Terms(variable, rows) => {
                 let values = self.values(std::slice::from_ref(variable), &rows);
-                self.join(line, values, None);
+                self.join(plan, values, None);
                 return Ok(());
             }
-            Proposal::Exists(pattern, shared) => {
-                let mut inside = self.alone(pattern, false, Line::default(), &[])?;
-                Self::keep_only(&mut inside, &shared, false);
-                Self::distinct(&mut inside);
-                self.join(line, inside, None);
+            ValueProposal::Exists(pattern, shared) => {
+                let mut inside = self.alone(pattern, false, PlanBuilder::default(), &[])?;
+                inside.keep_only(&shared, false);
+                inside.distinct();
+                self.join(plan, inside, None);
                 return Ok(());
             }
-            Proposal::Range(_, range) => Candidates::Within(range),
-            Proposal::Equal(sides) => {
+            ValueProposal::Range(_, range) => Seek::Within(range),
+            ValueProposal::Equal(sides) => {
                 let (_, value) = sides.iter().find(|&&(side, _)| side == target).expect("a side");
-                let source = self.operand(line, value)?;
-                line.decode([source].into());
-                line.told_apart.insert(target);
-                Candidates::EqualTo(source)
+                let source = self.operand(plan, value)?;
+                plan.decode([source].into());
+                plan.maybe_decoded.insert(target);
+                Seek::EqualTo(source)
             }
         };
-        line.steps.push(Step::Candidates(target, candidates));
-        line.binds([target].into());
-        tests.iter().try_for_each(|test| self.filter(line, test))
+        plan.steps.push(Step::Seek(target, candidates));
+        plan.binds([target].into());
+        tests.iter().try_for_each(|test| self.filter(plan, test))
     }
 
     pub(super) fn between(
         &mut self,
-        line: &mut Line,
+        plan: &mut PlanBuilder,
         target: Var,
         [low, high]: [&Expression; 2],
     ) -> Result<()> {
-        let bounds = [self.operand(line, low)?, self.operand(line, high)?];
-        line.decode(bounds.into());
-        line.steps.push(Step::Candidates(target, Candidates::Between(bounds)));
-        line.may_bind(&[target].into());
+        let bounds = [self.operand(plan, low)?, self.operand(plan, high)?];
+        plan.decode(bounds.into());
+        plan.steps.push(Step::Seek(target, Seek::Between(bounds)));
+        plan.may_bind(&[target].into());
         Ok(())
     }
 }
@@ -176,8 +173,9 @@ fn as_ordering(test: &Expression) -> Option<[&Expression; 2]> {
 /// Each variable to which `tests` give both a lower and an upper bound, with the first of each.
 pub(super) fn bounded_variables<'q>(tests: &[&'q Expression]) -> BTreeMap<&'q Variable, [&'q Expression; 2]> {
     let is_plain = |test: &&&Expression| {
-        let mut parts = Part::Expression(test).descendants();
-        !Part::Expression(test).is_volatile() && parts.all(|(part, _)| matches!(part, Part::Expression(_)))
+        let mut parts = Subtree::Expression(test).descendants();
+        !Subtree::Expression(test).is_volatile()
+            && parts.all(|(part, _)| matches!(part, Subtree::Expression(_)))
     };
     let orderings = Vec::from_iter(tests.iter().filter(is_plain).filter_map(|test| as_ordering(test)));
     let bounded = |&[low, middle]: &[&'q Expression; 2]| {

@@ -1,93 +1,131 @@
-//! `?thing <urn:tessera:search> ("some words" ?label ?property ?rank)`, of which the last three, or the brackets too, may be left out.
+//! Finds the cheapest order of some atoms, and for each the cheapest way to apply it.
 //!
-//! It means `?thing ?property ?label`, joined with the [labels](crate::labels) that have those words as if `VALUES` listed them.
+//! The search keeps the best few orders for each number of atoms, and only the best one for each set of them. It first keeps
+//! one, which settles a small query. If that order is dear, it keeps more in proportion, up to all there are for ten atoms.
 
-use oxrdf::vocab::rdf;
-use spargebra::term::{GroundTerm, NamedNodePattern, TermPattern, TriplePattern};
+use std::rc::Rc;
 
-use super::{
-    Compiler, Line,
-    atoms::{Atom, Kind},
-};
-use crate::{
-    Error,
-    error::Result,
-    sparql::{algebra::positions, plan::Place},
-};
+use hashbrown::HashSet;
 
-const SEARCH: &str = "urn:tessera:search";
+use super::Compiler;
+use super::atoms::{AtomKind, QueryAtom};
+use super::builder::PlanBuilder;
+use super::cardinality::Cardinality;
+use super::cost::{CHEAP, CostModel, LOOK_UP, MANY_ROWS, StepCost};
+use super::order::{JoinMethod, JoinOrder, OrderedAtom};
+use super::proposal::ValueProposal;
+use crate::error::Result;
+use crate::sparql::row::Vars;
 
-/// The labels to be found, and the variables for them, their properties and their ranks.
-pub(super) struct Labels {
-    /// `None` if the search is written wrongly.
-    words: Option<String>,
-    variables: [oxrdf::Variable; 3],
-}
+const WIDTH_MAX: usize = 256;
+/// How many applications of an atom one search may weigh, and what weighing one must be able to save.
+const STEPS_COSTED_MAX: f64 = 1e6;
+const COSTING: f64 = 20.0;
 
 impl Compiler<'_> {
-    /// The parts of a basic graph pattern.
-    pub(super) fn atoms_of<'q>(&mut self, patterns: &[TriplePattern]) -> Vec<Atom<'q>> {
-        let mut plain = Vec::from_iter(patterns);
-        let searches = Vec::from_iter(plain.extract_if(.., |triple| has_predicate(triple, SEARCH)));
-        let mut atoms = Vec::new();
-        for search in searches {
-            let arguments = take_list(&search.object, &mut plain);
-            let variables = [1, 2, 3].map(|position| match arguments.get(position) {
-                Some(TermPattern::Variable(variable)) => variable.clone(),
-                _ => {
-                    let unnamed = oxrdf::Variable::new_unchecked(format!("#{}", self.names.len()));
-                    self.variable(&unnamed);
-                    unnamed
-                }
-            });
-            let is_variable = |term: &&TermPattern| matches!(term, TermPattern::Variable(_));
-            let [label, property, rank] = &variables;
-            let differ = label != property && label != rank && property != rank;
-            let words = match &arguments[..] {
-                [TermPattern::Literal(words), rest @ ..]
-                    if rest.len() <= 3 && rest.iter().all(is_variable) && differ =>
-                {
-                    Some(words.value().to_owned())
-                }
-                _ => None,
-            };
-            let [property, label] = [property, label].map(|it| Place::Variable(self.variable(it)));
-            let triple = [self.place(&search.subject), property, label];
-            let found = variables.each_ref().map(|it| Place::Variable(self.variable(it)));
-            atoms.push(Atom::binding(Kind::Labels(Labels { words, variables }), &found));
-            atoms.push(Atom::triple(triple));
+    /// The best order for `atoms` after the rows of `plan`.
+    pub(super) fn order(&mut self, plan: &PlanBuilder, atoms: &[QueryAtom]) -> Result<JoinOrder> {
+        let relations = self.relations_of(atoms, false)?;
+        let stars = &Vec::from_iter(atoms.iter().map(|atom| self.star(atom)));
+        let first = CostModel { compiler: self, plan, atoms, relations, stars }.run(1)?;
+        if first.cost < CHEAP || atoms.len() == 1 {
+            return Ok(first);
         }
-        atoms.extend(plain.into_iter().map(|it| Atom::triple(positions(it).map(|term| self.place(&term)))));
-        atoms
-    }
-
-    pub(super) fn join_labels(&mut self, line: &mut Line, Labels { words, variables }: Labels) -> Result<()> {
-        let usage =
-            format!(r#"a search is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank)"#);
-        let words = words.ok_or(Error::BadQuery(usage))?;
-        let found = self.facts.closure.find_labels(self.facts.view, &words, &|| self.budget.proceed())?;
-        let term = |text: Vec<u8>| GroundTerm::try_from(tessera_rdf::from_text(&text).ok()?).ok();
-        let values =
-            self.values(&variables, &Vec::from_iter(found.into_iter().map(|it| it.map(term).into())));
-        self.join(line, values, None);
-        Ok(())
+        let width = (first.cost / COSTING).min(STEPS_COSTED_MAX) / atoms.len().pow(2) as f64;
+        let relations = self.relations_of(atoms, true)?;
+        let second = CostModel { compiler: self, plan, atoms, relations, stars }
+            .run((width as usize).clamp(1, WIDTH_MAX))?;
+        Ok(if second.cost < first.cost { second } else { first })
     }
 }
 
-fn has_predicate(triple: &TriplePattern, iri: &str) -> bool {
-    matches!(&triple.predicate, NamedNodePattern::NamedNode(predicate) if predicate.as_str() == iri)
-}
-
-/// The items of the list at `head`, whose triples are taken out of `triples`. What is no list is its only item.
-fn take_list<'q>(head: &'q TermPattern, triples: &mut Vec<&'q TriplePattern>) -> Vec<&'q TermPattern> {
-    let mut take = |cell: &TermPattern, predicate: &str| {
-        let position = triples.iter().position(|it| it.subject == *cell && has_predicate(it, predicate))?;
-        Some(&triples.remove(position).object)
-    };
-    let (mut items, mut cell) = (Vec::new(), Some(head));
-    while let Some(node @ TermPattern::BlankNode(_)) = cell {
-        items.extend(take(node, rdf::FIRST.as_str()));
-        cell = take(node, rdf::REST.as_str());
+impl CostModel<'_> {
+    fn run(&self, width: usize) -> Result<JoinOrder> {
+        let (maybe, certain) = (self.plan.maybe.clone(), self.plan.certain.clone());
+        let applied = vec![false; self.atoms.len()];
+        let mut orders =
+            vec![JoinOrder { choices: Vec::new(), cost: 0.0, applied, maybe, certain, locality: None }];
+        for left in (0..self.atoms.len()).rev() {
+            self.compiler.budget.proceed()?;
+            let mut steps = Vec::new();
+            for order in &orders {
+                for atom in (0..self.atoms.len()).filter(|&atom| !order.applied[atom]) {
+                    let Some(step) = self.try_atom(order, atom) else { continue };
+                    // Each row that an order makes will cost something in what is left.
+                    let outlook = self.size(order).rows * step.fan_out * LOOK_UP * left as f64;
+                    steps.push((order.cost + step.cost + outlook, order, atom, step));
+                }
+            }
+            steps.sort_by(|one, other| one.0.total_cmp(&other.0));
+            let mut seen = HashSet::new();
+            let is_new = |&(_, order, atom, _): &(f64, &JoinOrder, usize, StepCost)| {
+                let mut applied = order.applied.clone();
+                applied[atom] = true;
+                seen.insert(applied)
+            };
+            let best = steps.into_iter().filter(is_new).take(width);
+            orders = best.map(|(_, order, atom, step)| self.extended(order, atom, step)).collect();
+        }
+        Ok(orders.swap_remove(0))
     }
-    if items.is_empty() { vec![head] } else { items }
+
+    fn extended(
+        &self,
+        order: &JoinOrder,
+        position: usize,
+        StepCost { method, cost, fan_out, locality }: StepCost,
+    ) -> JoinOrder {
+        let (atom, relation) = (&self.atoms[position], self.relations[position].as_deref());
+        let (mut size, mut order) = (self.size(order).clone(), order.clone());
+        size.resize(size.rows * fan_out);
+        match (&atom.kind, relation) {
+            (AtomKind::Optional(..), Some(right)) => size.narrow(&right.size.projected(&atom.maybe)),
+            (AtomKind::Minus { .. }, _) => {}
+            (AtomKind::Between(..), _) if method == JoinMethod::Local => {}
+            (AtomKind::Filter(_, Some(ValueProposal::Equal(sides))), _) => {
+                let fewest =
+                    sides.iter().filter_map(|(side, _)| size.values.get(side)).copied().reduce(f64::min);
+                size.narrow(&Cardinality::of(
+                    fewest.unwrap_or(size.rows),
+                    sides.iter().map(|&(side, _)| side),
+                ));
+            }
+            (_, Some(relation)) => size.narrow(&relation.size),
+            (_, None) => {}
+        }
+        for &variable in if let AtomKind::Bind(..) = atom.kind { &atom.maybe } else { &atom.certain } {
+            size.values.entry(variable).or_insert(size.rows.max(1.0));
+        }
+        let proposed = match (method, &atom.kind) {
+            (JoinMethod::Proposing(_), AtomKind::Filter(_, Some(ValueProposal::Exists(_, shared)))) => {
+                shared.clone()
+            }
+            (JoinMethod::Proposing(target), _) => [target].into(),
+            _ => Vars::new(),
+        };
+        let graph = self
+            .compiler
+            .graph_variable()
+            .filter(|_| matches!(atom.kind, AtomKind::Triple(_) | AtomKind::Nested(_)));
+        order.maybe.extend(atom.maybe.iter().chain(&proposed));
+        order.certain.extend(atom.certain.iter().chain(&graph));
+        order.certain.extend(proposed.into_iter().filter(|_| !matches!(atom.kind, AtomKind::Between(..))));
+        order.applied[position] = true;
+        let aggregated = self.aggregated_rows(&order, &size).filter(|_| locality.is_some());
+        if let Some(rows) = aggregated {
+            (size.rows, size.weight) = (rows, size.solutions() / rows);
+        }
+        let is_aggregated = aggregated.is_some()
+            || method == JoinMethod::Local && order.choices.last().is_some_and(|it| it.is_aggregated);
+        order.choices.push(Rc::new(OrderedAtom { atom: position, method, size, is_aggregated }));
+        JoinOrder { cost: order.cost + cost, locality, ..order }
+    }
+
+    /// How many rows are left if owners count the values of the variables that nothing needs any more, where that pays.
+    fn aggregated_rows(&self, order: &JoinOrder, size: &Cardinality) -> Option<f64> {
+        let mut needed = self.plan.needed.as_ref().filter(|_| size.rows > MANY_ROWS)?.variables.clone();
+        let left = self.atoms.iter().zip(&order.applied).filter(|(_, applied)| !**applied);
+        left.for_each(|(atom, _)| needed.extend(&atom.uses));
+        Some(size.combinations(&needed)).filter(|rows| 2.0 * rows < size.rows)
+    }
 }

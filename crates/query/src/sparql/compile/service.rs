@@ -1,27 +1,21 @@
 //! `SERVICE`. Nothing is known of another endpoint's data, so it keeps the place that the user gave it among the other parts.
 
-use spargebra::{algebra::GraphPattern, term::NamedNodePattern};
+use spargebra::algebra::GraphPattern;
+use spargebra::term::NamedNodePattern;
 
-use super::{
-    Compiler, Line, Vars,
-    atoms::{Atom, Kind, Nested, Wait},
-};
-use crate::{
-    Error,
-    error::Result,
-    sparql::{
-        algebra::{Part, certain, in_scope},
-        plan::{Place, Service, Step},
-        row::Term,
-        service::{ServiceCall, pattern_and_text},
-        unicode::decode_name,
-    },
-};
+use super::Compiler;
+use super::builder::PlanBuilder;
+use crate::error::Result;
+use crate::sparql::algebra::{certain, in_scope};
+use crate::sparql::parse::{decode_name, pattern_and_text};
+use crate::sparql::plan::{Place, Service, Step};
+use crate::sparql::row::{Term, Vars};
+use crate::{Error, ServiceCall};
 
 impl Compiler<'_> {
     pub(super) fn service(
         &mut self,
-        line: &mut Line,
+        plan: &mut PlanBuilder,
         name: &NamedNodePattern,
         inside: &GraphPattern,
         silent: bool,
@@ -29,11 +23,11 @@ impl Compiler<'_> {
         let endpoint = match name {
             NamedNodePattern::NamedNode(iri) => {
                 if !silent {
-                    self.facts.closure.call_service(ServiceCall::Check(iri.as_str().to_owned()))?;
+                    self.statistics.closure.call_service(ServiceCall::Check(iri.as_str().to_owned()))?;
                 }
                 Place::Constant(Term::new(iri))
             }
-            NamedNodePattern::Variable(name) if line.maybe.contains(&self.variable(name)) => {
+            NamedNodePattern::Variable(name) if plan.maybe.contains(&self.variable(name)) => {
                 Place::Variable(self.variable(name))
             }
             NamedNodePattern::Variable(name) => {
@@ -49,34 +43,13 @@ impl Compiler<'_> {
         columns.sort();
         let (answered, always) = (self.variables(in_scope(pattern)), self.variables(certain(pattern)));
 
-        line.decode(answered.iter().copied().chain(endpoint.variable()).collect::<Vars>());
+        plan.decode(answered.iter().copied().chain(endpoint.variable()).collect::<Vars>());
         let (text, certain) = (text.into(), always.iter().copied().collect());
-        line.steps.push(Step::Service(Box::new(Service { endpoint, silent, text, columns, certain })));
-        for known in [&mut line.maybe, &mut line.told_apart, &mut line.decoded] {
+        plan.steps.push(Step::Service(Box::new(Service { endpoint, silent, text, columns, certain })));
+        for known in [&mut plan.maybe, &mut plan.maybe_decoded, &mut plan.decoded] {
             known.extend(&answered);
         }
-        line.certain.extend(always.into_iter().filter(|_| !silent));
+        plan.certain.extend(always.into_iter().filter(|_| !silent));
         Ok(())
-    }
-}
-
-/// Has each atom with a `SERVICE` wait for all before it, and the patterns after it wait for that one.
-pub(super) fn keep_places(atoms: &mut [Atom]) {
-    let mut last_service = None;
-    for (position, atom) in atoms.iter_mut().enumerate() {
-        let awaited = match atom.kind {
-            Kind::Nested(Nested { pattern, .. })
-            | Kind::Optional(pattern, _)
-            | Kind::Minus { right: pattern, .. }
-                if Part::Pattern(pattern).has_service() =>
-            {
-                last_service = Some(position);
-                (0..position).collect()
-            }
-            Kind::Filter(..) | Kind::Bind(..) => continue,
-            _ if last_service.is_none() => continue,
-            _ => Vec::from_iter(last_service),
-        };
-        atom.waits.push(Wait { variable: None, atoms: awaited });
     }
 }

@@ -2,14 +2,11 @@
 
 use tessera_expression::Value as Argument;
 
-use super::{Evaluator, Sink, terms::bare_key};
-use crate::{
-    error::Result,
-    sparql::{
-        plan::{Computation, Input},
-        row::{Row, Term, Value, Var, some_term_of},
-    },
-};
+use super::terms::bare_key;
+use super::{Evaluator, Sink};
+use crate::error::Result;
+use crate::sparql::plan::{Computation, Input};
+use crate::sparql::row::{Row, Term, Value, Var, some_term_of};
 
 impl Evaluator<'_> {
     pub(super) fn filter(&self, test: &Computation, mut rows: Vec<Row>) -> Result<Vec<Row>> {

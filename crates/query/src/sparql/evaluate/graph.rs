@@ -6,15 +6,11 @@ use hashbrown::HashMap;
 use tessera_store::Id;
 
 use super::{Evaluator, Sink};
-use crate::{
-    View,
-    error::Result,
-    graphs::{Graphs, Match},
-    sparql::{
-        plan::{Graph, Place},
-        row::{Row, Value, Var},
-    },
-};
+use crate::error::Result;
+use crate::request::quads::{GraphFilter, QuadMatch};
+use crate::sparql::plan::{GraphStep, Place};
+use crate::sparql::row::{Row, Value, Var};
+use crate::{Pattern, View};
 
 impl Evaluator<'_> {
     /// Without a `graph` variable, the triple is matched in the merge of the active graphs.
@@ -28,22 +24,22 @@ impl Evaluator<'_> {
     ) -> Result<()> {
         let variables = Vec::from_iter(triple.iter().filter_map(Place::variable).chain(graph));
         self.look_up(&variables, &mut rows)?;
-        let mut askers = HashMap::<[Option<Id>; 3], Vec<Row>>::new();
+        let mut rows_for = HashMap::<Pattern, Vec<Row>>::new();
         for row in rows {
             let [subject, predicate, object] = triple.each_ref().map(|place| key(&place.value(&row)));
             let is_known = graph.is_none_or(|graph| key(&row.values[graph]).is_some());
             if let (Some(subject), Some(predicate), Some(object), true) =
                 (subject, predicate, object, is_known)
             {
-                askers.entry([subject, predicate, object]).or_default().push(row);
+                rows_for.entry([subject, predicate, object]).or_default().push(row);
             }
         }
-        let (patterns, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
-        let mut extend = |matches: Vec<Match>| {
+        let (patterns, rows_for): (Vec<_>, Vec<_>) = rows_for.into_iter().unzip();
+        let mut extend = |matches: Vec<QuadMatch>| {
             self.budget.proceed()?;
             self.batched(sink, |out| {
                 for (position, ids, graph_id) in matches {
-                    for mut row in askers[position].iter().cloned() {
+                    for mut row in rows_for[position].iter().cloned() {
                         let places = triple.iter().map(Place::variable).chain([graph]);
                         let mut cells = places.zip(ids.into_iter().chain([graph_id]));
                         if cells.all(|(at, id)| at.is_none_or(|at| row.values[at].narrow(&Value::Key(id)))) {
@@ -57,29 +53,30 @@ impl Evaluator<'_> {
         let Some(graph) = graph else {
             return self.match_in_active_graphs(&patterns, only, self.wanted_rows.get(), &mut extend);
         };
-        let bound: Option<Vec<Id>> = askers.iter().flatten().map(|row| row.values[graph].key()).collect();
-        let named = &self.sources.named;
-        let graphs =
-            bound.map_or(named.clone(), |it| Graphs::among(it.into_iter().filter(|&it| named.contains(it))));
+        let bound: Option<Vec<Id>> = rows_for.iter().flatten().map(|row| row.values[graph].key()).collect();
+        let named = &self.context.dataset.named;
+        let graphs = bound
+            .map_or(named.clone(), |it| GraphFilter::among(it.into_iter().filter(|&it| named.contains(it))));
         self.closure.quads(&patterns, &graphs, only, self.wanted_rows.get(), &mut extend)
     }
 
     /// Hands `take` each triple that matches once, however many of the active graphs hold it.
     pub(super) fn match_in_active_graphs(
         &self,
-        patterns: &[[Option<Id>; 3]],
+        patterns: &[Pattern],
         only: Option<usize>,
-        wave_rows: usize,
-        take: &mut dyn FnMut(Vec<Match>) -> Result<()>,
+        fetch_rows: usize,
+        take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
     ) -> Result<()> {
-        let graphs = self.sources.default.as_ref().expect("only a plan for given graphs matches in them");
-        self.closure.quads(patterns, graphs, only, wave_rows, &mut |mut matches| {
+        let graphs =
+            self.context.dataset.default.as_ref().expect("only a plan for given graphs matches in them");
+        self.closure.quads(patterns, graphs, only, fetch_rows, &mut |mut matches| {
             matches.dedup_by_key(|&mut (position, triple, _)| (position, triple));
             take(matches)
         })
     }
 
-    pub(super) fn graph(&self, step: &Graph, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
+    pub(super) fn graph(&self, step: &GraphStep, mut rows: Vec<Row>, sink: Sink) -> Result<()> {
         forget_keys(&step.crossing, &mut rows);
         let (inside, leave) = (self.inside(None), &mut |mut rows: Vec<Row>| {
             forget_keys(&step.crossing, &mut rows);
@@ -99,13 +96,15 @@ impl Evaluator<'_> {
                 None => {}
             }
         }
-        let all = match &self.sources.named {
+        let all = match &self.context.dataset.named {
             _ if open.is_empty() => &[],
-            Graphs::Among(graphs) => &graphs[..],
-            Graphs::All | Graphs::Named => self.closure.named_graphs()?,
+            GraphFilter::Among(graphs) => &graphs[..],
+            GraphFilter::All | GraphFilter::Named => self.closure.named_graphs()?,
         };
         for (graph, rows) in by_graph.into_iter().chain(all.iter().map(|&graph| (graph, open.clone()))) {
-            if self.sources.named.contains(graph) && (step.needs_a_triple || self.closure.has_graph(graph)?) {
+            if self.context.dataset.named.contains(graph)
+                && (step.needs_a_triple || self.closure.has_graph(graph)?)
+            {
                 self.inside(Some(graph)).run(&step.plan, rows, &mut |mut rows| {
                     inside.look_up(&variable, &mut rows)?;
                     rows.retain_mut(|row| {
@@ -120,8 +119,9 @@ impl Evaluator<'_> {
 
     /// An evaluator of asserted triples, for which `graph` is the active one.
     fn inside(&self, graph: Option<Id>) -> Self {
-        let mut inside = Self { view: View::Asserted, graph, ..self.clone() };
-        inside.sources.default = Some(Graphs::among(graph));
+        let mut inside = Self { graph, ..self.clone() };
+        inside.context.view = View::Asserted;
+        inside.context.dataset.default = Some(GraphFilter::among(graph));
         inside
     }
 }

@@ -6,17 +6,13 @@ use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Accumulator, Aggregate as Function, Value as Argument};
 
-use super::{Evaluator, Sink, terms::bare_key};
-use crate::{
-    error::Result,
-    names::Sizes,
-    search::WAVE_ROWS,
-    sparql::{
-        budget::Held,
-        plan::{Aggregate, Plan},
-        row::{Row, Term, Value, Var, bytes_of},
-    },
-};
+use super::terms::bare_key;
+use super::{Evaluator, Sink};
+use crate::closure::names::CliqueSizes;
+use crate::error::Result;
+use crate::sparql::budget::Reservation;
+use crate::sparql::plan::{Aggregate, Plan};
+use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
 
 impl Evaluator<'_> {
     pub(super) fn group(
@@ -30,21 +26,21 @@ impl Evaluator<'_> {
         if keys.is_empty() {
             groups.add_empty()?;
         }
-        self.wanting(WAVE_ROWS, || self.run(input, vec![self.unit()], &mut |rows| groups.add(keys, &rows)))?;
+        self.run_to_end(input, &mut |rows| groups.add(keys, &rows))?;
         groups.finish(keys, sink)
     }
 }
 
 /// What one task has found out about a group.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Partial {
+pub(super) enum PartialGroup {
     /// One for each aggregate.
     Accumulators { keys: Vec<Value>, accumulators: Vec<Accumulator> },
     /// Arguments of a DISTINCT aggregate, which are in no accumulator yet since other tasks may have seen them too.
     Distinct { keys: Vec<Value>, aggregate: usize, arguments: Vec<Value> },
 }
 
-impl Partial {
+impl PartialGroup {
     /// Those that are equal in these must go to the same task.
     pub fn meets_by(&self) -> impl Iterator<Item = &Value> {
         match self {
@@ -65,7 +61,7 @@ pub(super) struct Groups<'g, 'a> {
     seen: HashSet<(usize, Vec<Value>)>,
     /// Whether other tasks may see the same arguments. If so, those of DISTINCT aggregates are only collected.
     is_partial: bool,
-    held: Held<'a>,
+    held: Reservation<'a>,
 }
 
 impl<'g, 'a> Groups<'g, 'a> {
@@ -114,19 +110,19 @@ impl<'g, 'a> Groups<'g, 'a> {
         Ok(())
     }
 
-    pub fn merge(&mut self, partials: Vec<Partial>) -> Result<()> {
+    pub fn merge(&mut self, partials: Vec<PartialGroup>) -> Result<()> {
         let sizes = self.sizes(partials.iter().flat_map(|partial| match partial {
-            Partial::Distinct { arguments, .. } => &arguments[..],
-            Partial::Accumulators { .. } => &[],
+            PartialGroup::Distinct { arguments, .. } => &arguments[..],
+            PartialGroup::Accumulators { .. } => &[],
         }))?;
         for partial in partials {
             match partial {
-                Partial::Accumulators { keys, accumulators } => {
+                PartialGroup::Accumulators { keys, accumulators } => {
                     for (position, other) in (self.position(&keys)?..).zip(accumulators) {
                         self.change(position, |accumulator| accumulator.merge(other))?;
                     }
                 }
-                Partial::Distinct { keys, aggregate, arguments } => {
+                PartialGroup::Distinct { keys, aggregate, arguments } => {
                     let position = self.position(&keys)? + aggregate;
                     self.add_distinct(position, arguments, &sizes)?;
                 }
@@ -136,19 +132,19 @@ impl<'g, 'a> Groups<'g, 'a> {
     }
 
     /// Takes out all that it has.
-    pub fn drain(&mut self) -> impl Iterator<Item = Partial> {
+    pub fn drain(&mut self) -> impl Iterator<Item = PartialGroup> {
         self.held.release();
         let mut groups = Vec::from_iter(self.positions.drain());
         groups.sort_unstable_by_key(|&(_, position)| position);
         let (width, is_partial) = (self.aggregates.len(), self.is_partial);
         let unseen =
-            self.seen.drain().filter(|_| is_partial).map(|(position, arguments)| Partial::Distinct {
+            self.seen.drain().filter(|_| is_partial).map(|(position, arguments)| PartialGroup::Distinct {
                 keys: groups[position / width].0.clone(),
                 aggregate: position % width,
                 arguments,
             });
         let (distinct, mut accumulators) = (Vec::from_iter(unseen), self.accumulators.drain(..));
-        let accumulated = groups.into_iter().map(move |(keys, _)| Partial::Accumulators {
+        let accumulated = groups.into_iter().map(move |(keys, _)| PartialGroup::Accumulators {
             keys,
             accumulators: accumulators.by_ref().take(width).collect(),
         });
@@ -185,11 +181,11 @@ impl<'g, 'a> Groups<'g, 'a> {
         Ok(position)
     }
 
-    fn sizes<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<Sizes> {
-        self.evaluator.closure.sizes(self.evaluator.view, values.filter_map(bare_key))
+    fn sizes<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<CliqueSizes> {
+        self.evaluator.closure.sizes(self.evaluator.context.view, values.filter_map(bare_key))
     }
 
-    fn add_distinct(&mut self, position: usize, arguments: Vec<Value>, sizes: &Sizes) -> Result<()> {
+    fn add_distinct(&mut self, position: usize, arguments: Vec<Value>, sizes: &CliqueSizes) -> Result<()> {
         let entry = (position, arguments);
         if self.seen.contains(&entry) {
             return Ok(());

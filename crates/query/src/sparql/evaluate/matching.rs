@@ -3,16 +3,13 @@
 use hashbrown::HashMap;
 use tessera_store::Id;
 
-use super::{Evaluator, Sink, scan_order::scan_order};
-use crate::{
-    View,
-    error::Result,
-    search::{Clause, Found, Search, Slot},
-    sparql::{
-        plan::{Match, Place, Step},
-        row::{Row, Value, Var},
-    },
-};
+use super::scan_order::scan_order;
+use super::{Evaluator, Sink};
+use crate::View;
+use crate::error::Result;
+use crate::request::search::{Clause, PartialMatch, Search, Slot};
+use crate::sparql::plan::{Match, Place, Step};
+use crate::sparql::row::{Row, Value, Var};
 
 impl Evaluator<'_> {
     /// `rest` is what `sink` will do.
@@ -50,21 +47,25 @@ impl Evaluator<'_> {
 
         // What a row has bound already is the row's to count.
         let is_new = |variable: &&Var| rows.iter().all(|row| !row.values[**variable].is_bound());
-        let may_fold = clauses.len() == step.then.len();
-        let folded = step.folded.iter().filter(|it| may_fold && is_new(it)).map(position).collect();
+        let may_aggregate = clauses.len() == step.then.len();
+        let aggregated =
+            step.aggregated.iter().filter(|it| may_aggregate && is_new(it)).map(position).collect();
         // With a text comes word that its term is in no clique, which is all that counting it takes.
         let is_counted = |variable| {
-            step.counted && step.has_cliques && self.view == View::Expanded && step.folded.contains(variable)
+            step.counted
+                && step.has_cliques
+                && self.context.view == View::Expanded
+                && step.aggregated.contains(variable)
         };
         let named = variables
             .iter()
-            .filter(|&it| self.written.contains(it) || is_counted(it))
+            .filter(|&it| self.context.written.contains(it) || is_counted(it))
             .map(position)
             .collect();
         let search = Search {
             keys: step.keys.clone(),
             clauses,
-            folded,
+            aggregated,
             has_cliques: step.has_cliques,
             named,
             counted: step.counted,
@@ -72,24 +73,24 @@ impl Evaluator<'_> {
             matches_max,
             partition,
             scan_order: scan_order(step, rest),
-            ..self.closure.search_for(self.view, patterns)?
+            ..self.closure.search_for(self.context.view, patterns)?
         };
 
-        let mut askers = HashMap::<Vec<Option<Id>>, Vec<Row>>::new();
+        let mut rows_for = HashMap::<Vec<Option<Id>>, Vec<Row>>::new();
         for row in rows {
-            askers.entry(variables.iter().map(|&at| row.values[at].key()).collect()).or_default().push(row);
+            rows_for.entry(variables.iter().map(|&at| row.values[at].key()).collect()).or_default().push(row);
         }
-        let (seeds, askers): (Vec<_>, Vec<_>) = askers.into_iter().unzip();
+        let (seeds, rows_for): (Vec<_>, Vec<_>) = rows_for.into_iter().unzip();
         self.closure.search(search, seeds, self.wanted_rows.get(), &mut |mut found| {
             self.budget.proceed()?;
-            found.sort_by_key(|found| found.stage);
-            found.chunk_by(|one, other| one.stage == other.stage).try_for_each(|found| {
-                let left = &step.then[found[0].stage - step.patterns.len()..];
+            found.sort_by_key(|found| found.depth);
+            found.chunk_by(|one, other| one.depth == other.depth).try_for_each(|found| {
+                let left = &step.then[found[0].depth - step.patterns.len()..];
                 self.batched(&mut |rows| self.run(left, rows, sink), |out| {
-                    for Found { binding, .. } in found {
-                        for asker in &askers[binding.seed] {
+                    for PartialMatch { binding, .. } in found {
+                        for input in &rows_for[binding.seed] {
                             let mut row =
-                                Row { count: asker.count.saturating_mul(binding.count), ..asker.clone() };
+                                Row { count: input.count.saturating_mul(binding.count), ..input.clone() };
                             for (&variable, id) in variables.iter().zip(&binding.ids) {
                                 if let (Value::Unbound, Some(id)) = (&row.values[variable], id) {
                                     row.values[variable] = Value::Key(*id);

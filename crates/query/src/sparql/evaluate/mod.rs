@@ -3,38 +3,38 @@
 //! Every step takes a whole batch to the closure at once, and passes on what it has made as soon as that is a
 //! batch. Only sorting, grouping, DISTINCT, hash joins and paths keep more, and they charge it to the budget.
 
-mod candidates;
 mod compute;
 mod graph;
 mod group;
 mod join;
+mod join_table;
 mod matching;
 mod path;
 mod scan_order;
+mod seek;
 mod service;
 mod sources;
 mod stages;
 mod terms;
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-pub(super) use self::stages::Shuffled;
-pub use self::stages::{Cluster, Extent, Stage, Task, Thresholds, run_task};
-use super::{
-    budget::Budget,
-    dataset::Sources,
-    plan::{Plan, Program, Step},
-    row::{Row, Var},
-};
-use crate::{Closure, Error, View, error::Result, search::WAVE_ROWS};
+use self::join_table::JoinTable;
+pub use self::stages::run_task;
+use super::budget::Budget;
+use super::dataset::DatasetIds;
+use super::plan::{CompiledQuery, Plan, Step};
+use super::row::{Row, Var};
+use super::shuffle::TaskShare;
+use crate::closure::pages::FETCH_ROWS;
+use crate::error::Result;
+use crate::{Closure, Error, View};
 
 const BATCH_BYTES: usize = 2 << 20;
 
@@ -42,81 +42,65 @@ const BATCH_BYTES: usize = 2 << 20;
 type Sink<'a> = &'a mut dyn FnMut(Vec<Row>) -> Result<()>;
 
 /// The other sides of the hash joins that have been reached, by their number and the graph that they were run for.
-type Tables<'a> = HashMap<(usize, Option<Id>), join::Table<'a>>;
+type JoinTables<'a> = HashMap<(usize, Option<Id>), JoinTable<'a>>;
 
 #[derive(Clone)]
 pub(super) struct Evaluator<'a> {
     closure: &'a Closure,
-    view: View,
-    /// Its default graph is the active one.
-    sources: Sources,
+    context: QueryContext,
     /// The one graph for which the inside of a `GRAPH` is being run.
     graph: Option<Id>,
     pub budget: &'a Budget<'a>,
-    width: usize,
-    written: Vec<Var>,
     /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
     wanted_rows: Cell<usize>,
-    tables: Rc<RefCell<Tables<'a>>>,
+    tables: Rc<RefCell<JoinTables<'a>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
     /// Which rows it is for, if it runs a task.
-    share: Rc<stages::Share>,
+    share: Rc<TaskShare>,
 }
 
 /// What an evaluator must know of its query, beside the plan.
-#[derive(Serialize, Deserialize)]
-struct Scope {
+#[derive(Clone, Serialize, Deserialize)]
+struct QueryContext {
     view: View,
-    sources: Sources,
+    /// Its default graph is the active one.
+    dataset: DatasetIds,
+    /// The number of variables.
     width: usize,
+    /// The variables of the answer.
     written: Vec<Var>,
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(closure: &'a Closure, budget: &'a Budget<'a>, program: &Program) -> Self {
-        let (view, sources) = (program.view, program.sources.clone());
+    pub fn new(closure: &'a Closure, budget: &'a Budget<'a>, program: &CompiledQuery) -> Self {
+        let (view, dataset) = (program.view, program.dataset.clone());
         let (width, written) = (program.names.len(), program.output.variables());
-        Self::within(closure, budget, Scope { view, sources, width, written })
+        Self::within(closure, budget, QueryContext { view, dataset, width, written })
     }
 
-    fn within(closure: &'a Closure, budget: &'a Budget<'a>, scope: Scope) -> Self {
-        let (Scope { view, sources, width, written }, wanted_rows) = (scope, Cell::new(WAVE_ROWS));
-        let (tables, seeds, share) = Default::default();
-        Self {
-            closure,
-            view,
-            sources,
-            graph: None,
-            budget,
-            width,
-            written,
-            wanted_rows,
-            tables,
-            seeds,
-            share,
-        }
-    }
-
-    fn scope(&self) -> Scope {
-        Scope {
-            view: self.view,
-            sources: self.sources.clone(),
-            width: self.width,
-            written: self.written.clone(),
-        }
+    fn within(closure: &'a Closure, budget: &'a Budget<'a>, context: QueryContext) -> Self {
+        let (wanted_rows, (tables, seeds, share)) = (Cell::new(FETCH_ROWS), Default::default());
+        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, share }
     }
 
     /// The row that binds nothing.
     pub fn unit(&self) -> Row {
-        Row::unbound(self.width)
+        Row::unbound(self.context.width)
     }
 
     /// Hands `take` every row of a plan that starts from nothing.
     pub fn for_each(&self, plan: &Plan, mut take: impl FnMut(Row) -> Result<()>) -> Result<()> {
-        self.wanting(WAVE_ROWS, || {
-            self.run(plan, vec![self.unit()], &mut |rows| rows.into_iter().try_for_each(&mut take))
-        })
+        self.run_to_end(plan, &mut |rows| rows.into_iter().try_for_each(&mut take))
+    }
+
+    fn run_from_start(&self, plan: &Plan, sink: Sink) -> Result<()> {
+        self.run(plan, vec![self.unit()], sink)
+    }
+
+    /// The same, if all its rows are needed whatever LIMIT follows.
+    fn run_to_end(&self, plan: &Plan, sink: Sink) -> Result<()> {
+        self.wanting(FETCH_ROWS, || self.run_from_start(plan, sink))
     }
 
     /// For each of `rows`, whether `plan` makes anything of it. Stops once that is so for all.
@@ -163,7 +147,7 @@ impl<'a> Evaluator<'a> {
             Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, only, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
-            Step::Candidates(target, candidates) => self.candidates(*target, candidates, only, rows, next),
+            Step::Seek(target, seek) => self.seek(*target, seek, only, rows, next),
             Step::Join(join) => self.join(join, rows, next),
             Step::Union(plans) => plans.iter().try_for_each(|plan| self.run(plan, rows.clone(), next)),
             Step::Optional(plan) => self.optional(plan, rows, next),

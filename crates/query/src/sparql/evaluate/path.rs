@@ -8,15 +8,12 @@ use hashbrown::{HashMap, HashSet};
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, Sink};
-use crate::{
-    error::Result,
-    search::{Found, Search, Slot, WAVE_ROWS},
-    sparql::{
-        budget::Held,
-        plan::{Automaton, Edge, Path, Place, Predicate},
-        row::{Row, Value},
-    },
-};
+use crate::closure::pages::FETCH_ROWS;
+use crate::closure::search::SearchBounds;
+use crate::error::Result;
+use crate::sparql::budget::Reservation;
+use crate::sparql::plan::{Automaton, Edge, EdgeLabel, Path, Place};
+use crate::sparql::row::{Row, Value};
 
 /// Where crossing an edge of the automaton leads from a node.
 type Crossings = HashMap<(usize, Id), Vec<Id>>;
@@ -47,7 +44,7 @@ impl Evaluator<'_> {
 
     /// Hands `take` each node that a path may start from, once.
     fn for_each_start(&self, automaton: &Automaton, mut take: impl FnMut(Id) -> Result<()>) -> Result<()> {
-        let any = [false, true].map(|backwards| Edge { backwards, predicate: Predicate::Except(Vec::new()) });
+        let any = [false, true].map(|backwards| Edge { backwards, predicate: EdgeLabel::Except(Vec::new()) });
         let first = automaton.first.iter().map(|&state| &automaton.edges[state]);
         let edges: Vec<&Edge> = if automaton.nullable { any.iter().collect() } else { first.collect() };
         let (mut seen, mut held) = (HashSet::new(), self.budget.hold(0)?);
@@ -90,7 +87,12 @@ impl Evaluator<'_> {
         })
     }
 
-    fn explore(&self, automaton: &Automaton, starts: &HashSet<Id>, held: &mut Held) -> Result<Crossings> {
+    fn explore(
+        &self,
+        automaton: &Automaton,
+        starts: &HashSet<Id>,
+        held: &mut Reservation,
+    ) -> Result<Crossings> {
         let mut crossings = Crossings::new();
         let mut frontier = vec![HashSet::new(); automaton.edges.len()];
         for &state in &automaton.first {
@@ -137,7 +139,7 @@ impl Evaluator<'_> {
         let mut nodes: HashSet<Id> = crossed.map(|(&(_, from), _)| from).collect();
         for backwards in [false, true] {
             let unsure = keys.difference(&nodes).map(|&key| Some(key)).collect();
-            let any = Edge { backwards, predicate: Predicate::Except(Vec::new()) };
+            let any = Edge { backwards, predicate: EdgeLabel::Except(Vec::new()) };
             self.cross(&any, unsure, Some(1), |from, _| {
                 nodes.insert(from);
                 Ok(())
@@ -155,34 +157,26 @@ impl Evaluator<'_> {
         mut take: impl FnMut(Id, Id) -> Result<()>,
     ) -> Result<()> {
         let (predicate, excluded) = match &edge.predicate {
-            Predicate::Only(None) => return Ok(()),
-            Predicate::Only(predicate) => (*predicate, &[][..]),
-            Predicate::Except(excluded) => (None, &excluded[..]),
+            EdgeLabel::Only(None) => return Ok(()),
+            EdgeLabel::Only(predicate) => (*predicate, &[][..]),
+            EdgeLabel::Except(excluded) => (None, &excluded[..]),
         };
-        if self.sources.default.is_some() {
-            let pattern =
-                |node| if edge.backwards { [None, predicate, node] } else { [node, predicate, None] };
-            let patterns = Vec::from_iter(nodes.into_iter().map(pattern));
-            return self.match_in_active_graphs(&patterns, None, WAVE_ROWS, &mut |matches| {
-                for (_, [subject, predicate, object], _) in matches {
-                    if !excluded.contains(&predicate) {
-                        if edge.backwards { take(object, subject) } else { take(subject, object) }?;
-                    }
-                }
-                self.budget.proceed()
-            });
-        }
-        let pattern = if edge.backwards { [2, 1, 0] } else { [0, 1, 2] }.map(Slot::Variable);
-        let search = Search { matches_max, ..self.closure.search_for(self.view, vec![pattern])? };
-        let seeds = nodes.into_iter().map(|node| vec![node, predicate, None]).collect();
-        self.closure.search(search, seeds, WAVE_ROWS, &mut |found| {
-            for Found { binding, .. } in found {
-                let [from, predicate, to] = binding.triple();
-                if !excluded.contains(&predicate) {
-                    take(from, to)?;
-                }
+        let pattern = |node| if edge.backwards { [None, predicate, node] } else { [node, predicate, None] };
+        let patterns = Vec::from_iter(nodes.into_iter().map(pattern));
+        let mut take_all = |triples: &mut dyn Iterator<Item = [Id; 3]>| {
+            for [subject, _, object] in triples.filter(|triple| !excluded.contains(&triple[1])) {
+                if edge.backwards { take(object, subject) } else { take(subject, object) }?;
             }
             self.budget.proceed()
+        };
+        if self.context.dataset.default.is_some() {
+            return self.match_in_active_graphs(&patterns, None, FETCH_ROWS, &mut |matches| {
+                take_all(&mut matches.into_iter().map(|(_, triple, _)| triple))
+            });
+        }
+        let bounds = SearchBounds { matches_max, ..SearchBounds::NONE };
+        self.closure.for_each_match(self.context.view, patterns, bounds, |found| {
+            take_all(&mut found.into_iter().map(|(_, triple)| triple))
         })
     }
 }

@@ -5,10 +5,8 @@
 
 use tessera_store::Order;
 
-use crate::sparql::{
-    plan::{Match, Place, Step},
-    row::Var,
-};
+use crate::sparql::plan::{Match, Place, Step};
+use crate::sparql::row::Var;
 
 /// For the first pattern of `step`, should neither of its ends be bound. `rest` follows the step.
 pub(super) fn scan_order(step: &Match, rest: &[Step]) -> Order {

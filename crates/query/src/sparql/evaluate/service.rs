@@ -5,36 +5,32 @@ use std::collections::BTreeMap;
 use hashbrown::HashMap;
 
 use super::{Batcher, Evaluator, Sink};
-use crate::{
-    Error,
-    error::Result,
-    sparql::{
-        plan::Service,
-        row::{Row, Value},
-        service::Question,
-    },
-};
+use crate::Error;
+use crate::error::Result;
+use crate::sparql::plan::Service;
+use crate::sparql::row::{Row, Value};
+use crate::sparql::service::ServiceRequest;
 
 /// Enough to make a request worth its round trip, and few enough for any endpoint's parser.
 const BATCH_ROWS: usize = 200;
 
 /// Some values for the variables that are sent, and the rows that have them.
-type Askers = (Vec<Value>, Vec<Row>);
+type RowsWithValues = (Vec<Value>, Vec<Row>);
 
 impl Evaluator<'_> {
     pub(super) fn service(&self, service: &Service, rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let mut questions = BTreeMap::<Question, HashMap<Vec<Value>, Vec<Row>>>::new();
+        let mut requests = BTreeMap::<ServiceRequest, HashMap<Vec<Value>, Vec<Row>>>::new();
         for row in rows {
-            let question = Question::for_row(service, &row);
-            let values = row.pick(&question.sent);
-            questions.entry(question).or_default().entry(values).or_default().push(row);
+            let request = ServiceRequest::for_row(service, &row);
+            let values = row.pick(&request.sent);
+            requests.entry(request).or_default().entry(values).or_default().push(row);
         }
         self.batched(sink, |out| {
-            questions.into_iter().try_for_each(|(question, askers)| {
-                let askers = Vec::from_iter(askers);
-                askers
+            requests.into_iter().try_for_each(|(request, rows_for)| {
+                let rows_for = Vec::from_iter(rows_for);
+                rows_for
                     .chunks(BATCH_ROWS)
-                    .try_for_each(|batch| self.join_batch(service, &question, batch, out))
+                    .try_for_each(|batch| self.join_batch(service, &request, batch, out))
             })
         })
     }
@@ -42,16 +38,16 @@ impl Evaluator<'_> {
     fn join_batch(
         &self,
         service: &Service,
-        question: &Question,
-        batch: &[Askers],
+        request: &ServiceRequest,
+        batch: &[RowsWithValues],
         out: &mut Batcher,
     ) -> Result<()> {
         // An answer counts only once it is whole, so that a failure can be passed over.
         let (mut solutions, mut held) = (HashMap::<Vec<Value>, Vec<Row>>::new(), self.budget.hold(0)?);
-        let query = question.query(service, batch.iter().map(|(values, _)| &values[..]));
-        let asked = question.ask(self.closure, service, query, self.unit(), |solution| {
+        let query = request.query(service, batch.iter().map(|(values, _)| &values[..]));
+        let asked = request.ask(self.closure, service, query, self.unit(), |solution| {
             held.grow(2 * solution.bytes())?;
-            solutions.entry(solution.pick(&question.sent)).or_default().push(solution);
+            solutions.entry(solution.pick(&request.sent)).or_default().push(solution);
             Ok(())
         });
         if service.silent && matches!(asked, Err(Error::Service(_) | Error::BadQuery(_))) {

@@ -7,15 +7,11 @@ use hashbrown::HashSet;
 use tessera_expression::Rank;
 
 use super::{Evaluator, Sink};
-use crate::{
-    Error,
-    error::Result,
-    search::WAVE_ROWS,
-    sparql::{
-        plan::{Plan, Source},
-        row::{Row, Term, Var, bytes_of},
-    },
-};
+use crate::Error;
+use crate::closure::pages::FETCH_ROWS;
+use crate::error::Result;
+use crate::sparql::plan::{Plan, Source};
+use crate::sparql::row::{Row, Term, Var, bytes_of};
 
 impl Evaluator<'_> {
     pub(super) fn source(&self, source: &Source, sink: Sink) -> Result<()> {
@@ -30,9 +26,7 @@ impl Evaluator<'_> {
             }),
             Source::Distinct { input, variables } => self.distinct(input, variables, sink),
             Source::Sort { input, keys, needed } => self.sort(input, keys, *needed, sink),
-            Source::Leading { values, key, input, needed } => {
-                self.leading(values, *key, input, *needed, sink)
-            }
+            Source::TopK { values, key, input, needed } => self.top_k(values, *key, input, *needed, sink),
             Source::Slice { input, offset, limit } => self.slice(input, *offset, *limit, sink),
             Source::Group { input, keys, aggregates } => self.group(input, keys, aggregates, sink),
             Source::Shuffled(shuffled) => self.shuffled(shuffled, sink),
@@ -41,7 +35,7 @@ impl Evaluator<'_> {
 
     fn distinct(&self, input: &Plan, variables: &[Var], sink: Sink) -> Result<()> {
         let (mut seen, mut held) = (HashSet::new(), self.budget.hold(0)?);
-        self.run(input, vec![self.unit()], &mut |mut rows| {
+        self.run_from_start(input, &mut |mut rows| {
             rows.retain(|row| seen.insert(row.pick(variables)));
             for row in &mut rows {
                 row.count = 1;
@@ -98,11 +92,11 @@ impl Evaluator<'_> {
         end_run(&mut ranked)
     }
 
-    fn leading(&self, values: &Plan, key: Var, input: &Plan, needed: usize, sink: Sink) -> Result<()> {
+    fn top_k(&self, values: &Plan, key: Var, input: &Plan, needed: usize, sink: Sink) -> Result<()> {
         let (mut seeds, mut seeds_min, found) = (Vec::<Row>::new(), 1, Cell::new(0));
         let mut run = |seeds| {
             self.seeds.replace(seeds);
-            self.run(input, vec![self.unit()], &mut |rows| {
+            self.run_from_start(input, &mut |rows| {
                 found.set(found.get() + rows.len());
                 sink(rows)
             })
@@ -113,7 +107,7 @@ impl Evaluator<'_> {
             let rank = |row| sort_key(row, &[(key, false)]);
             if seeds.len() >= seeds_min && seeds.last().is_some_and(|last| rank(last) != rank(&row)) {
                 run(std::mem::take(&mut seeds))?;
-                seeds_min = (seeds_min * 8).min(WAVE_ROWS);
+                seeds_min = (seeds_min * 8).min(FETCH_ROWS);
                 has_enough = found.get() >= needed;
             }
             seeds.push(row);
@@ -141,7 +135,7 @@ impl Evaluator<'_> {
             if full { Err(Error::Cancelled) } else { Ok(()) }
         };
         let wanted = limit.map_or(outer, |limit| limit.saturating_add(offset).min(outer));
-        let ended = self.wanting(wanted, || self.run(input, vec![self.unit()], &mut cut));
+        let ended = self.wanting(wanted, || self.run_from_start(input, &mut cut));
         if full { Ok(()) } else { ended }
     }
 }

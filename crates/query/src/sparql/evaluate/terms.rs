@@ -1,15 +1,15 @@
 //! Moves whole batches between keys and terms.
 
-use std::{ops::Range, rc::Rc};
+use std::ops::Range;
+use std::rc::Rc;
 
-use hashbrown::{HashMap, hash_map::Entry};
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, Sink};
-use crate::{
-    error::Result,
-    sparql::row::{Row, Term, Value, Var},
-};
+use crate::error::Result;
+use crate::sparql::row::{Row, Term, Value, Var};
 
 const NAMES_BYTES_MAX: usize = 4 << 20;
 
@@ -25,7 +25,8 @@ impl Evaluator<'_> {
         }
         texts.sort_unstable();
         texts.dedup();
-        let keys = self.closure.keys(self.view, &texts.iter().map(|text| &**text).collect::<Vec<_>>())?;
+        let keys =
+            self.closure.keys(self.context.view, &texts.iter().map(|text| &**text).collect::<Vec<_>>())?;
         for row in rows {
             for &variable in variables {
                 if let Value::Term(term @ Term { key: None, .. }) = &mut row.values[variable] {
@@ -40,15 +41,15 @@ impl Evaluator<'_> {
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
     pub(super) fn decode(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
         let keys: Vec<Option<Id>> = cells(variables, &rows).map(bare_key).collect();
-        let keys_of = |stretch: Range<usize>| {
-            keys[stretch.start * variables.len()..stretch.end * variables.len()].iter().flatten().copied()
+        let keys_of = |range: Range<usize>| {
+            keys[range.start * variables.len()..range.end * variables.len()].iter().flatten().copied()
         };
         let (count, mut rows) = (rows.len(), rows.into_iter());
-        let listed = |stretch| keys_of(stretch).collect();
-        self.closure.name_in_stretches(self.view, count, NAMES_BYTES_MAX, listed, |stretch, names| {
+        let listed = |range| keys_of(range).collect();
+        self.closure.for_each_names(self.context.view, count, NAMES_BYTES_MAX, listed, |range, names| {
             let (mut decoded, mut held) = (Decoded::default(), self.budget.hold(0)?);
             decoded.places.reserve(names.key_count());
-            for key in keys_of(stretch.clone()) {
+            for key in keys_of(range.clone()) {
                 if let Entry::Vacant(place) = decoded.places.entry(key) {
                     let (texts, start) = (names.of(key), decoded.terms.len());
                     held.grow(texts.clone().map(|text| text.len() + 64).sum())?;
@@ -57,7 +58,7 @@ impl Evaluator<'_> {
                 }
             }
             drop(names);
-            let mut rows = rows.by_ref().take(stretch.len());
+            let mut rows = rows.by_ref().take(range.len());
             self.batched(sink, |out| rows.try_for_each(|row| decoded.choose(row, variables, out)))
         })
     }
@@ -66,7 +67,7 @@ impl Evaluator<'_> {
     pub(super) fn forget(&self, variables: &[Var], counted: bool, mut rows: Vec<Row>) -> Result<Vec<Row>> {
         let sizes = self
             .closure
-            .sizes(self.view, cells(variables, &rows).filter_map(bare_key).filter(|_| counted))?;
+            .sizes(self.context.view, cells(variables, &rows).filter_map(bare_key).filter(|_| counted))?;
         for row in &mut rows {
             for &variable in variables {
                 let size =

@@ -3,23 +3,19 @@
 //! Rows stay with the task that first matched them for as long as they can. A task looks up what it needs of other partitions, as
 //! any reader does. Rows are shuffled only where equal ones must meet, or if a single task would have many.
 
-use std::{cell::RefCell, mem::take};
+use std::cell::RefCell;
+use std::mem::take;
 
-use super::{
-    Thresholds,
-    shuffle::{self, Run},
-    split,
-    task::{Share, Shuffled, Work},
-};
-use crate::{
-    error::Result,
-    sparql::{
-        budget::Held,
-        evaluate::Evaluator,
-        plan::{Aggregate, Plan, Source, Step},
-        row::{Row, Var},
-    },
-};
+use super::split;
+use super::task::Work;
+use crate::Thresholds;
+use crate::error::Result;
+use crate::sparql::budget::Reservation;
+use crate::sparql::evaluate::Evaluator;
+use crate::sparql::plan::{Aggregate, Plan, Shuffled, Source, Step};
+use crate::sparql::row::{Row, Var};
+use crate::sparql::shuffle;
+use crate::sparql::shuffle::{ShuffleRun, TaskShare};
 
 /// The copies of a table that every task gets are together at most as large as so many of the least shares.
 const BROADCAST_SHARES: usize = 128;
@@ -32,23 +28,23 @@ const FEW_DISTINCT_ROWS: usize = 1 << 14;
 struct Pipeline {
     plan: Plan,
     /// If there is just one, it is run on the node that was asked.
-    shares: Vec<Share>,
+    shares: Vec<TaskShare>,
     /// Whether its rows come in an order that matters.
     is_sorted: bool,
 }
 
 impl Pipeline {
     fn single(plan: Plan) -> Self {
-        Self { plan, shares: vec![Share::default()], is_sorted: false }
+        Self { plan, shares: vec![TaskShare::default()], is_sorted: false }
     }
 
-    fn reading(input: Shuffled, shares: Vec<Share>) -> Self {
+    fn reading(input: Shuffled, shares: Vec<TaskShare>) -> Self {
         Self { plan: vec![Step::Source(Source::Shuffled(input))], shares, is_sorted: false }
     }
 
     /// A single task that reads `runs`.
-    fn of_rows(runs: Vec<Run>) -> Self {
-        Self::reading(Shuffled::Rows(0), vec![Share { partition: None, inputs: vec![runs] }])
+    fn of_rows(runs: Vec<ShuffleRun>) -> Self {
+        Self::reading(Shuffled::Rows(0), vec![TaskShare { partition: None, inputs: vec![runs] }])
     }
 
     fn is_single(&self) -> bool {
@@ -60,7 +56,7 @@ impl Pipeline {
         let Self { plan, shares, .. } = self;
         match shares.len() {
             1 => Self { plan, shares, ..self },
-            _ => Self::reading(Shuffled::Gathered { plan, shares }, vec![Share::default()]),
+            _ => Self::reading(Shuffled::Gathered { plan, shares }, vec![TaskShare::default()]),
         }
     }
 
@@ -70,25 +66,26 @@ impl Pipeline {
     }
 }
 
-struct Cutter<'c, 'a> {
+struct StagePlanner<'c, 'a> {
     evaluator: &'c Evaluator<'a>,
     thresholds: Thresholds,
     partitions: usize,
     /// For the runs that the stages have made.
-    held: RefCell<Held<'a>>,
+    held: RefCell<Reservation<'a>>,
 }
 
 impl Evaluator<'_> {
     /// Hands `take` the rows of `plan`, which the whole cluster works on.
     pub(super) fn spread(&self, plan: Plan, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
         let (thresholds, partitions) = (self.cluster().thresholds(), self.closure.layout().partitions);
-        let cutter = Cutter { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
+        let cutter =
+            StagePlanner { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
         let Pipeline { plan, mut shares, .. } = cutter.cut(plan, None)?.gathered();
         self.for_share(shares.remove(0)).for_each(&plan, take)
     }
 }
 
-impl Cutter<'_, '_> {
+impl StagePlanner<'_, '_> {
     /// Runs all the stages of `plan` but the last. Only the first `wanted` of its rows matter.
     fn cut(&self, mut plan: Plan, wanted: Option<usize>) -> Result<Pipeline> {
         let Some(Step::Source(_)) = plan.first() else {
@@ -177,7 +174,8 @@ impl Cutter<'_, '_> {
     fn share_out(&self, mut pipeline: Pipeline, step: Step) -> Result<(Pipeline, Step)> {
         if !pipeline.plan.is_empty() {
             let runs = self.scattered(pipeline)?;
-            let rows: usize = runs.iter().flat_map(Run::blocks).map(|block| block.records as usize).sum();
+            let rows: usize =
+                runs.iter().flat_map(ShuffleRun::blocks).map(|block| block.records as usize).sum();
             if rows >= self.partitions {
                 return Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], 0)), step));
             }
@@ -188,7 +186,7 @@ impl Cutter<'_, '_> {
         let Some(scan) = split::by_partition(&step).filter(|_| !is_narrow) else {
             return Ok((pipeline, step));
         };
-        let share = |partition| Share { partition: Some(partition), ..pipeline.shares[0].clone() };
+        let share = |partition| TaskShare { partition: Some(partition), ..pipeline.shares[0].clone() };
         Ok((Pipeline { shares: (0..self.partitions).map(share).collect(), ..pipeline }, scan))
     }
 
@@ -203,7 +201,8 @@ impl Cutter<'_, '_> {
     ) -> Result<(Pipeline, usize)> {
         let by_keys = |plan| Work::Rows { plan, keys: keys.to_vec(), join: true };
         let table = self.run(self.cut_unless_small(other)?, by_keys)?;
-        let (bytes, least) = (table.iter().map(Run::table_bytes).sum::<usize>(), self.thresholds.share_bytes);
+        let (bytes, least) =
+            (table.iter().map(ShuffleRun::table_bytes).sum::<usize>(), self.thresholds.share_bytes);
         if keys.is_empty()
             || (bytes <= self.evaluator.state_bytes()
                 && bytes * left.shares.len() <= least * BROADCAST_SHARES)
@@ -220,7 +219,7 @@ impl Cutter<'_, '_> {
     }
 
     /// A common key can make a share's table larger than the memory. Each part of it is then joined with all the share's rows.
-    fn with_smaller_tables(&self, mut share: Share) -> Vec<Share> {
+    fn with_smaller_tables(&self, mut share: TaskShare) -> Vec<TaskShare> {
         let (mut parts, mut bytes) = (vec![Vec::new()], 0);
         for run in share.inputs.pop().expect("a table") {
             if bytes > 0 && bytes + run.table_bytes() > 2 * self.evaluator.state_bytes() {
@@ -230,7 +229,7 @@ impl Cutter<'_, '_> {
             bytes += run.table_bytes();
             parts.last_mut().expect("a part").push(run);
         }
-        let with_table = |part| Share { inputs: vec![share.inputs[0].clone(), part], ..share };
+        let with_table = |part| TaskShare { inputs: vec![share.inputs[0].clone(), part], ..share };
         parts.into_iter().map(with_table).collect()
     }
 
@@ -268,7 +267,7 @@ impl Cutter<'_, '_> {
 
     fn sort(&self, rows: Pipeline, keys: Vec<(Var, bool)>, needed: Option<usize>) -> Result<Pipeline> {
         let runs = self.run(rows, |plan| Work::Sorted { plan, keys: keys.clone(), needed })?;
-        let share = Share { partition: None, inputs: vec![runs] };
+        let share = TaskShare { partition: None, inputs: vec![runs] };
         Ok(Pipeline {
             is_sorted: true,
             ..Pipeline::reading(Shuffled::Sorted { input: 0, keys }, vec![share])
@@ -282,16 +281,20 @@ impl Cutter<'_, '_> {
     }
 
     /// Runs `pipeline`, and spreads its rows evenly over the buckets.
-    fn scattered(&self, pipeline: Pipeline) -> Result<Vec<Run>> {
-        self.run(pipeline, |plan| Work::Rows { plan, keys: (0..self.evaluator.width).collect(), join: false })
+    fn scattered(&self, pipeline: Pipeline) -> Result<Vec<ShuffleRun>> {
+        self.run(pipeline, |plan| Work::Rows {
+            plan,
+            keys: (0..self.evaluator.context.width).collect(),
+            join: false,
+        })
     }
 
     fn cut_unless_small(&self, plan: Plan) -> Result<Pipeline> {
-        self.try_alone(plan.clone(), Share::default())?.map_or_else(|| self.cut(plan, None), Ok)
+        self.try_alone(plan.clone(), TaskShare::default())?.map_or_else(|| self.cut(plan, None), Ok)
     }
 
     /// The rows of `plan`, if it passes a trial.
-    fn try_alone(&self, plan: Plan, share: Share) -> Result<Option<Pipeline>> {
+    fn try_alone(&self, plan: Plan, share: TaskShare) -> Result<Option<Pipeline>> {
         let work = Work::Rows { plan: plan.clone(), keys: Vec::new(), join: false };
         let runs = self
             .evaluator
@@ -305,10 +308,10 @@ impl Cutter<'_, '_> {
         &self,
         Pipeline { plan, mut shares, .. }: Pipeline,
         work: impl FnOnce(Plan) -> Work,
-    ) -> Result<Vec<Run>> {
+    ) -> Result<Vec<ShuffleRun>> {
         let (work, mut all) = (work(plan), Vec::new());
-        let mut keep = |runs: Vec<Run>| {
-            self.held.borrow_mut().grow(runs.iter().map(Run::own_bytes).sum())?;
+        let mut keep = |runs: Vec<ShuffleRun>| {
+            self.held.borrow_mut().grow(runs.iter().map(ShuffleRun::own_bytes).sum())?;
             all.extend(runs);
             Ok(())
         };
@@ -325,13 +328,14 @@ impl Cutter<'_, '_> {
 
     /// Shares that each have the same buckets of all `inputs`: one for each partition, unless they would be too large, or smaller
     /// than `bytes_min`.
-    fn deal(&self, mut inputs: Vec<Vec<Run>>, bytes_min: usize) -> Vec<Share> {
-        let even = inputs.iter().flatten().map(Run::table_bytes).sum::<usize>() / self.partitions;
+    fn deal(&self, mut inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
+        let even = inputs.iter().flatten().map(ShuffleRun::table_bytes).sum::<usize>() / self.partitions;
         let bytes = even.max(bytes_min).min(self.evaluator.state_bytes());
         let ends = shuffle::range_ends(inputs.iter().flatten(), bytes);
         let share = |end| {
-            let part = |runs: &mut Vec<Run>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
-            Share { partition: None, inputs: inputs.iter_mut().map(part).collect() }
+            let part =
+                |runs: &mut Vec<ShuffleRun>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
+            TaskShare { partition: None, inputs: inputs.iter_mut().map(part).collect() }
         };
         ends.into_iter().map(share).collect()
     }

@@ -1,14 +1,14 @@
 //! Which steps can be shared among tasks, and how.
 
-use tessera_store::{Id, Layout};
+use tessera_store::Layout;
 
-use crate::{
-    search::route,
-    sparql::plan::{Graph, Join, Match, Place, Plan, Source, Step},
-};
+use crate::Pattern;
+use crate::request::pattern::route;
+use crate::request::search::ALL_KEYS;
+use crate::sparql::plan::{GraphStep, Join, Match, Place, Plan, Source, Step};
 
 /// The keys of the constants in `triple`.
-pub(super) fn constants(triple: &[Place; 3]) -> [Option<Id>; 3] {
+pub(super) fn constants(triple: &[Place; 3]) -> Pattern {
     triple.each_ref().map(|place| if let Place::Constant(term) = place { term.key.flatten() } else { None })
 }
 
@@ -25,8 +25,8 @@ pub(super) fn take_narrow_start(layout: &Layout, step: &mut Match) -> Option<Mat
     Some(Match {
         patterns: step.patterns.drain(..count).collect(),
         then: Vec::new(),
-        folded: Vec::new(),
-        keys: std::mem::replace(&mut step.keys, crate::search::ALL_KEYS),
+        aggregated: Vec::new(),
+        keys: std::mem::replace(&mut step.keys, ALL_KEYS),
         has_cliques: step.has_cliques,
         counted: true,
         largest: None,
@@ -42,9 +42,9 @@ pub(super) fn by_partition(step: &Step) -> Option<Step> {
     match step {
         // The largest groups of a partition need not be the largest of all.
         Step::Match(whole) => Some(Step::Scan(Step::Match(Match { largest: None, ..whole.clone() }).into())),
-        Step::MatchQuad(..) | Step::Candidates(..) => Some(Step::Scan(step.clone().into())),
+        Step::MatchQuad(..) | Step::Seek(..) => Some(Step::Scan(step.clone().into())),
         Step::Graph(graph) => {
-            Some(Step::Graph(Graph { plan: branch(&graph.plan)?, ..(**graph).clone() }.into()))
+            Some(Step::Graph(GraphStep { plan: branch(&graph.plan)?, ..(**graph).clone() }.into()))
         }
         Step::Union(plans) => plans.iter().map(branch).collect::<Option<_>>().map(Step::Union),
         _ => None,

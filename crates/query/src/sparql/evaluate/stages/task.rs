@@ -1,70 +1,28 @@
 //! What a task does: it reads its share of earlier stages' output, runs its plan, and writes its own.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
-    rc::Rc,
-};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{
-    Cluster, Stage, Task,
-    shuffle::{self, Run, Writer, bucket_of},
-};
-use crate::{
-    Closure,
-    error::Result,
-    search::WAVE_ROWS,
-    sparql::{
-        Limits,
-        budget::Budget,
-        evaluate::{
-            Evaluator, Scope, Sink,
-            group::{Groups, Partial},
-            join::bucket,
-            sources::sort_key,
-        },
-        plan::{Aggregate, Plan},
-        row::{Row, Var},
-    },
-};
+use crate::error::Result;
+use crate::sparql::budget::{Budget, Limits};
+use crate::sparql::evaluate::group::{Groups, PartialGroup};
+use crate::sparql::evaluate::join_table::bucket;
+use crate::sparql::evaluate::sources::sort_key;
+use crate::sparql::evaluate::{Evaluator, QueryContext, Sink};
+use crate::sparql::plan::{Aggregate, Plan, Shuffled};
+use crate::sparql::row::{Row, Var};
+use crate::sparql::shuffle;
+use crate::sparql::shuffle::{ShuffleRun, ShuffleWriter, TaskShare, bucket_of};
+use crate::{Closure, Cluster, Stage, Task};
 
 /// A merge holds at least one block of each sorted run, and more if it can, since each fetch is a round trip.
 const SORTED_BLOCKS_PER_STATE: usize = 512;
 const SORTED_BLOCKS_AT_ONCE_MAX: usize = 32;
-
-/// The rows that one task is for.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(in crate::sparql) struct Share {
-    /// The one that its [`Step::Scan`](crate::sparql::plan::Step::Scan) reads.
-    pub partition: Option<usize>,
-    /// Its part of each [`Shuffled`] in the plan.
-    pub(super) inputs: Vec<Vec<Run>>,
-}
-
-/// The output of an earlier stage, as the source of a plan. The number is a position in [`Share::inputs`].
-#[derive(Clone, Serialize, Deserialize)]
-pub(in crate::sparql) enum Shuffled {
-    Rows(usize),
-    /// A row for each group of some [`Partial`]s.
-    Groups {
-        input: usize,
-        keys: Vec<Var>,
-        aggregates: Vec<Aggregate>,
-    },
-    /// The rows of some sorted runs, in order.
-    Sorted {
-        input: usize,
-        keys: Vec<(Var, bool)>,
-    },
-    /// The rows of a stage that is started when they are wanted, and only on the node that was asked.
-    Gathered {
-        plan: Plan,
-        shares: Vec<Share>,
-    },
-}
 
 /// What each task of a stage writes.
 #[derive(Serialize, Deserialize)]
@@ -81,9 +39,9 @@ pub(super) enum Work {
 
 /// Does one task of a [`Stage`], given the stage's plan and the task's share. Returns its output.
 pub fn run_task(closure: &Closure, limits: Limits, plan: &[u8], share: &[u8]) -> Result<Vec<u8>> {
-    let (scope, work): (Scope, Work) = postcard::from_bytes(plan).expect("the plan of a stage");
+    let (context, work): (QueryContext, Work) = postcard::from_bytes(plan).expect("the plan of a stage");
     let (budget, closure) = (Budget::new(limits), closure.within(limits.memory_bytes));
-    let evaluator = Evaluator::within(&closure, &budget, scope);
+    let evaluator = Evaluator::within(&closure, &budget, context);
     let evaluator = evaluator.for_share(postcard::from_bytes(share).expect("the share of a task"));
     Ok(encode(&evaluator.work(&work, evaluator.cluster().thresholds().reply_bytes)?).into_vec())
 }
@@ -102,7 +60,7 @@ impl<'a> Evaluator<'a> {
         self.cluster().thresholds().state_bytes.min(self.budget.memory_bytes() / 6)
     }
 
-    pub(super) fn for_share(&self, share: Share) -> Self {
+    pub(super) fn for_share(&self, share: TaskShare) -> Self {
         Self { share: Rc::new(share), tables: Rc::default(), ..self.clone() }
     }
 
@@ -110,27 +68,26 @@ impl<'a> Evaluator<'a> {
     pub(super) fn run_stage(
         &self,
         work: &Work,
-        shares: &[Share],
-        mut take: impl FnMut(Vec<Run>) -> Result<()>,
+        shares: &[TaskShare],
+        mut take: impl FnMut(Vec<ShuffleRun>) -> Result<()>,
     ) -> Result<()> {
         let tasks = shares.iter().map(|share| Task { partition: share.partition, share: encode(share) });
-        self.cluster().start(Stage { plan: encode(&(self.scope(), work)), tasks: tasks.collect() })?;
+        self.cluster().start(Stage { plan: encode(&(&self.context, work)), tasks: tasks.collect() })?;
         shares.iter().try_for_each(|_| {
             take(postcard::from_bytes(&self.cluster().next()?).expect("the output of a task"))
         })
     }
 
     /// Does `work` for this evaluator's share. Of its output, `kept_bytes` need not be spilled.
-    pub(super) fn work(&self, work: &Work, kept_bytes: usize) -> Result<Vec<Run>> {
+    pub(super) fn work(&self, work: &Work, kept_bytes: usize) -> Result<Vec<ShuffleRun>> {
         let state_bytes = self.state_bytes();
-        let mut out = Writer::new(self.cluster(), kept_bytes);
-        let run = |plan, sink: Sink| self.wanting(WAVE_ROWS, || self.run(plan, vec![self.unit()], sink));
-        let write = |out: &mut Writer, partials: &mut dyn Iterator<Item = Partial>| {
+        let mut out = ShuffleWriter::new(self.cluster(), kept_bytes);
+        let write = |out: &mut ShuffleWriter, partials: &mut dyn Iterator<Item = PartialGroup>| {
             partials.for_each(|partial| out.push(bucket_of(partial.meets_by()), &partial));
             out.end_run()
         };
         match work {
-            Work::Rows { plan, keys, join } => run(plan, &mut |mut rows| {
+            Work::Rows { plan, keys, join } => self.run_to_end(plan, &mut |mut rows| {
                 self.look_up(if *join { keys } else { &[] }, &mut rows)?;
                 for row in &rows {
                     let own_keys = keys.iter().map(|&key| &row.values[key]);
@@ -150,7 +107,7 @@ impl<'a> Evaluator<'a> {
                 if keys.is_empty() && !aggregates.is_empty() {
                     groups.add_empty()?;
                 }
-                run(plan, &mut |rows| {
+                self.run_to_end(plan, &mut |rows| {
                     groups.add(keys, &rows)?;
                     if groups.bytes() > state_bytes { write(&mut out, &mut groups.drain()) } else { Ok(()) }
                 })?;
@@ -177,7 +134,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn rows(&self, runs: &[Run], sink: Sink) -> Result<()> {
+    fn rows(&self, runs: &[ShuffleRun], sink: Sink) -> Result<()> {
         self.batched(sink, |out| {
             shuffle::read(self.cluster(), runs, |rows| rows.into_iter().try_for_each(|row| out.push(row)))
         })
@@ -189,12 +146,12 @@ impl<'a> Evaluator<'a> {
         Ok(groups)
     }
 
-    fn merge_sorted(&self, mut runs: Vec<Run>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
+    fn merge_sorted(&self, mut runs: Vec<ShuffleRun>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
         let next_blocks =
-            |run: &mut Run, count: usize| run.take_before(run.blocks().front()?.bucket + count as u32);
+            |run: &mut ShuffleRun, count: usize| run.take_before(run.blocks().front()?.bucket + count as u32);
         // A LIMIT may need no more than these.
         let first_blocks = Vec::from_iter(runs.iter_mut().filter_map(|run| next_blocks(run, 1)));
-        let round_bytes = first_blocks.iter().map(Run::bytes).sum::<usize>().max(1);
+        let round_bytes = first_blocks.iter().map(ShuffleRun::bytes).sum::<usize>().max(1);
         let blocks_at_once =
             (self.budget.memory_bytes() / 4 / round_bytes).clamp(1, SORTED_BLOCKS_AT_ONCE_MAX);
         let _held = self.budget.hold((blocks_at_once + 1) * round_bytes)?;

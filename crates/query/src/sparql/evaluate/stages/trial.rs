@@ -1,20 +1,15 @@
 //! Tries a plan on one thread, with a bound on what it may read. What a query will cost cannot be told from its text.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Cluster, split};
-use crate::{
-    Error, Reply, Request, Shards, Upstream,
-    error::Result,
-    sparql::{
-        evaluate::Evaluator,
-        plan::{Match, Plan, Source, Step},
-        row::Row,
-    },
-};
+use super::split;
+use crate::error::Result;
+use crate::sparql::evaluate::Evaluator;
+use crate::sparql::plan::{Match, Plan, Source, Step};
+use crate::sparql::row::Row;
+use crate::{Cluster, Error, Reply, Request, Shards, Upstream};
 
 /// Writing a term takes as long as so much reading. A query that reads no more than that is held up by its client, and stays on its
 /// one thread.
@@ -22,13 +17,13 @@ const WORK_PER_TERM_WRITTEN: usize = 8;
 const HELD_BYTES_MAX: usize = 4 << 20;
 
 /// Cancels a read once it has had its allowance.
-struct Rationed {
+struct LimitedShards {
     shards: Arc<dyn Shards>,
     work: AtomicUsize,
     work_max: AtomicUsize,
 }
 
-impl Rationed {
+impl LimitedShards {
     fn is_used_up(&self) -> bool {
         self.work.load(Relaxed) > self.work_max.load(Relaxed)
     }
@@ -38,7 +33,7 @@ impl Rationed {
     }
 }
 
-impl Shards for Rationed {
+impl Shards for LimitedShards {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
         let names_rows = matches!(requests[..], [(_, Request::Texts(..) | Request::Sizes(_)), ..]);
         // The owners already share those among their cores, and send back little.
@@ -78,7 +73,7 @@ impl Evaluator<'_> {
                 if held_bytes > HELD_BYTES_MAX {
                     return take(row);
                 }
-                allow(WORK_PER_TERM_WRITTEN * self.written.len());
+                allow(WORK_PER_TERM_WRITTEN * self.context.written.len());
                 held_bytes += row.bytes();
                 held.push(row);
                 match (held_bytes > HELD_BYTES_MAX, may_stream) {
@@ -135,13 +130,15 @@ impl Evaluator<'_> {
             return Ok(None);
         }
         let shards = self.closure.shards.clone();
-        let rationed = Arc::new(Rationed { shards, work: 0.into(), work_max: work_max.into() });
-        let closure = self.closure.through(rationed.clone());
-        let evaluator =
-            Evaluator { share: self.share.clone(), ..Evaluator::within(&closure, self.budget, self.scope()) };
-        match attempt(&evaluator, &|work| rationed.allow(work)) {
-            Err(Error::Cancelled) if rationed.is_used_up() => Ok(None),
-            Err(Error::OverLimit(_)) if rationed.work_max.load(Relaxed) < usize::MAX => Ok(None),
+        let limited = Arc::new(LimitedShards { shards, work: 0.into(), work_max: work_max.into() });
+        let closure = self.closure.through(limited.clone());
+        let evaluator = Evaluator {
+            share: self.share.clone(),
+            ..Evaluator::within(&closure, self.budget, self.context.clone())
+        };
+        match attempt(&evaluator, &|work| limited.allow(work)) {
+            Err(Error::Cancelled) if limited.is_used_up() => Ok(None),
+            Err(Error::OverLimit(_)) if limited.work_max.load(Relaxed) < usize::MAX => Ok(None),
             outcome => outcome.map(Some),
         }
     }
@@ -165,7 +162,11 @@ impl Evaluator<'_> {
                     let is_known = (0..3).all(|at| pattern[at].is_some() == triple[at].variable().is_none());
                     let is_measured =
                         is_known && pattern[1].is_some() && split::is_spread(self.closure.layout(), triple);
-                    let triples = || Ok::<_, Error>(self.closure.measure(self.view, &[pattern])?[0].triples);
+                    let triples = || {
+                        Ok::<_, Error>(
+                            self.closure.fetch_estimates(self.context.view, &[pattern])?[0].triples,
+                        )
+                    };
                     return Ok(is_measured && triples()? > (work_max / 2) as f64);
                 }
                 _ => return Ok(false),
@@ -177,7 +178,7 @@ impl Evaluator<'_> {
 /// Whether `step` and `rest` do no more than count one pattern, for which its matches need not be read.
 fn is_only_counted(step: &Match, rest: &[Step]) -> bool {
     step.patterns.len() + step.then.len() == 1
-        && !step.folded.is_empty()
+        && !step.aggregated.is_empty()
         && rest.iter().all(|step| step.plans().is_empty())
 }
 

@@ -1,0 +1,204 @@
+//! The whole closure: as N-Triples, as a number of lines, and as a fingerprint.
+//!
+//! Each line comes from exactly one live entry in the by-subject order, so partitions can be read apart and
+//! at once, and no line is repeated. Memory is one page for each thread, whatever the size of the closure.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tessera_rdf::{Fingerprint, Kind};
+use tessera_store::{Id, Span};
+
+use super::names::SAME_AS;
+use super::pages::FETCH_ROWS;
+use super::totals::CountSpec;
+use crate::error::Result;
+use crate::request::pattern::visible;
+use crate::{Closure, Names, View};
+
+const WRITE_BYTES: usize = 1 << 18;
+
+/// How cliques are written out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    /// Every fact under every name.
+    #[default]
+    Expanded,
+    /// Every fact once, between canonical members, and one `owl:sameAs` line for each other member.
+    Canonical,
+}
+
+impl Form {
+    pub(crate) fn view(self) -> View {
+        if self == Self::Canonical { View::Canonical } else { View::Expanded }
+    }
+}
+
+pub(crate) type TakeLine<'a> = &'a mut dyn FnMut([&[u8]; 3]) -> Result<()>;
+
+impl Closure {
+    /// The same reader, whose exports hold at most `bytes` of names in each thread, or else those of one triple.
+    #[must_use]
+    pub fn naming_within(&self, bytes: usize) -> Self {
+        Self { names_bytes_max: bytes, ..self.clone() }
+    }
+
+    /// Writes the closure as N-Triples, reading `threads` partitions at once. Returns the number of lines.
+    pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
+        self.write_lines("", threads, out, |partition, take| self.for_each_line(form, partition, take))
+    }
+
+    /// Writes the triples that `list` gives for each partition, each on a line that begins with `prefix`.
+    pub(crate) fn write_lines(
+        &self,
+        prefix: &str,
+        threads: usize,
+        out: &mut (impl Write + Send),
+        list: impl Fn(usize, TakeLine) -> Result<()> + Sync,
+    ) -> Result<u64> {
+        let out = Mutex::new(out);
+        let lines = in_parallel(&self.all_partitions(), threads, |partition| {
+            let (mut buffer, mut lines) = (Vec::with_capacity(2 * WRITE_BYTES), 0);
+            list(partition, &mut |triple| {
+                buffer.extend_from_slice(prefix.as_bytes());
+                for term in triple {
+                    buffer.extend_from_slice(term);
+                    buffer.push(b' ');
+                }
+                buffer.extend_from_slice(b".\n");
+                lines += 1;
+                if buffer.len() >= WRITE_BYTES {
+                    out.lock().write_all(&buffer)?;
+                    buffer.clear();
+                }
+                Ok(())
+            })?;
+            out.lock().write_all(&buffer)?;
+            Ok(lines)
+        })?;
+        Ok(lines.into_iter().sum())
+    }
+
+    /// The number of lines that [`Closure::export`] would write.
+    pub fn count(&self, form: Form) -> Result<u64> {
+        if form == Form::Canonical {
+            return self.stored_counts().map(|(facts, aliases)| facts + aliases.all);
+        }
+        let everything = CountSpec {
+            keys: Id::MIN..Id::MAX,
+            view: View::Expanded,
+            predicate: None,
+            by: None,
+            is_exact: true,
+            largest: None,
+            partition: None,
+        };
+        let mut lines = 0;
+        self.totals(&everything, FETCH_ROWS, &mut |totals| {
+            let names = self.names(View::Expanded, totals.iter().map(|total| total.predicate).collect())?;
+            lines +=
+                totals.iter().map(|it| it.count * iris(&names, it.predicate).count() as u64).sum::<u64>();
+            Ok(())
+        })?;
+        Ok(lines)
+    }
+
+    /// The fingerprint of the canonical lines that come from `partitions`. Those of all partitions merge into
+    /// the closure's, so each node can take the partitions that it holds.
+    pub fn fingerprint(&self, partitions: &[usize], threads: usize) -> Result<Fingerprint> {
+        let parts = in_parallel(partitions, threads, |partition| {
+            let mut part = Fingerprint::default();
+            self.for_each_line(Form::Canonical, partition, |triple| {
+                part.add(triple);
+                Ok(())
+            })?;
+            Ok(part)
+        })?;
+        let mut whole = Fingerprint::default();
+        parts.into_iter().for_each(|part| whole.merge(part));
+        Ok(whole)
+    }
+
+    fn for_each_line(
+        &self,
+        form: Form,
+        partition: usize,
+        mut take: impl FnMut([&[u8]; 3]) -> Result<()>,
+    ) -> Result<()> {
+        let view = form.view();
+        self.for_each_named(view, partition, visible(), &[0, 1, 2], |triples, names| {
+            for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
+                for predicate in iris(names, alike[0][1]) {
+                    for &[subject, _, object] in alike {
+                        let objects = names.of(object);
+                        for subject in names.of(subject) {
+                            objects.clone().try_for_each(|object| take([subject, predicate, object]))?;
+                        }
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        if form == Form::Expanded {
+            return Ok(());
+        }
+        self.for_each_named(view, partition, Span::predicate(Id::ALIAS_OF), &[0, 2], |aliases, names| {
+            aliases
+                .iter()
+                .try_for_each(|&[member, _, head]| take([names.one(member), SAME_AS, names.one(head)]))
+        })
+    }
+
+    /// Hands `take` the triples of `span`, some at a time, with the names of the terms at `positions`.
+    fn for_each_named(
+        &self,
+        view: View,
+        partition: usize,
+        span: Span,
+        positions: &[usize],
+        mut take: impl FnMut(&[[Id; 3]], &Names) -> Result<()>,
+    ) -> Result<()> {
+        self.for_each_page(partition, span, |triples| {
+            let keys = |range| terms_of(&triples[range], positions);
+            self.for_each_names(view, triples.len(), self.names_bytes_max, keys, |range, names| {
+                take(&triples[range], &names)
+            })
+        })
+    }
+}
+
+/// The names of `predicate` that users see.
+fn iris(names: &Names, predicate: Id) -> impl Iterator<Item = &[u8]> {
+    names.of(predicate).filter(|name| Kind::of(name) == Kind::Iri)
+}
+
+/// The terms at `positions` of `triples`, with some of the repeats left out.
+pub(crate) fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
+    let column = |&position: &usize| triples.iter().map(move |triple| triple[position]);
+    let mut ids: Vec<Id> = positions.iter().flat_map(column).collect();
+    ids.dedup();
+    ids
+}
+
+/// Does `work` for each of `partitions`, and starts no more once one has failed.
+pub(crate) fn in_parallel<T: Send>(
+    partitions: &[usize],
+    threads: usize,
+    work: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let (next, results) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
+    std::thread::scope(|scope| {
+        for _ in 0..threads.max(1).min(partitions.len()) {
+            scope.spawn(|| {
+                while let Some(&partition) = partitions.get(next.fetch_add(1, Ordering::Relaxed)) {
+                    let result =
+                        work(partition).inspect_err(|_| next.store(partitions.len(), Ordering::Relaxed));
+                    results.lock().push(result);
+                }
+            });
+        }
+    });
+    results.into_inner().into_iter().collect()
+}

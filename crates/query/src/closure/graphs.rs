@@ -1,0 +1,191 @@
+//! Which graphs hold which asserted triples. Terms have their keys in [`View::Asserted`].
+//!
+//! The quads of a triple lie [in one partition](tessera_store::Layout::graphs_partition), in order of predicate and subject. So a
+//! pattern with a subject or an object is first matched among all asserted triples, and the graphs of each match are then looked up.
+//! For any other pattern every partition goes through its quads.
+
+use std::collections::BTreeMap;
+
+use tessera_store::{Entry, Id, Span};
+
+use super::pages::{FETCH_ROWS, Pages};
+use super::search::SearchBounds;
+use crate::error::Result;
+use crate::request::expect_reply;
+use crate::request::pattern::route;
+use crate::request::quads::{GraphFilter, GraphSizes, QuadMatch, QuadRequest};
+use crate::{Closure, Error, Pattern, Reply, Request, View};
+
+const FETCH_QUADS_MAX: usize = 1 << 17;
+/// Every partition may answer with so many.
+const LISTED_MAX: usize = 100_000;
+
+/// Bounds the replies that are held at once.
+const PARTITIONS_AT_ONCE: usize = 64;
+
+/// Some of the graphs that hold any triple.
+#[derive(Debug)]
+pub struct GraphPage {
+    /// The IRI of each, or `None` for the unnamed graph, and its number of triples.
+    pub graphs: Vec<(Option<String>, u64)>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<u64>,
+}
+
+impl Closure {
+    /// For each of `triples`, given as text, the IRIs of the graphs that hold it, in order. `None` is the unnamed graph.
+    pub fn graphs_holding(&self, triples: &[[&[u8]; 3]]) -> Result<Vec<Vec<Option<String>>>> {
+        let keys = self.keys(View::Asserted, triples.as_flattened())?;
+        let patterns = keys.as_chunks().0.iter().copied().enumerate();
+        let mut found = Vec::new();
+        let known = patterns.filter(|(_, pattern): &(_, Pattern)| !pattern.contains(&None));
+        self.ask_for_quads(known, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
+            found.extend(matches);
+            Ok(())
+        })?;
+        let named = found.iter().map(|&(.., graph)| graph).filter(|&graph| graph != Id::UNNAMED_GRAPH);
+        let (names, mut graphs) =
+            (self.names(View::Asserted, named.collect())?, vec![Vec::new(); triples.len()]);
+        for (position, _, graph) in found {
+            let iri = || names.iri(graph);
+            graphs[position].push((graph != Id::UNNAMED_GRAPH).then(iri));
+        }
+        graphs.iter_mut().for_each(|graphs| graphs.sort());
+        Ok(graphs)
+    }
+
+    /// Up to `limit` graphs, from 0 or from where the page before said. There may be as many graphs as triples, so no sizes are
+    /// stored, and each page takes one scan of the quads.
+    pub fn graph_page(&self, from: u64, limit: usize) -> Result<GraphPage> {
+        let sizes = self.graph_sizes(Id::from_bits(from), limit + 1)?;
+        let next = sizes.keys().nth(limit).map(|graph| graph.bits());
+        let is_named = |graph: &Id| *graph != Id::UNNAMED_GRAPH;
+        let names = self.names(View::Asserted, sizes.keys().copied().filter(is_named).collect())?;
+        let iri = |graph| names.iri(graph);
+        let listed = |(graph, triples)| (Some(graph).filter(is_named).map(iri), triples);
+        Ok(GraphPage { graphs: sizes.into_iter().take(limit).map(listed).collect(), next })
+    }
+
+    /// The sizes of up to `limit` graphs from `first` on.
+    fn graph_sizes(&self, first: Id, limit: usize) -> Result<BTreeMap<Id, u64>> {
+        let none = GraphSizes { first, limit, sizes: BTreeMap::new() };
+        let mut all = none.clone();
+        for partitions in self.all_partitions().chunks(PARTITIONS_AT_ONCE) {
+            let mut pages = Pages::of(partitions, Span::ALL.start);
+            while pages.remain() {
+                let request = |&start: &Entry, _| Request::GraphSizes(none.clone(), start);
+                pages.fetch(self, request, |_, reply| {
+                    let (part, rest) = expect_reply!(reply, Reply::GraphSizes(part, rest) => (part, rest));
+                    part.sizes.into_iter().for_each(|(graph, triples)| all.add(graph, triples));
+                    Ok(rest)
+                })?;
+            }
+        }
+        Ok(all.sizes)
+    }
+
+    /// The named graphs that hold anything. The first call for a version has all its quads read.
+    pub fn named_graphs(&self) -> Result<&[Id]> {
+        if let Some(known) = self.cache.named_graphs.get() {
+            return Ok(known);
+        }
+        if let Some(upstream) = self.shards.upstream() {
+            return Ok(self.cache.named_graphs.get_or_init(|| upstream.named_graphs()));
+        }
+        let sizes = self.graph_sizes(Id::MIN, LISTED_MAX + 1)?;
+        if sizes.len() > LISTED_MAX {
+            return Err(Error::OverLimit(format!(
+                "there are over {LISTED_MAX} graphs to go through: name some"
+            )));
+        }
+        let named = sizes.into_keys().filter(|&graph| GraphFilter::Named.contains(graph));
+        Ok(self.cache.named_graphs.get_or_init(|| named.collect()))
+    }
+
+    /// Whether the graph `iri` holds anything.
+    pub fn has_named_graph(&self, iri: &str) -> Result<bool> {
+        let id = self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0];
+        id.map_or(Ok(false), |id| self.has_graph(id))
+    }
+
+    /// Whether `graph` holds anything.
+    pub(crate) fn has_graph(&self, graph: Id) -> Result<bool> {
+        if let Some(known) = self.cache.named_graphs.get() {
+            return Ok(known.binary_search(&graph).is_ok());
+        }
+        let mut has_any = false;
+        let ended = self.quads(&[[None; 3]], &GraphFilter::among([graph]), None, 1, &mut |matches| {
+            has_any = !matches.is_empty();
+            if has_any { Err(Error::Cancelled) } else { Ok(()) }
+        });
+        if has_any { Ok(true) } else { ended.map(|()| false) }
+    }
+
+    /// Hands `take` the matches of `patterns` in `graphs`, those of one pattern and triple together. The first fetch is
+    /// for about `fetch_rows`. With `only`, it is just the matches that are first found in that partition.
+    pub(crate) fn quads(
+        &self,
+        patterns: &[Pattern],
+        graphs: &GraphFilter,
+        only: Option<usize>,
+        fetch_rows: usize,
+        take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
+    ) -> Result<()> {
+        if matches!(graphs, GraphFilter::Among(graphs) if graphs.is_empty()) {
+            return Ok(());
+        }
+        let is_for_quads = |&(_, pattern): &(usize, Pattern)| match pattern {
+            [Some(_), Some(_), Some(_)] | [None, _, None] => true,
+            [_, Some(_), _] => route(self.layout(), pattern).0.is_none(),
+            [_, None, _] => false,
+        };
+        let (direct, keyed): (Vec<_>, Vec<_>) = patterns.iter().copied().enumerate().partition(is_for_quads);
+        self.ask_for_quads(direct, graphs, only, fetch_rows, take)?;
+        let bounds = SearchBounds { only, matches_max: None, fetch_rows };
+        self.for_each_match(View::Asserted, keyed.iter().map(|&(_, pattern)| pattern), bounds, |found| {
+            let triples = found.into_iter().map(|(position, triple)| (keyed[position].0, triple.map(Some)));
+            self.ask_for_quads(triples, graphs, None, FETCH_QUADS_MAX, take)
+        })
+    }
+
+    fn ask_for_quads(
+        &self,
+        patterns: impl IntoIterator<Item = (usize, Pattern)>,
+        graphs: &GraphFilter,
+        only: Option<usize>,
+        fetch_rows: usize,
+        take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
+    ) -> Result<()> {
+        let mut by_owner = BTreeMap::<usize, Vec<_>>::new();
+        for wanted @ (_, pattern) in patterns {
+            let owners = if let [Some(subject), Some(predicate), Some(object)] = pattern {
+                let owner = self.layout().graphs_partition(Entry::new(predicate, subject, object));
+                owner..owner + 1
+            } else {
+                0..self.layout().partitions
+            };
+            owners
+                .filter(|&owner| only.is_none_or(|only| only == owner))
+                .for_each(|owner| by_owner.entry(owner).or_default().push(wanted));
+        }
+        let requests = by_owner.into_iter().map(|(owner, mut patterns)| {
+            patterns.sort_unstable_by_key(|&(_, [subject, predicate, object])| (predicate, subject, object));
+            (owner, QuadRequest { graphs: graphs.clone(), patterns, from: Entry::default(), found_max: 0 })
+        });
+        let mut pages = Pages::growing(requests, fetch_rows, FETCH_QUADS_MAX);
+        while pages.remain() {
+            let mut found = Vec::new();
+            let request =
+                |it: &QuadRequest, found_max| Request::Quads(QuadRequest { found_max, ..it.clone() });
+            pages.fetch(self, request, |mut request, reply| {
+                let page = expect_reply!(reply, Reply::Quads(page) => page);
+                found.extend(page.found);
+                request.patterns.drain(..page.done);
+                Ok((!request.patterns.is_empty()).then_some(QuadRequest { from: page.from, ..request }))
+            })?;
+            // Even if there is nothing: it is the taker's chance to stop.
+            take(found)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Finds all that is asserted about some terms, so that it can be erased.
+//!
+//! A blank node *hangs from* a triple if it is its object, or if it is its subject and the object of no triple. The second
+//! takes in a record about a term, such as an annotated axiom, but not the rest of a list that has the term.
+
+use std::collections::BTreeSet;
+
+use tessera_rdf::Kind;
+use tessera_store::Id;
+
+use super::pages::FETCH_ROWS;
+use crate::error::Result;
+use crate::request::quads::GraphFilter;
+use crate::{Closure, Error, Pattern, View};
+
+/// More than anybody will read before confirming.
+const FOUND_MAX: usize = 100_000;
+
+/// A triple and a graph that holds it.
+type GraphTriple = ([Id; 3], Id);
+
+impl Closure {
+    /// Those of `terms` that the closure has, and all their aliases.
+    pub fn with_aliases(&self, terms: &[&[u8]]) -> Result<Vec<String>> {
+        let keys = Vec::from_iter(self.keys(View::Expanded, terms)?.into_iter().flatten());
+        let names = self.names(View::Expanded, keys.clone())?;
+        let all = BTreeSet::from_iter(keys.iter().flat_map(|&key| names.of(key)));
+        check_size(all.len())?;
+        Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
+    }
+
+    /// The asserted triples that name any of `terms`, with those of the blank nodes that hang from them, in order. Each is
+    /// three terms, and a fourth for its graph unless that is the unnamed one.
+    pub fn mentions(&self, terms: &[String]) -> Result<Vec<Vec<String>>> {
+        let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
+        let mut seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
+        let as_resource = seen.iter().filter(|term| term.is_resource());
+        let patterns = as_resource.flat_map(|&term| [at(0, term), at(1, term)]);
+        let mut new = self.held(patterns.chain(seen.iter().map(|&term| at(2, term))).collect())?;
+
+        let is_blank = |term: &Id| term.kind() == Kind::Blank;
+        let mut roots = BTreeSet::from_iter(new.iter().map(|(triple, _)| triple[0]).filter(is_blank));
+        let patterns = Vec::from_iter(roots.iter().map(|&node| at(2, node)));
+        for triple in self.triples(View::Asserted, &patterns, Some(1))?.into_iter().flatten() {
+            roots.remove(&triple[2]);
+        }
+        let mut found = BTreeSet::new();
+        while !new.is_empty() {
+            let objects = new.iter().map(|(triple, _)| triple[2]).filter(is_blank);
+            let nodes = objects.chain(std::mem::take(&mut roots)).filter(|&node| seen.insert(node));
+            let patterns = nodes.map(|node| at(0, node)).collect();
+            found.append(&mut new);
+            check_size(found.len())?;
+            new = self.held(patterns)?;
+        }
+
+        let ids = |&(triple, graph): &GraphTriple| {
+            triple.into_iter().chain((graph != Id::UNNAMED_GRAPH).then_some(graph))
+        };
+        let names = self.names(View::Asserted, found.iter().flat_map(ids).collect())?;
+        let text = |id| names.text(id);
+        Ok(BTreeSet::from_iter(found.iter().map(|quad| ids(quad).map(text).collect())).into_iter().collect())
+    }
+
+    fn held(&self, patterns: Vec<Pattern>) -> Result<BTreeSet<GraphTriple>> {
+        let mut held = BTreeSet::new();
+        self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
+            held.extend(matches.into_iter().map(|(_, triple, graph)| (triple, graph)));
+            check_size(held.len())
+        })?;
+        Ok(held)
+    }
+}
+
+/// The pattern that has only `term`, at one place.
+fn at(place: usize, term: Id) -> Pattern {
+    [0, 1, 2].map(|other| (other == place).then_some(term))
+}
+
+fn check_size(found: usize) -> Result<()> {
+    match found {
+        ..=FOUND_MAX => Ok(()),
+        _ => Err(Error::OverLimit(format!(
+            "over {FOUND_MAX} triples or aliases are concerned: name fewer terms"
+        ))),
+    }
+}

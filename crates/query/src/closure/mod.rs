@@ -1,0 +1,220 @@
+//! One version of a closure, and the batched look-ups of its terms. Each module here adds methods to [`Closure`].
+
+pub(crate) mod cache;
+mod cliques;
+mod effect;
+pub(crate) mod export;
+pub(crate) mod graphs;
+mod literals;
+mod mentions;
+pub(crate) mod names;
+pub(crate) mod pages;
+pub(crate) mod search;
+mod statistics;
+pub(crate) mod totals;
+mod triples;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessera_rdf::Terms;
+use tessera_store::{Id, Layout, Order, Partition};
+
+use self::cache::{TERMS_CACHED, VersionCache};
+use crate::error::Result;
+use crate::request::expect_reply;
+use crate::request::search::{Prefetch, TERM_BYTES_MAX};
+use crate::shards::LowerShards;
+use crate::{CliqueCache, LocalShards, Reply, Request, Shards, View};
+
+const CLIQUE_CACHE_BYTES: u64 = 64 << 20;
+const NAMES_BYTES_MAX: usize = 32 << 20;
+/// A query with more constants than this is not a small one.
+const PREFETCHED_PATTERNS_MAX: usize = 32;
+
+/// A reader of one version. Clones share what they have learnt, which stays true because versions never change.
+#[derive(Clone)]
+pub struct Closure {
+    pub(crate) shards: Arc<dyn Shards>,
+    cache: Arc<VersionCache>,
+    /// How much of cliques it may fetch at once.
+    clique_bytes_max: usize,
+    /// How much of names a thread of an export may.
+    pub(crate) names_bytes_max: usize,
+}
+
+impl Closure {
+    /// Reads the partitions behind `shards`.
+    pub fn new(layout: Layout, shards: Arc<dyn Shards>) -> Self {
+        Self::sharing(layout, shards, &CliqueCache::new(CLIQUE_CACHE_BYTES))
+    }
+
+    /// The same, remembering cliques in a cache that other versions use too.
+    pub fn sharing(layout: Layout, shards: Arc<dyn Shards>, cliques: &CliqueCache) -> Self {
+        let cache = Arc::new(VersionCache::new(layout, cliques));
+        Self { shards, cache, clique_bytes_max: usize::MAX, names_bytes_max: NAMES_BYTES_MAX }
+    }
+
+    /// Reads `partitions`, which are all there are, in order.
+    pub fn local(layout: Layout, partitions: Vec<Partition>) -> Self {
+        assert!(partitions.iter().map(|partition| partition.index).eq(0..layout.partitions));
+        Self::new(layout.clone(), Arc::new(LocalShards { layout, partitions }))
+    }
+
+    /// The same version, reached through other `shards`.
+    #[must_use]
+    pub fn through(&self, shards: Arc<dyn Shards>) -> Self {
+        Self { shards, ..self.clone() }
+    }
+
+    /// What the version would be without its upper layer of rules. That has no lower layer in turn.
+    #[must_use]
+    pub fn lower_layer(&self) -> Self {
+        Self::new(self.layout().clone(), Arc::new(LowerShards(self.shards.clone())))
+    }
+
+    /// The same reader, for a query that may use `memory_bytes`. A clique is held twice while it is fetched.
+    pub(crate) fn within(&self, memory_bytes: usize) -> Self {
+        Self { clique_bytes_max: memory_bytes / 2, ..self.clone() }
+    }
+
+    /// Where things lie.
+    pub fn layout(&self) -> &Layout {
+        &self.cache.layout
+    }
+
+    /// The numbers of all partitions.
+    pub fn all_partitions(&self) -> Vec<usize> {
+        (0..self.layout().partitions).collect()
+    }
+
+    /// All, or `only` one.
+    pub(crate) fn partitions(&self, only: Option<usize>) -> Vec<usize> {
+        only.map_or_else(|| self.all_partitions(), |only| vec![only])
+    }
+
+    /// The key of one term in [`View::Stored`].
+    pub(crate) fn stored_key(&self, term: &str) -> Result<Option<Id>> {
+        Ok(self.keys(View::Stored, &[term.as_bytes()])?[0])
+    }
+
+    /// The key in `view` of each of `terms`, if the closure knows the term.
+    pub fn keys(&self, view: View, terms: &[&[u8]]) -> Result<Vec<Option<Id>>> {
+        self.keys_for(view, terms, &[])
+    }
+
+    /// [`Closure::keys`] of terms that are about to be used in `patterns`, in which each is given by its position.
+    /// The owners of new terms send their [first matches](cache) as well.
+    pub(crate) fn keys_for(
+        &self,
+        view: View,
+        terms: &[&[u8]],
+        patterns: &[[Option<usize>; 3]],
+    ) -> Result<Vec<Option<Id>>> {
+        let found = self.ids_and_representatives(view, terms, patterns)?.into_iter();
+        Ok(match view {
+            View::Asserted | View::Expanded | View::Stored => {
+                found.map(|found| Some(view.likely_key(found?))).collect()
+            }
+            View::Canonical => {
+                let representatives = found.clone().filter_map(|found| Some(found?.1));
+                let cliques =
+                    self.cliques(view, representatives.filter(|id| id.is_resource()).collect(), usize::MAX)?;
+                let key =
+                    |(id, representative)| cliques.get(&representative).map_or(id, |clique| clique.swap(id));
+                found.map(|found| found.map(key)).collect()
+            }
+        })
+    }
+
+    fn ids_and_representatives(
+        &self,
+        view: View,
+        terms: &[&[u8]],
+        patterns: &[[Option<usize>; 3]],
+    ) -> Result<Vec<Option<(Id, Id)>>> {
+        // So many would only push out those that queries use.
+        let (mut found, caches) = (vec![None; terms.len()], terms.len() < TERMS_CACHED / 8);
+        let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
+        for (position, &term) in terms.iter().enumerate() {
+            if let Some(known) = caches.then(|| self.cache.ids.get(term)).flatten() {
+                found[position] = known;
+            } else {
+                let (terms, positions) = wanted.entry(self.layout().partition_of(term)).or_default();
+                terms.push(term);
+                positions.push(position);
+            }
+        }
+        let aliases_as = if patterns.is_empty() { None } else { self.aliases_as(view)? };
+        let to_prefetch = |&[subject, predicate, object]: &[Option<usize>; 3], positions: &[usize]| {
+            let (term, order) = subject.zip(Some(Order::BySubject)).or(object.zip(Some(Order::ByObject)))?;
+            // A predicate that is new to this reader is too late for this query.
+            let predicate = match predicate {
+                Some(position) => Some(view.likely_key(found[position]?)),
+                None => None,
+            };
+            Some((positions.binary_search(&term).ok()?, order, predicate))
+        };
+        let request = |(owner, (terms, positions)): (usize, (Terms, Vec<usize>))| {
+            let patterns = patterns
+                .iter()
+                .take(PREFETCHED_PATTERNS_MAX)
+                .filter_map(|it| to_prefetch(it, &positions))
+                .collect();
+            ((owner, Request::Ids(terms, Prefetch { view, aliases_as, patterns })), positions)
+        };
+        let (requests, positions): (Vec<_>, Vec<_>) = wanted.into_iter().map(request).unzip();
+        for (positions, reply) in positions.into_iter().zip(self.ask(requests)?) {
+            let (ids, prefetched) = expect_reply!(reply, Reply::Ids(ids, prefetched) => (ids, prefetched));
+            prefetched.into_iter().for_each(|matches| self.cache.note_matches(view, matches));
+            for (position, ids) in positions.into_iter().zip(ids) {
+                found[position] = ids;
+                if caches && terms[position].len() <= TERM_BYTES_MAX {
+                    self.cache.ids.insert(terms[position].to_vec(), ids);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The representative of each of `ids`. Most terms are their own.
+    pub fn representatives(&self, ids: &[Id]) -> Result<Vec<Id>> {
+        let (asked, replies) = self.ask_owners(ids.to_vec(), Request::Representatives)?;
+        let found = replies.flat_map(|reply| expect_reply!(reply, Reply::Representatives(ids) => ids));
+        let found: hashbrown::HashMap<Id, Id> = asked.into_iter().zip(found).collect();
+        Ok(ids.iter().map(|id| found[id]).collect())
+    }
+
+    /// As [`Shards::ask`].
+    pub fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
+        if requests.is_empty() { Ok(Vec::new()) } else { self.shards.ask(requests) }
+    }
+
+    pub(crate) fn ask_one(&self, partition: usize, request: Request) -> Result<Reply> {
+        Ok(self.ask(vec![(partition, request)])?.remove(0))
+    }
+
+    /// Sends the same request to each of `partitions`.
+    pub(crate) fn ask_each(&self, partitions: Vec<usize>, request: &Request) -> Result<Vec<Reply>> {
+        self.ask(partitions.into_iter().map(|partition| (partition, request.clone())).collect())
+    }
+
+    /// Sends each distinct one of `ids` to its owner. Returns them in the order of the replies.
+    pub(crate) fn ask_owners(
+        &self,
+        mut ids: Vec<Id>,
+        request: impl Fn(Vec<Id>) -> Request,
+    ) -> Result<(Vec<Id>, std::vec::IntoIter<Reply>)> {
+        sort_by_owner(&mut ids);
+        let groups = ids.chunk_by(|one, other| one.partition() == other.partition());
+        let replies =
+            self.ask(groups.map(|group| (group[0].partition(), request(group.to_vec()))).collect())?;
+        Ok((ids, replies.into_iter()))
+    }
+}
+
+/// Also removes repeats.
+pub(crate) fn sort_by_owner(ids: &mut Vec<Id>) {
+    ids.sort_unstable_by_key(|id| (id.partition() as u64) << Id::BITS | id.bits());
+    ids.dedup();
+}

@@ -1,0 +1,242 @@
+//! From keys back to terms. This is the one place that knows what a clique looks like in each [`View`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use tessera_rdf::Terms;
+use tessera_store::Id;
+
+use super::cache::{Clique, FEW_TERMS_MAX};
+use super::sort_by_owner;
+use crate::error::Result;
+use crate::request::expect_reply;
+use crate::{Closure, Error, Reply, Request, Texts, View};
+
+pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
+
+/// Whoever asks may be in a sandbox, but the owners that reply are not.
+const REPLIES_BYTES_MAX: usize = 4 << 20;
+/// An owner of few terms may happen to have the long ones.
+const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
+
+/// The terms that some keys stand for.
+#[derive(Debug, Default)]
+pub struct Names {
+    /// Lists of terms, each with its clique if it is one.
+    lists: Vec<NameList>,
+    /// A list, and a range of it.
+    places: HashMap<Id, (u32, u32, u32)>,
+}
+
+#[derive(Debug)]
+enum NameList {
+    Fetched(Terms),
+    Clique(Arc<Clique>),
+}
+
+impl Names {
+    /// The terms that `key` stands for: several only for a clique in [`View::Expanded`].
+    #[inline]
+    pub fn of(&self, key: Id) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
+        let (list, start, end) = self.places[&key];
+        let texts = match &self.lists[list as usize] {
+            NameList::Fetched(texts) => texts,
+            NameList::Clique(clique) => &clique.texts,
+        };
+        (start..end).map(|position| texts.get(position as usize))
+    }
+
+    /// How many keys it names.
+    pub(crate) fn key_count(&self) -> usize {
+        self.places.len()
+    }
+
+    /// The first term that `key` stands for.
+    #[inline]
+    pub fn one(&self, key: Id) -> &[u8] {
+        self.of(key).next().expect("a key stands for some term")
+    }
+
+    /// The same, as a string.
+    pub(crate) fn text(&self, key: Id) -> String {
+        String::from_utf8_lossy(self.one(key)).into_owned()
+    }
+
+    /// The IRI that `key` stands for, without its brackets.
+    pub(crate) fn iri(&self, key: Id) -> String {
+        self.text(key).trim_matches(['<', '>']).to_owned()
+    }
+
+    fn append(&mut self, other: Self) {
+        if self.lists.is_empty() {
+            *self = other;
+        } else {
+            let first = self.lists.len() as u32;
+            let moved = |(key, (list, start, end))| (key, (first + list, start, end));
+            self.places.extend(other.places.into_iter().map(moved));
+            self.lists.extend(other.lists);
+        }
+    }
+
+    fn rename(&mut self, key: Id, clique: &Arc<Clique>, start: usize, end: usize) {
+        self.places.insert(key, (self.lists.len() as u32, start as u32, end as u32));
+        self.lists.push(NameList::Clique(clique.clone()));
+    }
+}
+
+impl Closure {
+    /// The terms that `keys` stand for in `view`. Unless they are long, it takes one round trip, and two more if there are
+    /// new cliques.
+    pub fn names(&self, view: View, mut keys: Vec<Id>) -> Result<Names> {
+        sort_by_owner(&mut keys);
+        let (mut all, keys_of) = (Names::default(), |range: Range<usize>| keys[range].to_vec());
+        self.for_each_names(view, keys.len(), REPLIES_BYTES_MAX, keys_of, |_, names| {
+            all.append(names);
+            Ok(())
+        })?;
+        Ok(all)
+    }
+
+    /// Hands `take` ranges of `0..items` in order, each with the names of its keys, which `keys` lists. The
+    /// ranges are as long as `bytes_max` allows, because terms and cliques may be of any size.
+    pub(crate) fn for_each_names(
+        &self,
+        view: View,
+        items: usize,
+        bytes_max: usize,
+        keys: impl Fn(Range<usize>) -> Vec<Id>,
+        mut take: impl FnMut(Range<usize>, Names) -> Result<()>,
+    ) -> Result<()> {
+        let (mut start, mut length) = (0, items);
+        while start < items {
+            let range = start..items.min(start + length);
+            let alone = range.len() == 1;
+            match self.names_within(view, keys(range.clone()), if alone { usize::MAX } else { bytes_max }) {
+                Ok(Some(names)) => {
+                    (start, length) = (range.end, length + length.div_ceil(4));
+                    take(range, names)?;
+                }
+                Ok(None) | Err(Error::OverLimit(_)) if !alone => length = range.len().div_ceil(4),
+                failed => return failed.map(drop),
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn names_within(
+        &self,
+        view: View,
+        mut keys: Vec<Id>,
+        bytes_max: usize,
+    ) -> Result<Option<Names>> {
+        sort_by_owner(&mut keys);
+        let bytes_per_key = bytes_max / keys.len().max(1);
+        let request = |ids: Vec<Id>| {
+            let share = bytes_per_key.saturating_mul(ids.len()).saturating_add(SLACK_BYTES_PER_OWNER);
+            Request::Texts(view, ids, share)
+        };
+        let (wanted, mut known) = (keys.len(), Texts::default());
+        if wanted <= FEW_TERMS_MAX {
+            keys.retain(|&key| {
+                let Some(text) = self.cache.text(view, key) else { return true };
+                known.0.push(&text);
+                known.1.push((key, None));
+                false
+            });
+        }
+        let (_, replies) = self.ask_owners(keys, request)?;
+        let fetched = replies.map(|reply| expect_reply!(reply, Reply::Texts(texts) => texts));
+        let fetched = fetched.inspect(|texts| {
+            if wanted <= FEW_TERMS_MAX {
+                self.note_texts(view, texts);
+            }
+        });
+        let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(wanted) };
+        let mut shared = Vec::new();
+        for (list, (texts, terms)) in (0..).zip(fetched.chain([known])) {
+            for (position, (id, clique)) in (0..).zip(terms) {
+                names.places.insert(id, (list, position, position + 1));
+                shared.extend(self.unless_alone(clique).map(|representative| (id, representative)));
+            }
+            names.lists.push(NameList::Fetched(texts));
+        }
+        if names.places.len() < wanted {
+            return Ok(None);
+        }
+        let cliques = self.cliques(view, shared.iter().map(|&(_, head)| head).collect(), bytes_max)?;
+        for (key, representative) in shared {
+            let clique = &cliques[&representative];
+            if view == View::Expanded {
+                names.rename(key, clique, 0, clique.texts.len());
+            } else if let Some(position) = clique.swapped_position(key) {
+                names.rename(key, clique, position, position + 1);
+            }
+        }
+        Ok(Some(names))
+    }
+
+    pub(crate) fn note_texts(&self, view: View, (texts, terms): &Texts) {
+        for (text, &(key, clique)) in texts.iter().zip(terms) {
+            if self.unless_alone(clique).is_none() {
+                self.cache.note_text(view, key, text);
+            }
+        }
+    }
+
+    /// An owner cannot tell whether a hub has aliases, but the reader may know that it has none.
+    fn unless_alone(&self, representative: Option<Id>) -> Option<Id> {
+        representative.filter(|&id| self.hub_size(id) != Some(1))
+    }
+
+    /// How many terms each of `keys` stands for in `view`, without listing them.
+    pub(crate) fn sizes(&self, view: View, keys: impl Iterator<Item = Id>) -> Result<CliqueSizes> {
+        if view != View::Expanded {
+            return Ok(CliqueSizes(HashMap::new()));
+        }
+        let (hubs, mut others): (Vec<_>, Vec<_>) =
+            keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
+        if others.len() <= FEW_TERMS_MAX {
+            others.retain(|&key| self.cache.text(view, key).is_none());
+        }
+        let (asked, replies) = self.ask_owners(others, Request::Sizes)?;
+        let sizes = replies.flat_map(|reply| expect_reply!(reply, Reply::Sizes(sizes) => sizes));
+        if !hubs.is_empty() {
+            self.hub_sizes()?;
+        }
+        let hubs = hubs.into_iter().filter_map(|hub| Some((hub, self.hub_size(hub)?)));
+        Ok(CliqueSizes(asked.into_iter().zip(sizes).chain(hubs).filter(|&(_, size)| size > 1).collect()))
+    }
+
+    /// The size of the clique of `id`, if that is a hub and the sizes have been learnt.
+    pub(crate) fn hub_size(&self, id: Id) -> Option<u64> {
+        self.cache.hub_sizes.get()?.get(&id).copied()
+    }
+
+    /// The sizes of the hubs' cliques. They are cached, so that no query has to ask every partition merely to name a hub.
+    pub fn hub_sizes(&self) -> Result<&BTreeMap<Id, u64>> {
+        if let Some(known) = self.cache.hub_sizes.get() {
+            return Ok(known);
+        }
+        if let Some(upstream) = self.shards.upstream() {
+            return Ok(self.cache.hub_sizes.get_or_init(|| upstream.hub_sizes()));
+        }
+        let mut sizes: BTreeMap<Id, u64> = self.layout().hubs.keys().map(|&hub| (hub, 1)).collect();
+        for reply in self.ask_each(self.all_partitions(), &Request::HubAliases)? {
+            for (hub, aliases) in expect_reply!(reply, Reply::HubAliases(counts) => counts) {
+                *sizes.entry(hub).or_default() += aliases;
+            }
+        }
+        Ok(self.cache.hub_sizes.get_or_init(|| sizes))
+    }
+}
+
+/// The keys that stand for more than one term.
+pub(crate) struct CliqueSizes(HashMap<Id, u64>);
+
+impl CliqueSizes {
+    pub fn of(&self, key: Id) -> u64 {
+        self.0.get(&key).copied().unwrap_or(1)
+    }
+}

@@ -1,0 +1,168 @@
+//! The stored triples of one version whose lines another version may lack, each listed once.
+//!
+//! With the same ids on both sides, a triple that is live in both has the same lines in both, unless one of its
+//! terms is *renamed*: it stands for other members of a clique, or for another canonical member. So the candidates
+//! are the triples that mention a renamed term, and of the rest those that are not live in the other version.
+//! Owners find the latter in the segments that the two versions do not share.
+
+use std::ops::Range;
+
+use hashbrown::HashSet;
+use parking_lot::Mutex;
+use tessera_store::{Entry, Id, Order, Span};
+
+use crate::closure::export::in_parallel;
+use crate::closure::search::SearchBounds;
+use crate::error::Result;
+use crate::request::expect_reply;
+use crate::request::pattern::visible;
+use crate::{Closure, Form, Reply, Request, VersionPair, View};
+
+/// What an id costs in a set.
+const RENAMED_BYTES: usize = 16;
+const TERMS_AT_ONCE: usize = 1 << 13;
+
+type TakeTriples<'a> = &'a mut dyn FnMut(&[[Id; 3]]) -> Result<()>;
+
+pub(super) struct ChangedTriples<'a> {
+    here: &'a Closure,
+    /// The number of the other version.
+    other: u64,
+    form: Form,
+    /// `None` if the ids differ, or too many terms are renamed to hold them. Then every triple is a candidate.
+    renamed: Option<HashSet<Id>>,
+}
+
+impl<'a> ChangedTriples<'a> {
+    pub fn find(
+        VersionPair { from, to, same_ids }: VersionPair<'a>,
+        form: Form,
+        threads: usize,
+    ) -> Result<Self> {
+        let renamed = match form {
+            _ if !same_ids => None,
+            Form::Expanded => from.1.cliques_with_members_beyond(to.0, threads)?,
+            Form::Canonical => {
+                let [ours, theirs] = [(from, to), (to, from)].map(|((_, here), (other, there))| {
+                    let changed = here.cliques_with_members_beyond(other, threads)?;
+                    changed.map(|changed| here.with_another_canonical_member(there, changed)).transpose()
+                });
+                ours?.zip(theirs?).map(|(ours, theirs)| HashSet::from_iter(ours.into_iter().chain(theirs)))
+            }
+        };
+        Ok(Self { here: from.1, other: to.0, form, renamed })
+    }
+
+    pub fn are_all(&self) -> bool {
+        self.renamed.is_none()
+    }
+
+    /// Hands `take` the share of one partition. In the canonical form that includes records of cliques.
+    pub fn for_each(&self, partition: usize, take: TakeTriples) -> Result<()> {
+        let aliases = (self.form == Form::Canonical).then_some(Span::predicate(Id::ALIAS_OF));
+        let mut spans = [visible()].into_iter().chain(aliases);
+        let Some(renamed) = &self.renamed else {
+            return spans.try_for_each(|span| self.here.for_each_page(partition, span, &mut *take));
+        };
+        // A triple is listed for the first of its subject, object and predicate that is renamed.
+        let reason = |[subject, predicate, object]: [Id; 3]| {
+            let subject = (predicate != Id::ALIAS_OF).then_some((0, subject));
+            let mut terms = subject.into_iter().chain([(2, object), (1, predicate)]);
+            terms.find(|(_, term)| renamed.contains(term)).map(|(position, _)| position)
+        };
+        let mut take_for = |wanted: Option<usize>, triples: &[[Id; 3]]| {
+            let is_shown = |predicate| {
+                predicate == Id::ALIAS_OF || Entry::new(predicate, Id::MIN, Id::MIN) < visible().end
+            };
+            take(&Vec::from_iter(
+                triples.iter().copied().filter(|&it| reason(it) == wanted && is_shown(it[1])),
+            ))
+        };
+        spans.try_for_each(|span| {
+            self.here.beyond(self.other, partition, span, &mut |it| take_for(None, it))
+        })?;
+        if renamed.is_empty() {
+            return Ok(());
+        }
+
+        let own = Vec::from_iter(renamed.iter().copied().filter(|term| term.partition() == partition));
+        let places = [(0, None), (2, None)].into_iter().chain(aliases.map(|_| (2, Some(Id::ALIAS_OF))));
+        for (position, predicate) in places {
+            for terms in own.chunks(TERMS_AT_ONCE) {
+                self.here.mentioning(terms, position, predicate, &mut |it| take_for(Some(position), it))?;
+            }
+        }
+        let reply = self.here.ask_one(partition, Request::Predicates)?;
+        let predicates = expect_reply!(reply, Reply::Predicates(predicates) => predicates);
+        predicates.into_iter().filter(|predicate| renamed.contains(predicate)).try_for_each(|predicate| {
+            self.here.for_each_page(partition, Span::predicate(predicate), |it| take_for(Some(1), it))
+        })
+    }
+}
+
+impl Closure {
+    /// Hands `take` the triples of `span` that are live in one partition here, and not in version `other`.
+    fn beyond(&self, other: u64, partition: usize, mut span: Span, take: TakeTriples) -> Result<()> {
+        while !span.is_empty() {
+            let reply = self.ask_one(partition, Request::Compare(other, span))?;
+            let entries;
+            (entries, span) = expect_reply!(reply, Reply::Scan(entries, rest) => (entries, rest));
+            take(&Vec::from_iter(entries.iter().map(|entry| entry.triple(Order::BySubject))))?;
+        }
+        Ok(())
+    }
+
+    /// The representatives of some term that they do not represent in version `other`, unless they are too many.
+    fn cliques_with_members_beyond(&self, other: u64, threads: usize) -> Result<Option<HashSet<Id>>> {
+        let found = Mutex::new(Some(HashSet::new()));
+        in_parallel(&self.all_partitions(), threads, |partition| {
+            self.beyond(other, partition, Span::predicate(Id::ALIAS_OF), &mut |aliases| {
+                found.lock().take_if(|found| {
+                    found.extend(aliases.iter().map(|&[.., representative]| representative));
+                    found.len() > self.names_bytes_max / RENAMED_BYTES
+                });
+                Ok(())
+            })
+        })?;
+        Ok(found.into_inner())
+    }
+
+    /// Those of `representatives` that do not stand for the same term in the canonical form of `there`.
+    fn with_another_canonical_member(&self, there: &Self, representatives: HashSet<Id>) -> Result<Vec<Id>> {
+        let mut renamed = Vec::new();
+        for keys in Vec::from_iter(representatives).chunks(TERMS_AT_ONCE) {
+            let keys_of = |range: Range<usize>| keys[range].to_vec();
+            self.for_each_names(
+                View::Canonical,
+                keys.len(),
+                self.names_bytes_max,
+                keys_of,
+                |range, names| {
+                    let texts = Vec::from_iter(keys[range.clone()].iter().map(|&key| names.one(key)));
+                    let both = keys[range].iter().zip(there.keys(View::Canonical, &texts)?);
+                    renamed.extend(both.filter(|&(&here, there)| there != Some(here)).map(|(key, _)| key));
+                    Ok(())
+                },
+            )?;
+        }
+        Ok(renamed)
+    }
+
+    /// Hands `take` the stored triples that have one of `terms` at `position`, and `predicate` if that is given.
+    fn mentioning(
+        &self,
+        terms: &[Id],
+        position: usize,
+        predicate: Option<Id>,
+        take: TakeTriples,
+    ) -> Result<()> {
+        let pattern = |&term: &Id| {
+            let mut pattern = [None, predicate, None];
+            pattern[position] = Some(term);
+            pattern
+        };
+        self.for_each_match(View::Stored, terms.iter().map(pattern), SearchBounds::NONE, |found| {
+            take(&Vec::from_iter(found.into_iter().map(|(_, triple)| triple)))
+        })
+    }
+}

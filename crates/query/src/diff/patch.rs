@@ -1,0 +1,189 @@
+//! The lines that the export of one version has and that of another lacks, which in both directions make a patch.
+//!
+//! It takes two steps. [`ChangedTriples`] lists the stored triples whose lines may be missing from the other version,
+//! each once. Then the text of their terms is looked up there, and decides. So the first step only saves work:
+//! where the versions share their ids it lists what changed, and across a rebuild it lists everything.
+//!
+//! Cliques are not expanded to be compared. The members of each are grouped by the clique that they are in on the
+//! other side, and one look-up settles all the lines that a choice of three groups stands for.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hashbrown::{HashMap, HashSet};
+use parking_lot::Mutex;
+use tessera_rdf::{Kind, Terms};
+use tessera_store::{Entry, Id};
+
+use super::changed::ChangedTriples;
+use crate::closure::export::{TakeLine, in_parallel, terms_of};
+use crate::closure::names::SAME_AS;
+use crate::error::Result;
+use crate::{Closure, Form, Names, VersionPair};
+
+const LOOK_UPS_AT_ONCE: usize = 1 << 16;
+/// The groups of smaller cliques are cheaper to work out again than to keep.
+const CACHED_MEMBERS_MIN: usize = 16;
+/// What was removed is estimated once so many candidates have been examined.
+const EXAMINED_MAX: usize = 200_000;
+const COUNTING_THREADS: usize = 4;
+
+impl VersionPair<'_> {
+    /// Writes the RDF Patch that turns one export into the other, reading `threads` partitions at once: first the
+    /// deletions, then the additions. Returns the number of rows.
+    pub fn patch(self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
+        let mut rows = 0;
+        for (row, direction) in [("D ", self), ("A ", Self { from: self.to, to: self.from, ..self })] {
+            let candidates = ChangedTriples::find(direction, form, threads)?;
+            let missing = MissingLines::new(direction, form);
+            rows += direction.from.1.write_lines(row, threads, out, |partition, take| {
+                candidates.for_each(partition, &mut |triples| missing.lines(triples, take))
+            })?;
+        }
+        Ok(rows)
+    }
+
+    /// How many lines the canonical form has lost, and whether that number is only an estimate.
+    pub(crate) fn removed(self) -> Result<(u64, bool)> {
+        let (form, partitions) = (Form::Canonical, self.from.1.all_partitions());
+        let candidates = ChangedTriples::find(self, form, COUNTING_THREADS)?;
+        let stride = match candidates.are_all() {
+            true => 1 + self.from.1.count(form)? as usize / partitions.len() / EXAMINED_MAX,
+            false => 1,
+        };
+        let (missing, examined) = (MissingLines::new(self, form), AtomicUsize::new(0));
+        let counts = in_parallel(&partitions, COUNTING_THREADS, |partition| {
+            if examined.load(Relaxed) >= EXAMINED_MAX {
+                return Ok(None);
+            }
+            let (mut lines, mut position) = (0, 0);
+            candidates.for_each(partition, &mut |triples| {
+                let sampled = triples.iter().zip(position..).filter(|(_, position)| position % stride == 0);
+                let sample = Vec::from_iter(sampled.map(|(&triple, _)| triple));
+                position += triples.len();
+                examined.fetch_add(sample.len(), Relaxed);
+                missing.lines(&sample, &mut |_| {
+                    lines += stride;
+                    Ok(())
+                })
+            })?;
+            Ok(Some(lines))
+        })?;
+        let counts = Vec::from_iter(counts.into_iter().flatten());
+        let lines = counts.iter().sum::<usize>() * partitions.len() / counts.len();
+        Ok((lines as u64, stride > 1 || counts.len() < partitions.len()))
+    }
+}
+
+/// Names of one key that also have one key in the other version, or that it does not know.
+struct MemberGroup {
+    key: Option<Id>,
+    names: Terms,
+}
+
+type MemberGroups = Arc<[MemberGroup]>;
+
+/// Finds which lines of `here` are missing `there`.
+struct MissingLines<'a> {
+    here: &'a Closure,
+    there: &'a Closure,
+    form: Form,
+    /// The groups of large cliques, and the size of their names.
+    cache: Mutex<(HashMap<Id, MemberGroups>, usize)>,
+}
+
+impl<'a> MissingLines<'a> {
+    fn new(VersionPair { from: (_, here), to: (_, there), .. }: VersionPair<'a>, form: Form) -> Self {
+        Self { here, there, form, cache: Mutex::default() }
+    }
+
+    /// Hands `take` the missing lines of `triples`, which may be the records of cliques in the canonical form.
+    fn lines(&self, triples: &[[Id; 3]], take: TakeLine) -> Result<()> {
+        let keys = |range| {
+            let mut keys = terms_of(&triples[range], &[0, 1, 2]);
+            keys.retain(|&key| key != Id::ALIAS_OF);
+            keys
+        };
+        let (view, bytes_max) = (self.form.view(), self.here.names_bytes_max / 2);
+        self.here.for_each_names(view, triples.len(), bytes_max, keys, |range, names| {
+            let (groups, mut choices) = (self.groups(keys(range.clone()), &names)?, Vec::new());
+            for triple in &triples[range] {
+                let [subjects, predicates, objects] = triple.map(|key| &*groups[&key]);
+                for (predicate, subject) in
+                    predicates.iter().flat_map(|p| subjects.iter().map(move |s| (p, s)))
+                {
+                    choices.extend(objects.iter().map(|object| [subject, predicate, object]));
+                    if choices.len() >= LOOK_UPS_AT_ONCE {
+                        self.settle(&std::mem::take(&mut choices), take)?;
+                    }
+                }
+            }
+            self.settle(&choices, take)
+        })
+    }
+
+    fn groups(&self, mut keys: Vec<Id>, names: &Names) -> Result<HashMap<Id, MemberGroups>> {
+        keys.sort_unstable();
+        keys.dedup();
+        let mut groups = HashMap::with_capacity(keys.len() + 1);
+        let cache = self.cache.lock();
+        keys.retain(|key| cache.0.get(key).map(|known| groups.insert(*key, known.clone())).is_none());
+        drop(cache);
+
+        let texts = Vec::from_iter([SAME_AS].into_iter().chain(keys.iter().flat_map(|&key| names.of(key))));
+        let mut found = self.there.keys(self.form.view(), &texts)?.into_iter().zip(texts);
+        for (key, members) in
+            [(Id::ALIAS_OF, 1)].into_iter().chain(keys.iter().map(|&it| (it, names.of(it).len())))
+        {
+            let mut by_key = BTreeMap::<Option<Id>, Terms>::new();
+            found.by_ref().take(members).for_each(|(key, text)| by_key.entry(key).or_default().push(text));
+            let own =
+                MemberGroups::from_iter(by_key.into_iter().map(|(key, names)| MemberGroup { key, names }));
+            if members >= CACHED_MEMBERS_MIN {
+                self.remember(key, &own);
+            }
+            groups.insert(key, own);
+        }
+        Ok(groups)
+    }
+
+    fn remember(&self, key: Id, groups: &MemberGroups) {
+        let bytes =
+            groups.iter().map(|group| size_of::<MemberGroup>() + group.names.text_bytes()).sum::<usize>();
+        let mut cache = self.cache.lock();
+        if cache.1 + bytes > self.here.names_bytes_max {
+            *cache = Default::default();
+        }
+        cache.0.insert(key, groups.clone());
+        cache.1 += bytes;
+    }
+
+    fn settle(&self, choices: &[[&MemberGroup; 3]], take: TakeLine) -> Result<()> {
+        let wanted = choices.iter().flat_map(|&choice| self.entries(choice));
+        let lacking = HashSet::<Entry>::from_iter(self.there.lacking(wanted)?);
+        for &choice @ [subjects, predicates, objects] in choices {
+            if self.entries(choice).all(|entry| lacking.contains(&entry)) {
+                for predicate in predicates.names.iter().filter(|name| Kind::of(name) == Kind::Iri) {
+                    for subject in subjects.names.iter() {
+                        objects.names.iter().try_for_each(|object| take([subject, predicate, object]))?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The entries of which any one would give the other version these lines.
+    fn entries(&self, [subject, predicate, object]: [&MemberGroup; 3]) -> impl Iterator<Item = Entry> {
+        let may_be_alias = self.form == Form::Canonical && predicate.names.get(0) == SAME_AS;
+        let (ends, predicates) =
+            (subject.key.zip(object.key), [predicate.key, may_be_alias.then_some(Id::ALIAS_OF)]);
+        predicates
+            .into_iter()
+            .flatten()
+            .filter_map(move |predicate| Some(Entry::new(predicate, ends?.0, ends?.1)))
+    }
+}

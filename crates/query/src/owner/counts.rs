@@ -1,0 +1,92 @@
+//! Counts and estimates, which are read off the segments without going through their triples.
+
+use std::cmp::Reverse;
+
+use tessera_rdf::Kind;
+use tessera_store::{Id, Layout, Order, Partition, Span};
+
+use super::cliques::count_aliases;
+use crate::request::counts::{Aliases, OBJECTS_COUNTED_MAX, VersionCounts};
+use crate::request::pattern::visible;
+use crate::{Estimate, Pattern};
+
+/// Growth and splits are looked for among about this many cliques: the largest of each partition.
+const CLIQUES_WATCHED: usize = 1 << 16;
+const STRATA: u32 = 8;
+const KEYS_SAMPLED: usize = 32;
+const CLIQUES_PER_PARTITION_MIN: usize = 10;
+
+pub(super) fn stored_counts(partition: &Partition) -> (u64, Aliases) {
+    let count = |order, span| partition.reader(order).count(span);
+    let blank = Span::keys(Id::ALIAS_OF, Id::of_kinds(Kind::Blank..=Kind::Blank));
+    let all = count(Order::BySubject, Span::predicate(Id::ALIAS_OF));
+    let of_blank_nodes = count(Order::BySubject, blank) + count(Order::ByObject, blank);
+    (count(Order::BySubject, visible()), Aliases { all, of_blank_nodes })
+}
+
+pub(super) fn version_counts(layout: &Layout, partition: &Partition) -> VersionCounts {
+    let mut reader = partition.reader(Order::BySubject);
+    let predicates = reader.predicates(visible()).into_iter().chain([Id::ALIAS_OF]);
+    let triples = predicates.map(|predicate| (predicate, reader.count(Span::predicate(predicate)))).collect();
+    // Only all partitions together know the size of a hub's clique, so none may leave its part out.
+    let (hubs, mut others): (Vec<_>, Vec<_>) =
+        count_aliases(partition).into_iter().partition(|&(id, _)| layout.is_hub(id));
+    others.sort_unstable_by_key(|&(id, aliases)| (Reverse(aliases), id));
+    others.truncate((CLIQUES_WATCHED / layout.partitions).max(CLIQUES_PER_PARTITION_MIN));
+    VersionCounts { triples, aliases: hubs.into_iter().chain(others).collect() }
+}
+
+/// For a pattern with a predicate.
+pub(super) fn estimate(partition: &Partition, pattern: Pattern) -> Estimate {
+    let count = |order, span| partition.reader(order).count(span) as f64;
+    let triples = match pattern {
+        [_, None, _] => return Estimate::default(),
+        [Some(subject), Some(predicate), _] => count(Order::BySubject, Span::key(predicate, subject)),
+        [None, Some(predicate), Some(object)] => count(Order::ByObject, Span::key(predicate, object)),
+        [None, Some(predicate), None] => {
+            let [subjects, objects] =
+                [Order::BySubject, Order::ByObject].map(|order| own_keys(partition, order, predicate));
+            return Estimate {
+                triples: count(Order::BySubject, Span::predicate(predicate)),
+                subjects,
+                objects,
+            };
+        }
+    };
+    Estimate::distinct(triples)
+}
+
+/// About how many terms of `partition` are keys of `predicate`. Terms that came together are alike, so it samples those of
+/// several ages, and of each kind.
+fn own_keys(partition: &Partition, order: Order, predicate: Id) -> f64 {
+    let (mut reader, terms) = (partition.reader(order), partition.term_count());
+    let ages = |kind| (0..STRATA).map(move |part| Id::new(kind, 0, terms / STRATA * part));
+    let starts = [Kind::Iri, Kind::Blank, Kind::Literal].into_iter().flat_map(ages).chain([Id::MAX]);
+    let starts = Vec::from_iter(starts.map(|key| Span::key(predicate, key).start));
+    let keys = starts.windows(2).map(|ends| {
+        let (all, mut rest) = (reader.count(Span { start: ends[0], end: ends[1] }), ends[0]);
+        let mut own = 0;
+        for _ in 0..KEYS_SAMPLED {
+            let Some(next) = reader.first_from(rest).filter(|&next| next < ends[1]) else { break };
+            // A hub is a key in every partition.
+            own += u64::from(next.key().partition() == partition.index);
+            rest = Span::key(predicate, next.key()).end;
+        }
+        own as f64 * all as f64 / reader.count(Span { start: ends[0], end: rest }).max(1) as f64
+    });
+    keys.sum()
+}
+
+/// The first few objects that `predicate` has in one partition, each with its number of triples there.
+pub(super) fn count_by_object(partition: &Partition, predicate: Id) -> Vec<(Id, u64)> {
+    let (mut reader, mut rest, mut counts) =
+        (partition.reader(Order::ByObject), Span::predicate(predicate), Vec::new());
+    while let Some(first) =
+        reader.first_from(rest.start).filter(|&first| first < rest.end && counts.len() < OBJECTS_COUNTED_MAX)
+    {
+        let span = Span::key(predicate, first.key());
+        counts.extend(Some((first.key(), reader.count(span))).filter(|&(_, count)| count > 0));
+        rest.start = span.end;
+    }
+    counts
+}

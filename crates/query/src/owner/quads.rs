@@ -1,0 +1,85 @@
+//! Answers the requests that go through the quads of a partition.
+
+use tessera_store::{Change, Entry, Order, Partition, Quad, Span};
+
+use crate::Reply;
+use crate::request::pattern::{is_match, span};
+use crate::request::quads::{EffectPage, EffectRequest, GraphFilter, GraphSizes, QuadPage, QuadRequest};
+
+/// How many quads an owner looks at for one reply.
+const PAGE_WORK_MAX: usize = 1 << 16;
+/// An owner answers after about this many quads.
+const COUNTED_QUADS_MAX: usize = 4 << 20;
+/// An owner answers after this many triples.
+const EFFECT_TRIPLES_MAX: usize = 1 << 16;
+
+impl QuadRequest {
+    pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
+        let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
+        let mut reader = match &self.graphs {
+            GraphFilter::Among(graphs) => partition.quads_of(graphs),
+            GraphFilter::All | GraphFilter::Named => partition.quads(),
+        };
+        let mut last = None;
+        for &(position, pattern) in &self.patterns {
+            let mut span = if pattern[1].is_some() { span(Order::BySubject, pattern) } else { Span::ALL };
+            span.start = span.start.max(page.from);
+            for Quad { triple: entry, graph, .. } in reader.within(span) {
+                let is_full = page.found.len() >= self.found_max || page.work >= PAGE_WORK_MAX;
+                if last.replace((position, entry)) != Some((position, entry)) && is_full {
+                    return QuadPage { from: entry, ..page };
+                }
+                page.work += 1;
+                let triple = entry.triple(Order::BySubject);
+                if self.graphs.contains(graph) && is_match(pattern, triple) {
+                    page.found.push((position, triple, graph));
+                }
+            }
+            (page.done, page.from) = (page.done + 1, Entry::default());
+        }
+        page
+    }
+}
+
+impl GraphSizes {
+    /// Counts a partition's quads from the triple `start` on. Also says where to go on, if it stopped early.
+    pub(crate) fn count(mut self, partition: &Partition, start: Entry) -> Reply {
+        let (mut quads, mut last) = (partition.quads(), start);
+        for (scanned, quad) in quads.within(Span { start, ..Span::ALL }).enumerate() {
+            if scanned >= COUNTED_QUADS_MAX && quad.triple != last {
+                return Reply::GraphSizes(self, Some(quad.triple));
+            }
+            self.add(quad.graph, 1);
+            last = quad.triple;
+        }
+        Reply::GraphSizes(self, None)
+    }
+}
+
+impl EffectRequest {
+    pub(crate) fn answer(self, partition: &Partition) -> EffectPage {
+        let (mut page, times) = (EffectPage::default(), [self.sequence]);
+        let (mut own, mut all) = (partition.quads().only_at(&times), partition.quads());
+        let mut changes = own.history(Span { start: self.from, ..Span::ALL }).peekable();
+        while let Some(&Quad { triple, .. }) = changes.peek() {
+            if page.work == EFFECT_TRIPLES_MAX || page.to_delete.len() == self.deleted_max {
+                return EffectPage { next: Some(triple), ..page };
+            }
+            let mut earlier =
+                all.history(Span::triple(triple)).filter(|it| it.stamp.time() < self.sequence).peekable();
+            let mut is_added_anywhere = false;
+            while let Some(change) = changes.next_if(|it| it.triple == triple) {
+                let is_added =
+                    |quad: Quad| quad.graph == change.graph && quad.stamp.change() == Change::Added;
+                let last = std::iter::from_fn(|| earlier.next_if(|it| it.graph <= change.graph)).last();
+                let (was_held, is_held) = (last.is_some_and(is_added), is_added(change));
+                page.added += u64::from(is_held && !was_held);
+                page.deleted += u64::from(was_held && !is_held);
+                is_added_anywhere |= is_held;
+            }
+            page.to_delete.extend((!is_added_anywhere).then_some(triple));
+            page.work += 1;
+        }
+        page
+    }
+}

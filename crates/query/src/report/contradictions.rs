@@ -1,0 +1,91 @@
+//! Counts the facts `x <urn:tessera:violates> rule` by rule, and finds those that an earlier version lacks.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashSet;
+use tessera_api::Contradictions;
+use tessera_store::{Entry, Id};
+
+use super::shortened;
+use crate::error::Result;
+use crate::request::counts::OBJECTS_COUNTED_MAX;
+use crate::request::expect_reply;
+use crate::{Closure, Reply, Request, View};
+
+const VIOLATES: &str = "<urn:tessera:violates>";
+/// So many contradictions of each rule are looked for in the earlier version.
+const COMPARED_MAX: usize = 50_000;
+const NAMES_AT_ONCE: usize = 1000;
+
+impl Closure {
+    /// For each rule that is violated, how often and by what. Without an `earlier` version, all are new.
+    pub fn contradictions(&self, earlier: Option<&Self>, examples_max: usize) -> Result<Vec<Contradictions>> {
+        let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
+        let before = earlier.map(Self::violations).transpose()?.flatten();
+        let rules = self.names(View::Canonical, counts.keys().copied().collect())?;
+        let mut found = Vec::new();
+        for (&rule, &count) in &counts {
+            let name = rules.one(rule);
+            // The earlier version and a pattern for the rule's contradictions there, if it had any.
+            let mut known = None;
+            if let Some((earlier, (violates, counts))) = earlier.zip(before.as_ref())
+                && let [Some(rule)] = earlier.keys(View::Stored, &[name])?[..]
+            {
+                known = counts.get(&rule).map(|&count| (earlier, [*violates, rule], count));
+            }
+            let limit = if known.is_some() { COMPARED_MAX } else { examples_max };
+            let violators =
+                self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?.remove(0);
+            let (mut new, mut examples) = (0, Vec::new());
+            for violators in violators.chunks(NAMES_AT_ONCE) {
+                let names =
+                    self.names(View::Stored, violators.iter().map(|&[violator, ..]| violator).collect())?;
+                let mut names = Vec::from_iter(violators.iter().map(|&[violator, ..]| names.one(violator)));
+                if let Some((earlier, violation, _)) = known {
+                    names = earlier.not_violating(names, violation)?;
+                }
+                new += names.len() as u64;
+                let room = examples_max - examples.len();
+                examples
+                    .extend(names.iter().take(room).map(|name| shortened(&String::from_utf8_lossy(name))));
+            }
+            let gain = count.saturating_sub(known.map_or(0, |(.., count)| count));
+            let name = String::from_utf8_lossy(name);
+            let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
+            examples.sort();
+            let new = if violators.len() as u64 == count { new } else { new.max(gain) };
+            found.push(Contradictions {
+                rule: shortened(short.unwrap_or(&name)),
+                count,
+                new,
+                examples,
+                roots: Vec::new(),
+            });
+        }
+        found.sort_by(|one, other| {
+            (other.new, other.count, &one.rule).cmp(&(one.new, one.count, &other.rule))
+        });
+        Ok(found)
+    }
+
+    /// The key of `violates`, and how many contradictions each rule has.
+    fn violations(&self) -> Result<Option<(Id, BTreeMap<Id, u64>)>> {
+        let Some(violates) = self.stored_key(VIOLATES)? else { return Ok(None) };
+        let mut counts = BTreeMap::new();
+        for reply in self.ask_each(self.all_partitions(), &Request::CountByObject(violates))? {
+            for (rule, count) in expect_reply!(reply, Reply::CountByObject(counts) => counts) {
+                *counts.entry(rule).or_default() += count;
+            }
+        }
+        Ok(Some((violates, counts.into_iter().take(OBJECTS_COUNTED_MAX).collect())))
+    }
+
+    /// Those of `terms` that do not violate `rule` here.
+    fn not_violating<'a>(&self, terms: Vec<&'a [u8]>, [violates, rule]: [Id; 2]) -> Result<Vec<&'a [u8]>> {
+        let keys = self.keys(View::Stored, &terms)?;
+        let facts = keys.iter().flatten().map(|&term| Entry::new(violates, term, rule));
+        let lacking: HashSet<Id> = self.lacking(facts)?.into_iter().map(|entry| entry.key()).collect();
+        let is_lacking = |key: &Option<Id>| key.is_none_or(|key| lacking.contains(&key));
+        Ok(terms.into_iter().zip(keys).filter(|(_, key)| is_lacking(key)).map(|(term, _)| term).collect())
+    }
+}

@@ -1,0 +1,179 @@
+//! What a reader may ask of a partition, and the replies. This is all that the two sides share.
+
+pub(crate) mod counts;
+pub(crate) mod literals;
+pub(crate) mod pattern;
+pub(crate) mod quads;
+pub(crate) mod search;
+pub(crate) mod totals;
+
+use serde::{Deserialize, Serialize};
+use tessera_expression::ValueRange;
+use tessera_rdf::Terms;
+use tessera_store::{Entry, Id, Order, Span};
+
+use self::counts::{Aliases, VersionCounts};
+use self::literals::{LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest};
+use self::quads::{EffectPage, EffectRequest, GraphSizes, QuadPage, QuadRequest};
+use self::search::{Page, PageRequest, Prefetch, Prefetched, Texts};
+use self::totals::{TotalsPage, TotalsRequest};
+use crate::{Estimate, Pattern, View};
+
+/// A bounded piece of work for one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The ids of some terms, and the matches of some patterns with them, if they are few and here.
+    Ids(Terms, Prefetch),
+    /// The representatives of some terms.
+    Representatives(Vec<Id>),
+    /// For some representatives, one more than their aliases here, which is all of them unless it is a hub.
+    Sizes(Vec<Id>),
+    /// How many aliases the hubs have here.
+    HubAliases,
+    /// The text of some terms, and which of them a view names by their cliques; as many as fit so many bytes.
+    Texts(View, Vec<Id>, usize),
+    /// The first page of some entries.
+    Scan(Order, Span),
+    /// The same by subject, but only those that are live and are not in the version of this number, which has the
+    /// same ids. A page may be empty before the span is done.
+    Compare(u64, Span),
+    /// The predicates that users see.
+    Predicates,
+    /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
+    Values(Vec<Pattern>, usize),
+    /// Which of some by-subject entries are not live here. They come [packed](Entry::pack).
+    Lacking(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A page of the terms from a sequence number on.
+    Terms(u32),
+    /// The sizes of some graphs, among a page of the quads from this triple on.
+    GraphSizes(GraphSizes, Entry),
+    /// How many live triples there are.
+    StoredCounts,
+    /// How many triples each predicate has, and which cliques are largest.
+    VersionCounts,
+    /// How many triples the first few objects of a predicate have.
+    CountByObject(Id),
+    /// About how many triples match a pattern.
+    Estimate(Pattern),
+    /// How many literals are within a range.
+    CountLiterals(ValueRange),
+    /// A page of the literals within some ranges.
+    Literals(LiteralsRequest),
+    /// A page of matches for some triple patterns.
+    Search(PageRequest),
+    /// A page of the quads that match some patterns.
+    Quads(QuadRequest),
+    /// A page of what one batch did.
+    Effect(EffectRequest),
+    /// A page of one of the sums that make up a count.
+    Totals(TotalsRequest),
+    /// The labels with some words, among a page of the terms.
+    Labels(LabelsRequest),
+    /// Another request, to be answered from the lower layer alone.
+    Lower(Box<Request>),
+}
+
+impl Request {
+    /// Whether it may go through millions of entries or terms, for a short reply.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Self::Labels(_))
+            || matches!(self, Self::Totals(request) if request.reads_cliques() || request.is_reduced())
+    }
+}
+
+/// The answer to the [`Request`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// For each term that the closure has, its id and its representative.
+    Ids(Vec<Option<(Id, Id)>>, Vec<Prefetched>),
+    /// One for each term.
+    Representatives(Vec<Id>),
+    /// One for each representative.
+    Sizes(Vec<u64>),
+    /// For the hubs that have any.
+    HubAliases(Vec<(Id, u64)>),
+    /// Those that fit.
+    Texts(Texts),
+    /// The entries, live or not, and what is left of the span.
+    Scan(Vec<Entry>, Span),
+    /// In order.
+    Predicates(Vec<Id>),
+    /// How many matches each pattern has, and the values of all their entries.
+    Values(Vec<usize>, Vec<Id>),
+    /// The entries.
+    Lacking(Vec<Entry>),
+    /// None after the last.
+    Terms(Terms),
+    /// The counts, and where to go on if there is more.
+    GraphSizes(GraphSizes, Option<Entry>),
+    /// Counts for the subjects of this partition.
+    StoredCounts {
+        /// The triples whose predicate is an IRI.
+        visible: u64,
+        /// The terms that another one represents.
+        aliases: Aliases,
+    },
+    /// The part of this partition.
+    VersionCounts(VersionCounts),
+    /// In this partition.
+    CountByObject(Vec<(Id, u64)>),
+    /// Counts for this partition alone.
+    Estimate(Estimate),
+    /// In this partition.
+    CountLiterals(u64),
+    /// The literals, and where to go on.
+    Literals(LiteralsPage),
+    /// The matches, and where to go on.
+    Search(Page),
+    /// The matches, and where to go on.
+    Quads(QuadPage),
+    /// The counts, and where to go on.
+    Effect(EffectPage),
+    /// The totals, and where to go on.
+    Totals(TotalsPage),
+    /// The shortest, and where to go on.
+    Labels(LabelsPage),
+}
+
+impl Reply {
+    /// Whether [`Closure::apply_clique_sizes`](crate::Closure::apply_clique_sizes) has something to do.
+    pub fn awaits_sizes(&self) -> bool {
+        matches!(self, Self::Totals(page) if page.awaits_sizes)
+    }
+
+    /// About how many entries and terms the owner had to look at.
+    pub fn work(&self) -> usize {
+        match self {
+            Self::Ids(items, prefetched) => {
+                items.len() + prefetched.iter().map(|it| it.triples.len()).sum::<usize>()
+            }
+            Self::Representatives(items) | Self::Predicates(items) => items.len(),
+            Self::Sizes(items) => items.len(),
+            Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
+            Self::Texts((_, items)) => items.len(),
+            Self::Scan(items, _) | Self::Lacking(items) => items.len(),
+            Self::Values(counts, values) => counts.len() + values.len(),
+            Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
+            Self::Terms(terms) => terms.len(),
+            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) => 1,
+            Self::Literals(page) => page.found.len(),
+            Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
+            Self::Search(page) => page.work,
+            Self::Quads(page) => page.work,
+            Self::Effect(page) => page.work,
+            Self::Totals(page) => page.work,
+            Self::Labels(page) => page.work,
+        }
+    }
+}
+
+/// Takes apart a reply, which is always of its request's kind.
+macro_rules! expect_reply {
+    ($reply:expr, $kind:pat => $contents:expr) => {
+        match $reply {
+            $kind => $contents,
+            _ => unreachable!("a reply is of its request's kind"),
+        }
+    };
+}
+pub(crate) use expect_reply;

@@ -1,0 +1,96 @@
+//! Asks a partition about its quads. Terms have their keys in [`View::Asserted`](crate::View::Asserted).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tessera_store::{Entry, Id};
+
+use crate::Pattern;
+
+/// A triple that matches the pattern at some position, and a graph that holds it.
+pub(crate) type QuadMatch = (usize, [Id; 3], Id);
+
+/// The graphs to look in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum GraphFilter {
+    All,
+    /// All but the unnamed one.
+    Named,
+    /// In order.
+    Among(Vec<Id>),
+}
+
+impl GraphFilter {
+    pub fn among(graphs: impl IntoIterator<Item = Id>) -> Self {
+        Self::Among(BTreeSet::from_iter(graphs).into_iter().collect())
+    }
+
+    pub fn contains(&self, graph: Id) -> bool {
+        match self {
+            Self::All => true,
+            Self::Named => graph != Id::UNNAMED_GRAPH,
+            Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
+        }
+    }
+}
+
+/// Asks one partition for the quads that match some patterns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuadRequest {
+    pub(crate) graphs: GraphFilter,
+    /// Each with the position by which its matches are to name it.
+    pub(crate) patterns: Vec<(usize, Pattern)>,
+    /// Where the first pattern resumes.
+    pub(crate) from: Entry,
+    pub(crate) found_max: usize,
+}
+
+/// What one partition found, and how far it got. The quads of one triple are never parted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuadPage {
+    pub(crate) found: Vec<QuadMatch>,
+    /// How many of the patterns are finished.
+    pub(crate) done: usize,
+    /// Where the next one resumes.
+    pub(crate) from: Entry,
+    pub(crate) work: usize,
+}
+
+/// How many triples each of the first `limit` graphs from `first` on has, among the quads seen so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GraphSizes {
+    pub(crate) first: Id,
+    pub(crate) limit: usize,
+    pub(crate) sizes: BTreeMap<Id, u64>,
+}
+
+impl GraphSizes {
+    /// A graph that is pushed out never comes back, so those that stay are counted in full.
+    pub(crate) fn add(&mut self, graph: Id, triples: u64) {
+        if graph >= self.first {
+            *self.sizes.entry(graph).or_default() += triples;
+            if self.sizes.len() > self.limit {
+                self.sizes.pop_last();
+            }
+        }
+    }
+}
+
+/// Asks one partition what the batch with some sequence number did to its triples.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EffectRequest {
+    pub(crate) sequence: u64,
+    pub(crate) from: Entry,
+    pub(crate) deleted_max: usize,
+}
+
+/// What a batch did to some of a partition's triples.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EffectPage {
+    pub(crate) added: u64,
+    pub(crate) deleted: u64,
+    /// The triples that it was to delete, whether or not any graph held them, and that it did not add.
+    pub(crate) to_delete: Vec<Entry>,
+    pub(crate) next: Option<Entry>,
+    pub(crate) work: usize,
+}

@@ -1,0 +1,248 @@
+//! Carries records from the tasks of one stage to those of the next, through memory or the disk.
+//!
+//! A task files its records in numbered *buckets*, and writes them as a *run* whenever it has enough. The node that was asked
+//! sees only the runs' indexes. It gives each later task a range of buckets, which that task fetches from where they lie.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::row::Value;
+use crate::error::Result;
+use crate::{Cluster, Error, SpillExtent};
+
+/// A task must be able to hold the state of one.
+pub(super) const BUCKETS: u32 = 1024;
+const TABLE_BYTES_PER_RECORD: usize = 256;
+const FETCH_BYTES: usize = 2 << 20;
+const BATCH_RECORDS: usize = 1 << 13;
+
+/// The bucket of the records that have these values, on every node.
+pub(super) fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> u32 {
+    let add = |hash: u64, value: &Value| {
+        let bits = match value {
+            Value::Unbound => 0,
+            Value::Key(key) => key.bits(),
+            Value::Term(term) => xxh3_64(&term.text),
+        };
+        xxh3_64(&(hash.rotate_left(21) ^ bits).to_le_bytes())
+    };
+    values.into_iter().fold(0, add) as u32 % BUCKETS
+}
+
+/// Some records, in order of their buckets.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ShuffleRun {
+    contents: RunData,
+    /// One for each bucket that is not empty.
+    blocks: VecDeque<BucketBlock>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum RunData {
+    Here(ByteBuf),
+    Spilled(SpillExtent),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct BucketBlock {
+    pub bucket: u32,
+    pub records: u32,
+    bytes: u32,
+    checksum: u32,
+}
+
+impl BucketBlock {
+    fn table_bytes(&self) -> usize {
+        self.records as usize * TABLE_BYTES_PER_RECORD + 4 * self.bytes as usize
+    }
+}
+
+impl ShuffleRun {
+    pub fn blocks(&self) -> &VecDeque<BucketBlock> {
+        &self.blocks
+    }
+
+    pub fn bytes(&self) -> usize {
+        bytes_of(&self.blocks)
+    }
+
+    /// About what its records would take of the memory in a hash table.
+    pub fn table_bytes(&self) -> usize {
+        self.blocks.iter().map(BucketBlock::table_bytes).sum()
+    }
+
+    /// What it takes of the memory.
+    pub fn own_bytes(&self) -> usize {
+        let contents = if let RunData::Here(bytes) = &self.contents { bytes.len() } else { 0 };
+        size_of::<Self>() + self.blocks.len() * size_of::<BucketBlock>() + contents
+    }
+
+    /// Takes off the records whose buckets come before `end`, if there are any.
+    pub fn take_before(&mut self, end: u32) -> Option<Self> {
+        let count = self.blocks.partition_point(|block| block.bucket < end);
+        let blocks = VecDeque::from_iter(self.blocks.drain(..count));
+        let length = bytes_of(&blocks);
+        let contents = match &mut self.contents {
+            RunData::Here(bytes) => RunData::Here(Vec::from_iter(bytes.drain(..length)).into()),
+            RunData::Spilled(rest) => {
+                let start = rest.bytes.start;
+                rest.bytes.start += length as u64;
+                RunData::Spilled(SpillExtent { bytes: start..rest.bytes.start, ..*rest })
+            }
+        };
+        (count > 0).then_some(Self { contents, blocks })
+    }
+}
+
+fn bytes_of(blocks: &VecDeque<BucketBlock>) -> usize {
+    blocks.iter().map(|block| block.bytes as usize).sum()
+}
+
+/// Makes the runs of one task.
+pub(super) struct ShuffleWriter<'a> {
+    cluster: &'a dyn Cluster,
+    /// How much more may be kept in memory.
+    room_bytes: usize,
+    /// The records of each, and their number.
+    buckets: BTreeMap<u32, (Vec<u8>, u32)>,
+    /// Of those.
+    pub bytes: usize,
+    runs: Vec<ShuffleRun>,
+}
+
+impl<'a> ShuffleWriter<'a> {
+    pub fn new(cluster: &'a dyn Cluster, room_bytes: usize) -> Self {
+        Self { cluster, room_bytes, buckets: BTreeMap::new(), bytes: 0, runs: Vec::new() }
+    }
+
+    pub fn push(&mut self, bucket: u32, record: &impl Serialize) {
+        let (bytes, records) = self.buckets.entry(bucket).or_default();
+        let length_before = bytes.len();
+        *bytes = postcard::to_extend(record, std::mem::take(bytes)).expect("a record is plain data");
+        *records += 1;
+        self.bytes += bytes.len() - length_before;
+    }
+
+    pub fn end_run(&mut self) -> Result<()> {
+        let (mut all, mut blocks) =
+            (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), VecDeque::new());
+        for (bucket, (bytes, records)) in std::mem::take(&mut self.buckets) {
+            blocks.push_back(BucketBlock {
+                bucket,
+                records,
+                bytes: bytes.len() as u32,
+                checksum: xxh3_64(&bytes) as u32,
+            });
+            all.extend_from_slice(&bytes);
+        }
+        let contents = match self.room_bytes.checked_sub(all.len()) {
+            _ if blocks.is_empty() => return Ok(()),
+            Some(room_bytes) => {
+                self.room_bytes = room_bytes;
+                RunData::Here(all)
+            }
+            None => RunData::Spilled(self.cluster.spill(all)?),
+        };
+        self.runs.push(ShuffleRun { contents, blocks });
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Vec<ShuffleRun>> {
+        self.end_run()?;
+        Ok(self.runs)
+    }
+}
+
+/// The bytes of each of `runs`, checked.
+pub(super) fn fetch(cluster: &dyn Cluster, runs: &[ShuffleRun]) -> Result<Vec<ByteBuf>> {
+    let spilled = |run: &ShuffleRun| {
+        if let RunData::Spilled(extent) = &run.contents { Some(extent.clone()) } else { None }
+    };
+    let extents = Vec::from_iter(runs.iter().filter_map(spilled));
+    let mut fetched = if extents.is_empty() { Vec::new() } else { cluster.fetch(extents)? }.into_iter();
+    let contents = |run: &ShuffleRun| {
+        let bytes = match &run.contents {
+            RunData::Here(bytes) => bytes.clone(),
+            RunData::Spilled(_) => fetched.next().unwrap_or_default(),
+        };
+        let mut rest = &bytes[..];
+        let mut is_intact = |block: &BucketBlock| {
+            rest.split_off(..block.bytes as usize).is_some_and(|own| xxh3_64(own) as u32 == block.checksum)
+        };
+        match run.blocks.iter().all(&mut is_intact) && rest.is_empty() {
+            true => Ok(bytes),
+            false => {
+                Err(Error::Unavailable("rows that the query had spilled were damaged on a disk".to_owned()))
+            }
+        }
+    };
+    runs.iter().map(contents).collect()
+}
+
+/// Takes the first record off `bytes`.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> T {
+    let record;
+    (record, *bytes) = postcard::take_from_bytes(bytes).expect("a record that has passed its check");
+    record
+}
+
+/// Hands `take` the records of `runs` in order, in batches.
+pub(super) fn read<T: DeserializeOwned>(
+    cluster: &dyn Cluster,
+    mut runs: &[ShuffleRun],
+    mut take: impl FnMut(Vec<T>) -> Result<()>,
+) -> Result<()> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while !runs.is_empty() {
+        let mut bytes = 0;
+        let has_room = |run: &&ShuffleRun| {
+            let has_room = bytes < FETCH_BYTES;
+            bytes += run.bytes();
+            has_room
+        };
+        let some;
+        (some, runs) = runs.split_at(runs.iter().take_while(has_room).count());
+        for contents in fetch(cluster, some)? {
+            let mut rest = &contents[..];
+            while !rest.is_empty() {
+                let length_before = rest.len();
+                batch.push(decode(&mut rest));
+                batch_bytes += length_before - rest.len();
+                if batch.len() == BATCH_RECORDS || batch_bytes > FETCH_BYTES / 16 {
+                    batch_bytes = 0;
+                    take(std::mem::take(&mut batch))?;
+                }
+            }
+        }
+    }
+    take(batch)
+}
+
+/// The ends of consecutive ranges of buckets, each with `runs` for a table of `bytes_min`, or all that is left. There is at least one.
+pub(super) fn range_ends<'r>(runs: impl Iterator<Item = &'r ShuffleRun>, bytes_min: usize) -> Vec<u32> {
+    let mut sizes = vec![0; BUCKETS as usize];
+    runs.flat_map(ShuffleRun::blocks).for_each(|block| sizes[block.bucket as usize] += block.table_bytes());
+    let (mut ends, mut bytes) = (Vec::new(), 0);
+    for (bucket, size) in (0..).zip(sizes) {
+        if size > 0 && bytes >= bytes_min.max(1) {
+            ends.push(bucket);
+            bytes = 0;
+        }
+        bytes += size;
+    }
+    ends.push(BUCKETS);
+    ends
+}
+
+/// The rows that one task is for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct TaskShare {
+    /// The one that its [`Step::Scan`](super::plan::Step::Scan) reads.
+    pub partition: Option<usize>,
+    /// Its part of each [`Shuffled`](super::plan::Shuffled) in the plan.
+    pub inputs: Vec<Vec<ShuffleRun>>,
+}
