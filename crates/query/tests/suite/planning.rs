@@ -100,6 +100,34 @@ fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
 }
 
 #[test]
+fn rows_that_leave_shared_variables_unbound_are_not_compared_with_all_others() {
+    let text: String = (0..3000).map(|n| format!(":n{n} :p {n} ; :q {} ; :in :g . ", n + 1)).collect();
+    let (shards, checks) = (Metered::build(&[chunk(&text)], 4, 256), AtomicUsize::new(0));
+    let proceed = || {
+        checks.fetch_add(1, Relaxed);
+        Ok(())
+    };
+    let count = |body: &str| {
+        let query = format!("SELECT (COUNT(*) AS ?n) {{ {body} }}");
+        let answer = ask(&shards.reader(), View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
+        (answer.unwrap().concat(), checks.swap(0, Relaxed))
+    };
+    let left = "{ ?a :p ?x } UNION { ?a :q ?y }";
+    let (_, checks_of_one_side) = count(&format!("{left} FILTER(COALESCE(?x, ?y) >= 0)"));
+    let cases = [
+        ("MINUS { { ?b :q ?x } UNION { ?b :p ?y } }", 2),
+        ("MINUS { ?b :q ?x ; :p ?y }", 2),
+        ("{ SELECT ?x ?y { ?b :q ?x ; :p ?y } }", 2 * 2999),
+        ("OPTIONAL { ?a :in ?g } MINUS { ?b :in ?g }", 0),
+    ];
+    for (rest, expected) in cases {
+        let (answer, checks) = count(&format!("{left} {rest}"));
+        assert_eq!(answer, expected.to_string(), "{rest}");
+        assert!(checks < 10 * checks_of_one_side, "{rest}: {checks} against {checks_of_one_side}");
+    }
+}
+
+#[test]
 fn a_volatile_function_is_called_once_for_each_solution_of_its_own_group() {
     let shards = Metered::build(&[chunk(":a :p 1 ; :q 1, 2, 3 . :b :p 2 ; :q 4 .")], 2, 256);
     let cases = [

@@ -1,53 +1,95 @@
 //! The rows of the other side of a hash join.
+//!
+//! A BIND, OPTIONAL or UNION may leave a shared variable unbound, which then joins with any value. So two rows meet by the
+//! variables that both bind: there is an index for each set that the probing rows bind, and it groups the rows by the set that they do.
 
-use hashbrown::{HashMap, HashSet};
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
 use crate::sparql::plan::Join;
 use crate::sparql::row::{Row, Value, Var, bytes_of};
 
+/// Rows that would need yet another index meet by the join's keys alone.
+const INDEXES_MAX: usize = 4;
+const INDEX_BYTES_PER_ROW: usize = 96;
+
 pub(super) struct JoinTable<'a> {
-    /// By their [`place`].
-    pub rows: HashMap<Vec<Value>, Vec<Row>>,
-    /// For the values of the keys, the places that have further values.
-    pub longer_places: HashMap<Vec<Value>, Vec<Vec<Value>>>,
+    rows: Vec<Row>,
+    /// By the variables that they look rows up by.
+    indexes: HashMap<Vec<Var>, JoinIndex>,
     /// Those that `rows` is complete for.
-    pub seeds: HashSet<Vec<Value>>,
-    pub held: Reservation<'a>,
+    seeds: HashSet<Vec<Value>>,
+    hasher: DefaultHashBuilder,
+    held: Reservation<'a>,
 }
 
-impl JoinTable<'_> {
-    pub fn add(&mut self, join: &Join, row: Row) -> Result<()> {
-        let place = place(&row, join);
-        self.held.grow(2 * row.bytes())?;
-        if place.len() > join.keys.len() && !self.rows.contains_key(&place) {
-            self.held.grow(2 * bytes_of(&place))?;
-            self.longer_places.entry(bucket(&row, &join.keys)).or_default().push(place.clone());
-        }
-        self.rows.entry(place).or_default().push(row);
+#[derive(Default)]
+struct JoinIndex {
+    /// For each set of shared variables, the positions of the rows that bind just those, by their hash.
+    groups: HashMap<Vec<Var>, HashMap<u64, Vec<usize>>>,
+    /// How many of the rows it covers.
+    rows: usize,
+}
+
+impl<'a> JoinTable<'a> {
+    pub fn new(held: Reservation<'a>) -> Self {
+        let (rows, indexes, seeds, hasher) = Default::default();
+        Self { rows, indexes, seeds, hasher, held }
+    }
+
+    pub fn seed_count(&self) -> usize {
+        self.seeds.len()
+    }
+
+    /// Says whether it is new.
+    pub fn add_seed(&mut self, values: &[Value]) -> Result<bool> {
+        let is_new = self.seeds.insert(values.to_vec());
+        self.held.grow(if is_new { bytes_of(values) } else { 0 }).map(|()| is_new)
+    }
+
+    pub fn add(&mut self, row: Row) -> Result<()> {
+        self.held.grow(row.bytes())?;
+        self.rows.push(row);
         Ok(())
     }
 
     /// All the rows that may agree with `row`.
-    pub fn candidates(&self, join: &Join, row: &Row) -> impl Iterator<Item = &Row> {
-        let place = place(row, join);
-        let (keys, is_longer) = (&place[..join.keys.len()], place.len() > join.keys.len());
-        let same = if is_longer { self.rows.get(&place) } else { None };
-        let any = if is_longer { None } else { self.longer_places.get(keys) };
-        let longer = any.into_iter().flatten().map(|place| &self.rows[place]).chain(same);
-        longer.chain(self.rows.get(keys)).flatten()
+    pub fn candidates(&mut self, join: &Join, row: &Row) -> Result<impl Iterator<Item = &Row>> {
+        let Self { rows, indexes, hasher, held, .. } = self;
+        let mut by = bound(row, &join.shared);
+        if indexes.len() >= INDEXES_MAX && !indexes.contains_key(&by) {
+            by.clone_from(&join.keys);
+        }
+        let index = indexes.entry_ref(&by[..]).or_default();
+        let hash = move |row: &Row, group: &[Var]| {
+            let mut state = hasher.build_hasher();
+            by.iter()
+                .filter(|at| group.contains(at))
+                .for_each(|&at| filed_as(&row.values[at]).hash(&mut state));
+            state.finish()
+        };
+        held.grow((rows.len() - index.rows) * INDEX_BYTES_PER_ROW)?;
+        for (position, other) in rows.iter().enumerate().skip(std::mem::replace(&mut index.rows, rows.len()))
+        {
+            let group = bound(other, &join.shared);
+            let hash = hash(other, &group);
+            index.groups.entry(group).or_default().entry(hash).or_default().push(position);
+        }
+        let overlaps = |group: &[Var]| {
+            let is_in_both = |at: &Var| group.contains(at) && row.values[*at].is_bound();
+            join.overlap.as_ref().is_none_or(|variables| variables.iter().any(is_in_both))
+        };
+        let groups = index.groups.iter().filter(move |(group, _)| overlaps(group));
+        let positions = groups.filter_map(move |(group, by_hash)| by_hash.get(&hash(row, group)));
+        Ok(positions.flatten().map(|&position| &rows[position]))
     }
 }
 
-/// The [`bucket`] of the keys, followed by that of the other shared variables if the row binds them all.
-fn place(row: &Row, join: &Join) -> Vec<Value> {
-    let mut place = bucket(row, &join.keys);
-    if join.shared.iter().all(|&at| row.values[at].is_bound()) {
-        let others = join.shared.iter().filter(|at| !join.keys.contains(at));
-        place.extend(others.map(|&at| filed_as(&row.values[at])));
-    }
-    place
+fn bound(row: &Row, variables: &[Var]) -> Vec<Var> {
+    variables.iter().copied().filter(|&at| row.values[at].is_bound()).collect()
 }
 
 /// The same for all rows that may agree on `keys`: a term is filed with the rest of its clique.
