@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tessera_conformance::engine::{Checkpoint, Setting};
-use tessera_query::sparql::{Dataset, Limits, Query, Shape};
+use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Chunk, Format, Kind, parse_document};
 use tessera_rules::RuleSet;
@@ -29,7 +29,8 @@ pub fn ask(closure: &Closure, query: &str) -> Result<String, Error> {
     let proceed = || if Instant::now() < deadline { Ok(()) } else { Err(Error::Cancelled) };
     let limits = Limits { memory_bytes: 16 << 20, proceed: &proceed };
     let has_lines = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
-    let choose = |shape: Shape| Ok::<_, Error>(shape.formats().iter().find(|it| has_lines(it.0)).unwrap().1);
+    let choose =
+        |shape: ResultKind| Ok::<_, Error>(shape.formats().iter().find(|it| has_lines(it.0)).unwrap().1);
     let (text, mut answer) = (&format!("{PREFIXES}{query}"), Vec::new());
     let query = Query { text, base_iri: None, view: View::Expanded, dataset: &Dataset::default() };
     query.answer(closure, limits, choose, &mut answer)?;

@@ -36,7 +36,10 @@ static CALLS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         wait_for_voters: never,
         run_every: None,
     };
-    tokio::runtime::Runtime::new().unwrap().block_on(tessera_server::run_until(config, Box::pin(async {}))).unwrap();
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(tessera_server::run_until(config, Box::pin(async {})))
+        .unwrap();
     let decoders = DECODERS.lock().unwrap();
     eprintln!("{} calls: {:?}", decoders.len(), decoders.keys());
     decoders.values().flatten().copied().collect()

@@ -4,8 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Mutex};
 
-use tessera_query::sparql::ServiceCall;
-use tessera_query::{Closure, Error, Estimate, Reply, Request, Shards, Upstream, View};
+use tessera_query::{Closure, Error, Estimate, Reply, Request, ServiceCall, Shards, Upstream, View};
 use tessera_rdf::{Format, parse_document};
 use tessera_store::Id;
 
@@ -38,7 +37,7 @@ impl Shards for Endpoint {
 }
 
 impl Upstream for Endpoint {
-    fn warm(&self) -> BTreeMap<Id, u64> {
+    fn hub_sizes(&self) -> BTreeMap<Id, u64> {
         BTreeMap::new()
     }
 
@@ -46,7 +45,7 @@ impl Upstream for Endpoint {
         Vec::new()
     }
 
-    fn measure(&self, _: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
+    fn fetch_estimates(&self, _: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
         vec![Estimate::default(); patterns.len()]
     }
 

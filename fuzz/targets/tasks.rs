@@ -5,8 +5,8 @@
 use std::sync::{Arc, LazyLock, Mutex};
 
 use serde_bytes::ByteBuf;
-use tessera_query::sparql::{Cluster, Extent, Limits, Stage, Thresholds, run_task};
-use tessera_query::{Closure, Error, Reply, Request, Shards};
+use tessera_query::sparql::{Limits, run_task};
+use tessera_query::{Closure, Cluster, Error, Reply, Request, Shards, SpillExtent, Stage, Thresholds};
 use tessera_rules::{RuleFile, RuleSet};
 
 /// A query with one of these words may have several right answers.
@@ -75,18 +75,19 @@ impl Cluster for Nodes {
         Ok(run_task(&self.reader(), limits, plan, &tasks.pop().unwrap().share)?.into())
     }
 
-    fn spill(&self, mut bytes: ByteBuf) -> Result<Extent, Error> {
+    fn spill(&self, mut bytes: ByteBuf) -> Result<SpillExtent, Error> {
         let (mut files, length) = (self.files.lock().unwrap(), bytes.len());
-        let extent = Extent { node: 0, file: files.len() as u64, bytes: 0..length as u64 };
+        let extent = SpillExtent { node: 0, file: files.len() as u64, bytes: 0..length as u64 };
         bytes[length / 3] ^= u8::from(self.damages && length % 3 == 0);
         files.push(bytes);
         Ok(extent)
     }
 
-    fn fetch(&self, extents: Vec<Extent>) -> Result<Vec<ByteBuf>, Error> {
+    fn fetch(&self, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
         let files = self.files.lock().unwrap();
-        let read =
-            |it: Extent| files[it.file as usize][it.bytes.start as usize..it.bytes.end as usize].to_vec();
+        let read = |it: SpillExtent| {
+            files[it.file as usize][it.bytes.start as usize..it.bytes.end as usize].to_vec()
+        };
         Ok(extents.into_iter().map(read).map(ByteBuf::from).collect())
     }
 
