@@ -12,6 +12,20 @@ pub type Fact = [String; 3];
 /// tree, each is written in full only once.
 const TREE_STEPS_MAX: u64 = 100_000;
 
+/// The rules of equality that replace a subject, a predicate and an object.
+pub(crate) const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
+
+/// The outcome of looking for a proof.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub enum Verdict {
+    /// The fact is in the closure, and this is why.
+    Proved(Proof),
+    /// The fact is not in the closure.
+    Absent,
+    /// The fact is in the closure but does not follow from its asserted triples: the closure is wrong.
+    Unfounded,
+}
+
 /// Why a fact holds.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Proof {

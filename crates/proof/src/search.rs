@@ -1,285 +1,242 @@
-//! Decides which stored triples to look behind next.
+//! The backward search of both layers. It decides which goals to expand next.
 //!
-//! It keeps a graph of the triples met so far and the ways in which they follow from each other. Each wave picks
-//! the cheapest proof in it, the one with the fewest leaves not yet looked behind, and looks behind those.
-//! That dives straight down a long derivation, and a cycle is never the cheapest. Each wave also takes some of the
-//! oldest open triples, so a dive that leads nowhere hides nothing for ever. Where a triple has only one way, as along a list,
-//! there is nothing to choose, and the wave goes on behind its premises.
-//!
-//! The graph is between representatives, so a proof in it may take for granted that two terms are equal. Going
-//! forward shows which cliques it does that for, and then all the ways to their `owl:sameAs` become goals too.
+//! It keeps an AND/OR graph of the goals met so far and their derivations. Each wave picks the cheapest proof in it, which is
+//! the one with the fewest unexpanded leaves, and expands those. That dives straight down a long derivation, and a cycle is
+//! never the cheapest. Each wave also takes some of the oldest unexpanded goals, so a dive that leads nowhere hides nothing for
+//! ever. Where a goal has only one derivation, as along a list, there is nothing to choose, and the wave goes on to its premises.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::hash::Hash;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::Error;
-use tessera_store::Id;
 
-use crate::Triple;
-use crate::backward::Backward;
-use crate::forward::Forward;
-use crate::rules::Rules;
-use crate::steps::Steps;
+use crate::lookups::FIRST_LIMIT;
 
-/// How many matches of a pattern are read at first. Each further look behind a triple reads eight times as many.
-const FIRST_LIMIT: usize = 64;
-/// These bound the memory and the time of one search.
-const WAYS_MAX: usize = 2_000_000;
-const WAVES_MAX: usize = 2_000;
-/// For going forward, which makes no look-up and so would not notice that its client has left.
-const TRIES_MAX: u64 = 100_000_000;
+/// Bounds the memory of one search.
+const DERIVATIONS_MAX: usize = 2_000_000;
+/// Bounds its time: each wave goes through the whole graph.
+const VISITS_MAX: usize = 1 << 30;
 
-struct Node {
-    triple: Triple,
-    /// The asserted triples that it is known to stand for.
-    spellings: Vec<Triple>,
-    /// The limit for the next look behind it, or `None` once all is known.
-    limit: Option<usize>,
-    ways: Vec<usize>,
+/// One layer's rules, read backwards.
+pub(crate) trait Backward: Sized {
+    type Goal: Copy + Eq + Hash;
+    /// What the caller wants to know of a derivation besides its premises. The default is that of a goal which is given.
+    type Label: Default;
+
+    /// Whether each of `goals` is given, and so needs no derivation. This is the quick test that each new goal gets.
+    fn are_given(&mut self, goals: &[Self::Goal]) -> Result<Vec<bool>, Error>;
+
+    /// The derivations of each of `goals`. Of very many, it finds more the higher the `limit` is.
+    fn expand(&mut self, goals: &[Self::Goal], limit: usize) -> Result<Vec<Expansion<Self>>, Error>;
+}
+
+/// Some derivations of one goal.
+pub(crate) struct Expansion<B: Backward> {
+    /// Each with its premises.
+    pub derivations: Vec<(B::Label, Vec<B::Goal>)>,
+    /// Whether a higher limit might find more.
+    pub is_cut_short: bool,
+}
+
+pub(crate) struct GoalNode<G> {
+    pub goal: G,
+    /// The limit for its next expansion, or `None` once all its derivations are known.
+    pub limit: Option<usize>,
+    pub derivations: Vec<usize>,
     premise_of: Vec<usize>,
 }
 
-struct Way {
+/// One application of a rule. It names nodes by their positions.
+pub(crate) struct Derivation<L> {
+    pub label: L,
+    pub premises: Vec<usize>,
     conclusion: usize,
-    premises: Vec<usize>,
 }
 
-/// The last step of a node's cheapest proof.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum LastStep {
-    Asserted,
-    Way(usize),
-    Open,
+/// The cheapest proof of one node.
+#[derive(Clone, Copy)]
+pub(crate) struct Cheapest {
+    /// Its unexpanded leaves, each weighted by its limit. Without any, the proof is complete.
+    pub cost: u64,
+    /// Its last step, unless the node is itself such a leaf.
+    pub derivation: Option<usize>,
 }
 
-pub(crate) struct Search<'a, 'b> {
-    rules: &'a Rules,
-    backward: &'b mut Backward,
-    goal: Triple,
-    nodes: Vec<Node>,
-    ways: Vec<Way>,
-    numbers: HashMap<Triple, usize>,
+pub(crate) struct ProofSearch<B: Backward> {
+    pub backward: B,
+    pub nodes: Vec<GoalNode<B::Goal>>,
+    pub derivations: Vec<Derivation<B::Label>>,
     /// The nodes for which a proof is wanted.
-    roots: BTreeSet<usize>,
-    /// The nodes for which all proofs are wanted, since each may link other members of a clique.
-    links: BTreeSet<usize>,
+    pub roots: BTreeSet<usize>,
+    /// By node, as of the last [`ProofSearch::cheapest_proofs`]. `None` if the node can have no proof.
+    pub cheapest: Vec<Option<Cheapest>>,
+    pub waves: usize,
+    numbers: HashMap<B::Goal, usize>,
+    /// How many waves have had no leaf to go on from.
+    dead_ends: usize,
+    visits: usize,
 }
 
-impl<'a, 'b> Search<'a, 'b> {
-    /// A search for `goal`, which the closure has as `stored`.
-    pub fn new(rules: &'a Rules, backward: &'b mut Backward, goal: Triple, stored: Triple) -> Self {
-        let (nodes, ways, numbers, roots, links) = Default::default();
-        let mut search = Self { rules, backward, goal, nodes, ways, numbers, roots, links };
-        search.roots = [search.node(stored)].into();
-        search
+impl<B: Backward> ProofSearch<B> {
+    pub fn new(backward: B) -> Self {
+        let (nodes, derivations, roots, cheapest, numbers) = Default::default();
+        Self { backward, nodes, derivations, roots, cheapest, numbers, waves: 0, dead_ends: 0, visits: 0 }
     }
 
-    /// The steps of a proof, or `None` if there is none.
-    pub fn run(mut self) -> Result<Option<Steps<'a>>, Error> {
-        self.nodes[0].spellings = self.backward.asserted(&[self.goal])?.remove(0);
-        let (mut failures, mut tries_left) = (0, TRIES_MAX);
-        for wave in 0..WAVES_MAX {
-            let estimates = self.estimates();
-            if estimates[0].is_none() {
-                return Ok(None);
-            }
-            let cheapest = self.cheapest_proofs(&estimates);
-            let mut wanted = cheapest.clone();
-            wanted.retain(|&node| matches!(estimates[node], Some((_, LastStep::Open))));
-            let is_complete = wanted.is_empty();
-            // A root that is hard to prove may turn out not to be needed, so do not always wait for all.
-            if is_complete || self.roots.len() > 1 && wave.is_power_of_two() {
-                let forward = self.go_forward(tries_left)?;
-                if forward.holds(self.goal) {
-                    return Ok(Some(Steps::of(forward, self.goal)));
-                }
-                tries_left = forward.tries_left;
-                if tries_left == 0 {
-                    break;
-                }
-                wanted.extend(self.want_links(&cheapest, &forward.unproved_cliques()));
-            }
-            let open = (0..self.nodes.len()).filter(|&node| self.nodes[node].limit.is_some());
-            let mut open: Vec<usize> = open.collect();
-            open.sort_by_key(|&node| self.nodes[node].limit);
-            if !wanted.is_empty() {
-                let is_unproved =
-                    |node: &usize| estimates.get(*node).is_some_and(|cost| !matches!(cost, Some((0, _))));
-                wanted.extend(open.into_iter().filter(is_unproved).take(wave / 4));
-            } else if open.is_empty() {
-                return Ok(None);
-            } else {
-                // There is no lead left, so try everything, ever more widely.
-                wanted.extend(open.into_iter().take(1 << failures.min(12)));
-                failures += 1;
-            }
-            for _ in 0..=wave {
-                self.look_behind(&wanted)?;
-                wanted = self.unavoidable_premises(&wanted);
-                if wanted.is_empty() || self.ways.len() > WAYS_MAX {
-                    break;
-                }
-            }
-            if self.ways.len() > WAYS_MAX {
-                break;
+    /// The position of the node for `goal`, which is added if it is new.
+    pub fn node(&mut self, goal: B::Goal) -> usize {
+        *self.numbers.entry(goal).or_insert_with(|| {
+            let (derivations, premise_of) = Default::default();
+            self.nodes.push(GoalNode { goal, limit: Some(FIRST_LIMIT), derivations, premise_of });
+            self.nodes.len() - 1
+        })
+    }
+
+    /// Notes that `node` needs no derivation.
+    pub fn give(&mut self, node: usize) {
+        self.add_derivations(node, vec![Default::default()]);
+    }
+
+    /// Whether nothing is known of `node` yet.
+    pub fn is_new(&self, node: usize) -> bool {
+        self.nodes[node].limit == Some(FIRST_LIMIT) && self.nodes[node].derivations.is_empty()
+    }
+
+    /// Finds the cheapest proof of each node. Returns the nodes in those of the roots, and the unexpanded leaves among them.
+    pub fn cheapest_proofs(&mut self) -> (BTreeSet<usize>, BTreeSet<usize>) {
+        self.find_cheapest();
+        let (mut nodes, mut leaves) = (BTreeSet::new(), BTreeSet::new());
+        let mut waiting = Vec::from_iter(self.roots.iter().copied());
+        while let Some(node) = waiting.pop() {
+            match self.cheapest[node].filter(|_| nodes.insert(node)).map(|it| it.derivation) {
+                Some(Some(derivation)) => waiting.extend(&self.derivations[derivation].premises),
+                Some(None) => _ = leaves.insert(node),
+                None => {}
             }
         }
-        Err(Error::OverLimit(format!(
-            "the fact holds, but no proof was found among {} related facts",
-            self.nodes.len()
-        )))
+        (nodes, leaves)
     }
 
-    /// For each node that has any, the number of open leaves in its cheapest proof and the last step of that, by Dijkstra's algorithm on a
-    /// graph whose edges have several sources (Knuth, 1977). Among equals the newest leaf wins.
-    fn estimates(&self) -> Vec<Option<(u64, LastStep)>> {
+    /// Dijkstra's algorithm, on a graph whose edges have several sources (Knuth, 1977). Among equals the newest leaf wins.
+    fn find_cheapest(&mut self) {
         let mut queue = BinaryHeap::new();
         for (number, node) in self.nodes.iter().enumerate() {
-            if !node.spellings.is_empty() {
-                queue.push((Reverse(0), 0, number, LastStep::Asserted));
-            } else if let Some(limit) = node.limit {
-                queue.push((Reverse((limit / FIRST_LIMIT) as u64), number, number, LastStep::Open));
-            }
+            queue.extend(
+                node.limit.map(|limit| (Reverse((limit / FIRST_LIMIT) as u64), number, number, None)),
+            );
         }
-        let unconditional = self.ways.iter().enumerate().filter(|(_, way)| way.premises.is_empty());
-        queue.extend(
-            unconditional.map(|(number, way)| (Reverse(0), 0, way.conclusion, LastStep::Way(number))),
-        );
-
-        let (mut estimates, mut best_offers) = (vec![None; self.nodes.len()], vec![None; self.nodes.len()]);
-        let mut sums: Vec<(usize, u64)> = self.ways.iter().map(|way| (way.premises.len(), 0)).collect();
-        while let Some((Reverse(leaves), newest, node, last_step)) = queue.pop() {
-            if estimates[node].is_some() {
+        for (number, derivation) in
+            self.derivations.iter().enumerate().filter(|(_, it)| it.premises.is_empty())
+        {
+            queue.push((Reverse(0), 0, derivation.conclusion, Some(number)));
+        }
+        self.visits += self.nodes.len() + self.derivations.len();
+        self.cheapest = vec![None; self.nodes.len()];
+        let mut best_offers = vec![None; self.nodes.len()];
+        let mut sums = Vec::from_iter(self.derivations.iter().map(|it| (it.premises.len(), 0_u64)));
+        while let Some((Reverse(cost), newest_leaf, node, derivation)) = queue.pop() {
+            if self.cheapest[node].is_some() {
                 continue;
             }
-            estimates[node] = Some((leaves, last_step));
-            for &way in &self.nodes[node].premise_of {
-                let (waiting, sum) = &mut sums[way];
-                (*waiting, *sum) = (*waiting - 1, sum.saturating_add(leaves));
-                if *waiting > 0 {
-                    continue;
-                }
-                // A node may have thousands of ways, and only one that beats the others needs to queue.
-                let conclusion = self.ways[way].conclusion;
-                let offer = (Reverse(*sum), newest, conclusion, LastStep::Way(way));
-                if estimates[conclusion].is_none() && best_offers[conclusion] < Some(offer) {
+            self.cheapest[node] = Some(Cheapest { cost, derivation });
+            for &derivation in &self.nodes[node].premise_of {
+                let (premises_left, sum) = &mut sums[derivation];
+                (*premises_left, *sum) = (*premises_left - 1, sum.saturating_add(cost));
+                // A node may have thousands of derivations, and only one that beats the others needs to queue.
+                let conclusion = self.derivations[derivation].conclusion;
+                let offer = (Reverse(*sum), newest_leaf, conclusion, Some(derivation));
+                if *premises_left == 0
+                    && self.cheapest[conclusion].is_none()
+                    && best_offers[conclusion] < Some(offer)
+                {
                     best_offers[conclusion] = Some(offer);
                     queue.push(offer);
                 }
             }
         }
-        estimates
     }
 
-    /// The nodes in the cheapest proof of each root.
-    fn cheapest_proofs(&self, estimates: &[Option<(u64, LastStep)>]) -> BTreeSet<usize> {
-        let (mut nodes, mut waiting) = (BTreeSet::new(), Vec::from_iter(self.roots.iter().copied()));
-        while let Some(node) = waiting.pop() {
-            if let (true, Some((_, LastStep::Way(way)))) = (nodes.insert(node), estimates[node]) {
-                waiting.extend(&self.ways[way].premises);
+    /// Expands the `wanted` nodes, and some others. Returns `false` if there is nothing left to expand.
+    pub fn wave(&mut self, mut wanted: BTreeSet<usize>) -> Result<bool, Error> {
+        let mut open = Vec::from_iter((0..self.nodes.len()).filter(|&node| self.nodes[node].limit.is_some()));
+        open.sort_by_key(|&node| self.nodes[node].limit);
+        if !wanted.is_empty() {
+            let is_unproved =
+                |node: &usize| self.cheapest.get(*node).is_some_and(|it| it.is_none_or(|it| it.cost > 0));
+            wanted.extend(open.into_iter().filter(is_unproved).take(self.waves / 4));
+        } else if open.is_empty() {
+            return Ok(false);
+        } else {
+            // No proof looks promising, so try everything, ever more widely.
+            wanted.extend(open.into_iter().take(1 << self.dead_ends.min(12)));
+            self.dead_ends += 1;
+        }
+        self.waves += 1;
+        for _ in 0..self.waves {
+            if self.derivations.len() > DERIVATIONS_MAX || self.visits > VISITS_MAX {
+                return Err(self.over_limit());
+            }
+            self.expand(&wanted)?;
+            wanted = self.unavoidable_premises(&wanted);
+            if wanted.is_empty() {
+                break;
             }
         }
-        nodes
+        Ok(true)
     }
 
-    fn go_forward(&self, tries_left: u64) -> Result<Forward<'a>, Error> {
-        let mut representatives = self.rules.representatives.clone();
-        representatives.extend(self.goal.into_iter().zip(self.nodes[0].triple));
-        for node in &self.nodes {
-            representatives
-                .extend(node.spellings.iter().flat_map(|spelling| spelling.iter().copied().zip(node.triple)));
-        }
-        let asserted = self.nodes.iter().flat_map(|node| &node.spellings).copied();
-        let relevant = self.numbers.keys().copied().collect();
-        let tests_values = self.rules.list.iter().any(|rule| rule.value_tests().next().is_some());
-        let objects = self.nodes.iter().map(|node| node.triple[2]);
-        let literals = self.backward.texts(objects.filter(|object| tests_values && !object.is_resource()))?;
-        Ok(Forward::run(self.rules, representatives, relevant, literals, asserted, self.goal, tries_left))
+    pub fn over_limit(&self) -> Error {
+        Error::OverLimit(format!(
+            "the fact holds, but no proof was found among {} related facts",
+            self.nodes.len()
+        ))
     }
 
-    /// Goes one level further in search of what links the members of the `unproved` cliques that the `cheapest`
-    /// proofs rely on. Returns the nodes to look behind.
-    fn want_links(&mut self, cheapest: &BTreeSet<usize>, unproved: &HashSet<Id>) -> Vec<usize> {
-        let Some(same_as) = self.rules.same_as.map(|id| self.rules.representatives[&id]) else {
-            return Vec::new();
-        };
-        let is_affected = |node: &usize| self.nodes[*node].triple.iter().any(|term| unproved.contains(term));
-        let ways = self.links.iter().copied().filter(is_affected).flat_map(|link| &self.nodes[link].ways);
-        let premises: Vec<usize> = ways.flat_map(|&way| &self.ways[way].premises).copied().collect();
-        self.links.extend(premises.iter().copied().filter(is_affected));
-        let new_roots: Vec<usize> =
-            premises.into_iter().filter(|&premise| self.roots.insert(premise)).collect();
-
-        let relied_on: HashSet<Id> = cheapest.iter().flat_map(|&node| self.nodes[node].triple).collect();
-        for &clique in BTreeSet::from_iter(unproved) {
-            let link = self.node([clique, same_as, clique]);
-            self.links.extend(relied_on.contains(&clique).then_some(link));
-        }
-        let unasserted = new_roots.into_iter().filter(|&root| self.nodes[root].spellings.is_empty());
-        let wanted = self.links.iter().copied().chain(unasserted);
-        wanted.filter(|&node| self.nodes[node].limit == Some(FIRST_LIMIT)).collect()
-    }
-
-    /// The premises, not yet looked behind, of those `nodes` that can be proved in only one way.
+    /// The new premises of those `nodes` that have only one derivation.
     fn unavoidable_premises(&self, nodes: &BTreeSet<usize>) -> BTreeSet<usize> {
-        let is_derived =
-            |node: usize, limit| self.nodes[node].spellings.is_empty() && self.nodes[node].limit == limit;
-        let only_way = |&node: &usize| match self.nodes[node].ways[..] {
-            [way] if is_derived(node, None) => Some(&self.ways[way].premises),
+        let premises = nodes.iter().filter_map(|&node| match self.nodes[node].derivations[..] {
+            [only] if self.nodes[node].limit.is_none() => Some(&self.derivations[only].premises),
             _ => None,
-        };
-        let premises = nodes.iter().filter_map(only_way).flatten().copied();
-        premises.filter(|&premise| is_derived(premise, Some(FIRST_LIMIT))).collect()
+        });
+        premises.flatten().copied().filter(|&premise| self.is_new(premise)).collect()
     }
 
-    fn look_behind(&mut self, wanted: &BTreeSet<usize>) -> Result<(), Error> {
-        let known = self.nodes.len();
-        let mut by_limit = BTreeMap::<usize, (Vec<usize>, Vec<Triple>)>::new();
+    fn expand(&mut self, wanted: &BTreeSet<usize>) -> Result<(), Error> {
+        let (first_new, mut by_limit) = (self.nodes.len(), BTreeMap::<usize, Vec<usize>>::new());
         for &node in wanted {
-            let (nodes, triples) = by_limit.entry(self.nodes[node].limit.expect("an open node")).or_default();
-            nodes.push(node);
-            triples.push(self.nodes[node].triple);
+            by_limit.entry(self.nodes[node].limit.expect("it can be expanded")).or_default().push(node);
         }
-        for (limit, (nodes, triples)) in by_limit {
-            if limit == FIRST_LIMIT {
-                for (&node, spellings) in nodes.iter().zip(self.backward.spellings(&triples)?) {
-                    self.nodes[node].spellings = spellings;
-                }
-            }
-            for (node, ways) in nodes.into_iter().zip(self.backward.ways(self.rules, &triples, limit)?) {
-                self.nodes[node].limit = ways.cut_short.then_some(limit * 8);
-                self.add_ways(node, ways.premises);
+        for (limit, nodes) in by_limit {
+            let goals = Vec::from_iter(nodes.iter().map(|&node| self.nodes[node].goal));
+            for (node, expansion) in nodes.into_iter().zip(self.backward.expand(&goals, limit)?) {
+                self.nodes[node].limit = expansion.is_cut_short.then_some(limit * 8);
+                self.add_derivations(node, expansion.derivations);
             }
         }
-        let new: Vec<Triple> = self.nodes[known..].iter().map(|node| node.triple).collect();
-        for (node, spellings) in self.nodes[known..].iter_mut().zip(self.backward.asserted(&new)?) {
-            node.spellings = spellings;
-        }
+        let new = Vec::from_iter(self.nodes[first_new..].iter().map(|node| node.goal));
+        let given = (first_new..).zip(self.backward.are_given(&new)?).filter(|&(_, is_given)| is_given);
+        given.for_each(|(node, _)| self.give(node));
         Ok(())
     }
 
-    fn add_ways(&mut self, conclusion: usize, mut ways: Vec<Vec<Triple>>) {
-        let known = self.nodes[conclusion].ways.iter().map(|&way| self.ways[way].premises.clone());
-        let mut known: HashSet<Vec<usize>> = known.collect();
+    fn add_derivations(&mut self, conclusion: usize, mut derivations: Vec<(B::Label, Vec<B::Goal>)>) {
+        let known =
+            self.nodes[conclusion].derivations.iter().map(|&it| self.derivations[it].premises.clone());
+        let mut known = HashSet::<Vec<usize>>::from_iter(known);
         // The newest leaf is followed first, and the order of ids may well lead away from the asserted triples.
-        fastrand::Rng::with_seed(conclusion as u64).shuffle(&mut ways);
-        for premises in ways {
-            let premises: BTreeSet<usize> = premises.into_iter().map(|premise| self.node(premise)).collect();
-            let premises = Vec::from_iter(premises);
+        fastrand::Rng::with_seed(conclusion as u64).shuffle(&mut derivations);
+        for (label, premises) in derivations {
+            let premises =
+                Vec::from_iter(BTreeSet::from_iter(premises.into_iter().map(|goal| self.node(goal))));
             if known.insert(premises.clone()) {
-                premises.iter().for_each(|&premise| self.nodes[premise].premise_of.push(self.ways.len()));
-                self.nodes[conclusion].ways.push(self.ways.len());
-                self.ways.push(Way { conclusion, premises });
+                premises
+                    .iter()
+                    .for_each(|&premise| self.nodes[premise].premise_of.push(self.derivations.len()));
+                self.nodes[conclusion].derivations.push(self.derivations.len());
+                self.derivations.push(Derivation { label, premises, conclusion });
             }
         }
-    }
-
-    fn node(&mut self, triple: Triple) -> usize {
-        *self.numbers.entry(triple).or_insert_with(|| {
-            let (spellings, ways, premise_of) = Default::default();
-            self.nodes.push(Node { triple, spellings, limit: Some(FIRST_LIMIT), ways, premise_of });
-            self.nodes.len() - 1
-        })
     }
 }

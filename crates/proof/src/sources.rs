@@ -9,7 +9,7 @@ use tessera_rdf::{Action, Chunk, term_hash};
 use tessera_store::{Entry, Error, Id, Reader, SortedRun, guarded};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Fact;
+use crate::proof::Fact;
 
 /// Among 3 billion triples, one fact in 400 then has some chunk read in vain. A summary takes 4 bytes a triple.
 const SUMMARY_BITS: u32 = 40;

@@ -4,9 +4,9 @@
 use std::mem::take;
 
 use hashbrown::{HashMap, HashSet};
-use tessera_expression::{Accumulator, Aggregate as Function, Value};
+use tessera_expression::{Accumulator, Aggregate, Value};
 use tessera_rdf::Kind;
-use tessera_rules::{Aggregate, Atom, Element, Expression, Group, Reads, Slot, UpperLayer, UpperRule};
+use tessera_rules::{Aggregation, Atom, Element, Expression, Group, Reads, Slot, UpperLayer, UpperRule};
 
 use crate::facts::{Facts, Pattern};
 use crate::reasoner::Known;
@@ -190,8 +190,8 @@ impl Evaluation<'_> {
             groups.entry(only(&member, &group.keys)).or_default().push(member);
         }
         let with_aggregates = |(mut result, members): (Solution, Vec<Solution>)| {
-            for &(variable, aggregate) in &group.aggregates {
-                result[variable] = Some(self.term(&self.aggregate(aggregate, &members)?));
+            for aggregation in &group.aggregations {
+                result[aggregation.result] = Some(self.term(&self.aggregate(aggregation, &members)?));
             }
             Some(result)
         };
@@ -199,20 +199,19 @@ impl Evaluation<'_> {
     }
 
     /// Its text, or `None` for an error.
-    fn aggregate(&self, aggregate: Aggregate, members: &[Solution]) -> Option<Vec<u8>> {
-        let values = |variable: usize| members.iter().map(move |member| member[variable].expect("bound"));
+    fn aggregate(
+        &self,
+        Aggregation { function, argument, .. }: &Aggregation,
+        members: &[Solution],
+    ) -> Option<Vec<u8>> {
         let count = |count: usize| Some(Value::Integer(count as i64).to_text());
-        let (function, variable) = match aggregate {
-            Aggregate::Count => return count(members.len()),
-            Aggregate::CountDistinct(variable) => {
-                return count(HashSet::<Term>::from_iter(values(variable)).len());
-            }
-            Aggregate::Sum(variable) => (Function::Sum, variable),
-            Aggregate::Min(variable) => (Function::Min, variable),
-            Aggregate::Max(variable) => (Function::Max, variable),
-        };
-        let mut accumulator = Accumulator::new(&function);
-        for text in values(variable).map(|term| self.text(term)) {
+        let Some(variable) = *argument else { return count(members.len()) };
+        let values = members.iter().map(|member| member[variable].expect("bound"));
+        if *function == Aggregate::Count {
+            return count(HashSet::<Term>::from_iter(values).len());
+        }
+        let mut accumulator = Accumulator::new(function);
+        for text in values.map(|term| self.text(term)) {
             accumulator.add((Kind::of(text) != Kind::Blank).then(|| Value::parse(text)).as_ref(), 1);
         }
         accumulator.result().map(|value| value.to_text())

@@ -34,7 +34,7 @@ pub use helpers::ASSERTED;
 pub use lowering::LoweredRule;
 pub use model::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 pub use ranges::SortKey;
-pub use upper::{Aggregate, Element, Expression, Group, Reads, UpperLayer, UpperRule};
+pub use upper::{Aggregation, Element, Expression, Group, Reads, UpperLayer, UpperRule};
 pub use value_test::{Operand, Operator, ValueTest};
 
 /// How many renamings are tried in all. Then rules are no longer compared: a repeated one only costs time.

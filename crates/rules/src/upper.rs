@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tessera_expression::Formula;
+use tessera_expression::{Aggregate, Formula};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Atom, Slot, srl::can_match};
@@ -142,23 +142,20 @@ pub struct Group {
     pub keys: Vec<usize>,
     /// Has no `Not` or `Group`. The members of a group are its distinct solutions.
     pub body: Vec<Element>,
-    /// New variables, and their values.
-    pub aggregates: Vec<(usize, Aggregate)>,
+    /// What is computed from them.
+    pub aggregations: Vec<Aggregation>,
 }
 
-/// A value that is computed from the members of a group, or from their values of one variable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Aggregate {
-    /// How many members there are: `COUNT(*)`, `COUNT(DISTINCT *)` or `COUNT(?x)`.
-    Count,
-    /// How many different terms there are.
-    CountDistinct(usize),
-    /// Exact, and then rounded once.
-    Sum(usize),
-    /// Of the values than which none is less, the first by N-Triples text.
-    Min(usize),
-    /// Of the values than which none is greater, the first by N-Triples text.
-    Max(usize),
+/// `result := function(argument)`: a value that is computed from the members of a group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregation {
+    /// A new variable.
+    pub result: usize,
+    /// `COUNT`, `SUM`, `MIN` or `MAX`. A sum is exact, and then rounded once. Of several least or greatest values, the
+    /// first by N-Triples text is taken.
+    pub function: Aggregate,
+    /// A variable of the members. `COUNT` counts its different terms, or the members themselves if there is none.
+    pub argument: Option<usize>,
 }
 
 impl Element {
@@ -179,12 +176,9 @@ impl Element {
             Self::Atom(atom) => atom.iter().flat_map(Slot::variables).copied().collect(),
             Self::Filter(_) | Self::Not(..) => Vec::new(),
             Self::Set(variable, _) => vec![*variable],
-            Self::Group(group) => group
-                .keys
-                .iter()
-                .chain(group.aggregates.iter().map(|(variable, _)| variable))
-                .copied()
-                .collect(),
+            Self::Group(group) => {
+                group.keys.iter().copied().chain(group.aggregations.iter().map(|it| it.result)).collect()
+            }
         }
     }
 }

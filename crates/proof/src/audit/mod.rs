@@ -7,8 +7,11 @@
 //! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
 //!    For those that it did not, a later batch must have a deletion.
 
+mod index;
+mod lower;
 mod partition;
 mod tables;
+mod upper;
 
 use std::collections::BTreeSet;
 
@@ -19,9 +22,10 @@ use tessera_rdf::{Action, Chunk, Fingerprint, Kind, TermDigest, term_hash};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::Id;
 
+pub(crate) use self::lower::Reapplication;
 use self::tables::Hashes;
 pub use self::tables::{Peers, Question, Tables};
-use crate::{Fact, sources::line_hash};
+use crate::{proof::Fact, sources::line_hash};
 
 /// One fault tends to show many times.
 const PROBLEMS_MAX: usize = 20;

@@ -9,12 +9,14 @@ use tessera_store::{Entry, Flags, Id, Order, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tables::{self, LineWriter};
-use super::{Audit, Findings, PROBLEMS_MAX};
-use crate::reapply::Reapplication;
-use crate::rules::{Rules, term_in};
+use super::{Audit, Findings, PROBLEMS_MAX, Reapplication};
+use crate::atom::{Triple, term_in};
+use crate::lookups::lacking;
+use crate::lower::{Prover, lower_layer};
+use crate::proof::{Fact, Verdict};
+use crate::rules::LowerRules;
 use crate::sources::line_hash;
-use crate::upper::Upper;
-use crate::{Fact, Prover, Triple, Verdict, lower_layer};
+use crate::upper::UpperProver;
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
 const HASHED_AT_ONCE: usize = 1 << 19;
@@ -30,7 +32,7 @@ impl Audit<'_> {
         partitions.iter().try_for_each(|&partition| self.hash_triples(partition, &mut findings))?;
         let Some(sample) = self.sample else { return Ok(findings) };
         let closure = &lower_layer(self.closure, self.rules);
-        let rules = Rules::new(closure, self.rules)?;
+        let rules = LowerRules::new(closure, self.rules)?;
         let mut reapplication = Reapplication::new(closure, &rules);
         if partitions.contains(&0) {
             reapplication.apply_unconditional()?;
@@ -64,7 +66,7 @@ impl Audit<'_> {
             })?;
         }
         reapply(waiting, &mut findings)?;
-        if chosen.offered > 0 && rules.list.is_empty() && !self.rules.rules.is_empty() {
+        if chosen.offered > 0 && rules.as_stored.is_empty() && !self.rules.rules.is_empty() {
             findings.report("the closure lacks a term that its rules name".into());
         }
         for (rule, triple) in reapplication.missing {
@@ -91,7 +93,7 @@ impl Audit<'_> {
         findings: &mut Findings,
     ) -> Result<(), Error> {
         let (upper, mut chosen) =
-            (Upper::new(self.closure, lower, &self.rules.upper)?, Sample::of_size(sample));
+            (UpperProver::new(self.closure, lower, &self.rules.upper)?, Sample::of_size(sample));
         upper.find_missing(partition, findings)?;
         for order in [Order::BySubject, Order::ByObject] {
             self.closure.scan(partition, order, Span::UPPER_FACTS, |entries| {
@@ -161,9 +163,12 @@ fn check_rewritten(closure: &Closure, entries: &[Entry], findings: &mut Findings
     let retired = retired.filter(|entry| !entry.predicate().is_helper());
     let stored =
         closure.representatives(&Vec::from_iter(retired.flat_map(|entry| entry.triple(Order::BySubject))))?;
-    let lacking = closure.lacking(stored.as_chunks().0.iter().map(|&[s, p, o]| Entry::new(p, s, o)))?;
-    let lacking = lacking.iter().map(|entry| entry.triple(Order::BySubject));
-    report(closure, "an asserted triple is missing", lacking, findings)
+    report(
+        closure,
+        "an asserted triple is missing",
+        lacking(closure, stored.as_chunks().0.iter().copied())?,
+        findings,
+    )
 }
 
 /// Returns the live triples among `entries`. Each must lie where look-ups go, and have representatives as its
@@ -217,20 +222,14 @@ const UNMERGED: &str = "equality has not been carried through at";
 /// terms have been merged, and that each clique is the same as itself. `triples` have one predicate.
 fn check_merged(
     closure: &Closure,
-    rules: &Rules,
+    rules: &LowerRules,
     triples: &[Triple],
     findings: &mut Findings,
 ) -> Result<(), Error> {
-    let Some(same_as) = rules.same_as.map(|id| rules.representatives[&id]) else { return Ok(()) };
+    let Some(same_as) = rules.stored_same_as() else { return Ok(()) };
     if triples[0][1] == Id::ALIAS_OF {
-        let lacking =
-            closure.lacking(triples.iter().map(|&[_, _, clique]| Entry::new(same_as, clique, clique)))?;
-        return report(
-            closure,
-            UNMERGED,
-            lacking.iter().map(|entry| entry.triple(Order::BySubject)),
-            findings,
-        );
+        let reflexive = triples.iter().map(|&[_, _, clique]| [clique, same_as, clique]);
+        return report(closure, UNMERGED, lacking(closure, reflexive)?, findings);
     }
     let is_unmerged = |&[s, p, o]: &Triple| p == same_as && o.is_resource() && s != o;
     report(closure, UNMERGED, triples.iter().copied().filter(is_unmerged), findings)

@@ -13,7 +13,7 @@ use tessera_rdf::{Chunk, Interner};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::RuleSet;
 
-use crate::{Axiom, Fact, Proof, Reason};
+use crate::proof::{Axiom, Fact, Proof, Reason};
 
 const RDF: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#";
 const RDFS: &str = "<http://www.w3.org/2000/01/rdf-schema#";

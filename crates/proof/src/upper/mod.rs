@@ -1,170 +1,157 @@
-//! Proofs and checks for the rules that negate, count and compute.
+//! Proves facts of the upper layer, whose rules negate, count and compute.
 //!
-//! Both come down to [solving](solve) a body in the finished closure, with some variables given. What a `NOT` or a `GROUP`
-//! reads is complete there. Only recursion can go round in circles, which [`mod@derive`] rules out.
+//! What a `NOT` or a `GROUP` reads is complete in a finished closure, so a derivation is simply a solution of a rule's body
+//! there. Only recursion can go round in circles, and the [search](crate::search) rules that out.
 
-mod check;
-mod derive;
-mod groups;
-mod notes;
-mod solve;
+mod backward;
 mod steps;
 mod words;
 
-pub use self::notes::layer_notes;
-use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::cell::RefCell;
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::{Closure, Error, Names, View};
+use tessera_query::{Closure, Error};
 use tessera_rdf::Kind;
-use tessera_rules::{Atom, SAME_AS, Slot, UpperLayer, UpperRule};
-use tessera_store::{Entry, Id, Order};
+use tessera_rules::{SAME_AS, UpperLayer, UpperRule};
 
-use crate::{Fact, Triple};
+use crate::atom::{Binding, ConstantIds, Triple};
+use crate::join::{Join, Row};
+use crate::lookups::{Lookups, hold};
+use crate::proof::Fact;
+use crate::rules::NumberedRule;
+use crate::search::{Cheapest, ProofSearch};
 
-/// A representative, or the text of a term that the closure does not have.
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum Term {
-    Stored(Id),
-    New(Arc<[u8]>),
+/// For a number of strata.
+pub(crate) const ALL_STRATA: usize = usize::MAX;
+
+/// A rule in both its forms, and the number of its stratum.
+pub(crate) struct RuleInStratum<'a> {
+    pub stratum: usize,
+    pub written: &'a UpperRule,
+    pub numbered: NumberedRule,
 }
 
-/// A triple that may or may not hold.
-type Claim = [Term; 3];
-
-/// A value for each variable of a rule that has one yet.
-type Values = Vec<Option<Term>>;
-
-/// A rule, and the number of its stratum.
-#[derive(Clone, Copy)]
-struct Placed<'a> {
-    stratum: usize,
-    rule: &'a UpperRule,
+/// What concludes a triple.
+#[derive(Clone)]
+pub(crate) enum Justification {
+    Data,
+    /// The rule at this position, with this solution of its body.
+    Rule(usize, Binding),
 }
 
-/// The upper layer of one closure.
-pub(crate) struct Upper<'a> {
-    closure: &'a Closure,
-    /// The same without that layer.
-    lower: &'a Closure,
-    rules: Vec<Placed<'a>>,
-    constants: HashMap<&'a str, Term>,
-    data: HashSet<Claim>,
-    /// Whether the data equates two constants. Only then can an atom match a fact that it must not read, because that
-    /// comes of too high a stratum.
-    constants_meet: bool,
-    derived: RefCell<derive::Derived<'a>>,
-    large_groups: RefCell<groups::LargeGroups>,
-    /// How many more matches may be tried.
-    tries_left: Cell<u64>,
+/// A triple that is to follow from `DATA` and the first so many strata.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct UpperGoal {
+    triple: Triple,
+    strata: usize,
 }
 
-impl Term {
-    fn id(&self) -> Option<Id> {
-        if let Self::Stored(id) = self { Some(*id) } else { None }
-    }
-
-    fn kind(&self) -> Kind {
-        match self {
-            Self::Stored(id) => id.kind(),
-            Self::New(text) => Kind::of(text),
-        }
-    }
-
-    /// That of its canonical member.
-    fn text<'t>(&'t self, names: &'t Names) -> &'t [u8] {
-        match self {
-            Self::Stored(id) => names.one(*id),
-            Self::New(text) => text,
-        }
-    }
+/// The upper layer of one closure. Its triples have their own predicates, and representatives as their terms.
+pub(crate) struct UpperProver<'a> {
+    pub lookups: Lookups,
+    pub rules: Vec<RuleInStratum<'a>>,
+    pub data: HashSet<Triple>,
+    /// Whether the data equates two constants. Only then can an atom match a fact of a stratum that it must not read.
+    pub has_equal_constants: bool,
+    constants: ConstantIds<'a>,
+    /// What searches have found: the last step of a goal's proof, or that it has none.
+    settled: RefCell<HashMap<UpperGoal, Option<Justification>>>,
 }
 
-fn stored([subject, predicate, object]: &Claim) -> Option<Triple> {
-    Some([subject.id()?, predicate.id()?, object.id()?])
-}
-
-/// Whether each of `claims` is in `closure`.
-fn hold(closure: &Closure, claims: &[Claim]) -> Result<Vec<bool>, Error> {
-    let lacking = closure.lacking(claims.iter().filter_map(stored).map(|[s, p, o]| Entry::new(p, s, o)))?;
-    let lacking: HashSet<Triple> = lacking.iter().map(|entry| entry.triple(Order::BySubject)).collect();
-    Ok(claims.iter().map(|claim| stored(claim).is_some_and(|triple| !lacking.contains(&triple))).collect())
-}
-
-fn terms(closure: &Closure, texts: &[impl AsRef<[u8]>]) -> Result<Vec<Term>, Error> {
-    let texts = Vec::from_iter(texts.iter().map(AsRef::as_ref));
-    let term = |(id, text): (Option<Id>, &&[u8])| id.map_or_else(|| Term::New((*text).into()), Term::Stored);
-    Ok(closure.keys(View::Stored, &texts)?.into_iter().zip(&texts).map(term).collect())
-}
-
-/// Gives a variable its value, and says whether it had no other.
-fn bind(values: &mut Values, variable: usize, term: &Term) -> bool {
-    values[variable].get_or_insert_with(|| term.clone()) == term
-}
-
-impl<'a> Upper<'a> {
+impl<'a> UpperProver<'a> {
     /// For a `closure` that was computed with `layer`, and its `lower` layer.
-    pub fn new(closure: &'a Closure, lower: &'a Closure, layer: &'a UpperLayer) -> Result<Self, Error> {
-        let named = layer.rules().flat_map(|(_, rule)| rule.constants());
-        let texts: HashSet<&str> =
-            named.chain(layer.data.iter().flatten().map(String::as_str)).chain([SAME_AS]).collect();
-        let texts = Vec::from_iter(texts);
-        let constants: HashMap<_, _> = texts.iter().copied().zip(terms(closure, &texts)?).collect();
-        let different = HashSet::<&Term>::from_iter(constants.values()).len();
+    pub fn new(closure: &Closure, lower: &Closure, layer: &'a UpperLayer) -> Result<Self, Error> {
+        let (lookups, texts) =
+            (Lookups::new(closure, lower), Vec::from_iter(layer.constants().chain([SAME_AS])));
+        let constants = ConstantIds::from_iter(texts.iter().copied().zip(lookups.terms.ids(&texts)?));
+        let has_equal_constants = HashSet::<_>::from_iter(constants.values()).len() < constants.len();
+        let rule = |(stratum, written)| {
+            let numbered =
+                NumberedRule::of_upper(written, has_equal_constants.then_some(stratum), &constants);
+            RuleInStratum { stratum, written, numbered }
+        };
         Ok(Self {
-            closure,
-            lower,
-            rules: layer.rules().map(|(stratum, rule)| Placed { stratum, rule }).collect(),
-            data: layer
-                .data
-                .iter()
-                .map(|triple| triple.each_ref().map(|text| constants[&**text].clone()))
-                .collect(),
-            constants_meet: different < constants.len(),
+            lookups,
+            rules: layer.rules().map(rule).collect(),
+            data: layer.data.iter().map(|triple| triple.each_ref().map(|text| constants[&**text])).collect(),
+            has_equal_constants,
             constants,
-            derived: RefCell::default(),
-            large_groups: RefCell::default(),
-            tries_left: Cell::new(u64::MAX),
+            settled: RefCell::default(),
         })
     }
 
-    fn value<'v>(&'v self, slot: &Slot, values: &'v Values) -> Option<&'v Term> {
-        match slot {
-            Slot::Constant(text) => Some(&self.constants[&**text]),
-            variable => values[variable.variables()[0]].as_ref(),
-        }
-    }
-
-    /// What `atom` says in a solution.
-    fn claim(&self, atom: &Atom, values: &Values) -> Claim {
-        atom.each_ref().map(|slot| self.value(slot, values).expect("a solution binds it").clone())
-    }
-
-    /// `values` with those that make `atom` the `claim`, if any do.
-    fn matching(&self, atom: &Atom, claim: &Claim, values: &Values) -> Option<Values> {
-        let mut values = values.clone();
-        let mut fits = |(slot, term): (&Slot, &Term)| match slot {
-            Slot::Variable(variable) => bind(&mut values, *variable, term),
-            constant => self.value(constant, &values) == Some(term),
+    /// Calls `solve` with a join for this layer's rules.
+    pub fn with_join<T>(&self, solve: impl FnOnce(&Join) -> T) -> T {
+        let check = |triples: &[Triple], strata| {
+            let are_lower = hold(&self.lookups.lower, triples)?;
+            let upper = triples.iter().zip(&are_lower).filter(|(_, is_lower)| !**is_lower);
+            let mut proved =
+                self.prove(&Vec::from_iter(upper.map(|(triple, _)| *triple)), strata)?.into_iter();
+            Ok(are_lower.iter().map(|&is_lower| is_lower || proved.next().flatten().is_some()).collect())
         };
-        atom.iter().zip(claim).all(&mut fits).then_some(values)
+        solve(&Join::new(&self.lookups, Some(&check)))
+    }
+
+    /// For each of `triples`, the last step of a proof by `DATA` and the first so many `strata`, if there is one.
+    pub fn prove(&self, triples: &[Triple], strata: usize) -> Result<Vec<Option<Justification>>, Error> {
+        let goals = triples.iter().map(|&triple| UpperGoal { triple, strata });
+        let mut search = ProofSearch::new(self);
+        let unsettled = goals.clone().filter(|goal| !self.settled.borrow().contains_key(goal));
+        search.roots = unsettled.map(|goal| search.node(goal)).collect();
+        while let (_, leaves) = search.cheapest_proofs()
+            && !leaves.is_empty()
+        {
+            search.wave(leaves)?;
+        }
+        // A goal keeps its first proof. A search within this one may have found that, and later proofs rest on it.
+        let mut settled = self.settled.borrow_mut();
+        for (node, cheapest) in search.nodes.iter().zip(search.cheapest) {
+            let last_step = match cheapest {
+                None => None,
+                Some(Cheapest { cost: 0, derivation: Some(it) })
+                    if search.derivations[it].label.is_some() =>
+                {
+                    search.derivations[it].label.take()
+                }
+                Some(_) => continue,
+            };
+            settled.entry(node.goal).or_insert(last_step);
+        }
+        Ok(goals.map(|goal| settled[&goal].clone()).collect())
+    }
+
+    /// Frees the memory that earlier searches have taken, and lets the next joins make so many rows.
+    pub fn reset(&self, rows_max: u64) {
+        self.settled.borrow_mut().clear();
+        self.lookups.rows_left.set(rows_max);
+    }
+
+    /// Gives `solutions` the blank nodes of their rule's head.
+    pub fn add_blank_nodes(&self, rule: &UpperRule, solutions: &mut [Row]) -> Result<(), Error> {
+        for &node in &rule.blank_nodes {
+            let (variables, terms) = (rule.solution_variables(), &self.lookups.terms);
+            let texts =
+                terms.texts(solutions.iter().flat_map(|row| row.binding.iter().flatten().copied()))?;
+            let label = |row: &Row| {
+                rule.blank_node(node, variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))
+            };
+            let ids = terms.ids(&Vec::from_iter(solutions.iter().map(label)))?;
+            solutions.iter_mut().zip(ids).for_each(|(row, id)| row.binding[node] = Some(id));
+        }
+        Ok(())
     }
 
     /// Whether a conclusion is kept.
-    fn is_allowed(&self, [subject, predicate, _]: &Claim) -> bool {
-        subject.kind() != Kind::Literal
-            && predicate.kind() == Kind::Iri
-            && *predicate != self.constants[SAME_AS]
-    }
-
-    fn names<'t>(&self, terms: impl IntoIterator<Item = &'t Term>) -> Result<Names, Error> {
-        self.closure.names(View::Canonical, terms.into_iter().filter_map(Term::id).collect())
+    pub fn is_allowed(&self, [subject, predicate, _]: Triple) -> bool {
+        let terms = &self.lookups.terms;
+        terms.kind(subject) != Kind::Literal
+            && terms.kind(predicate) == Kind::Iri
+            && predicate != self.constants[SAME_AS]
     }
 
     /// In canonical members.
-    fn fact(&self, claim: &Claim) -> Result<Fact, Error> {
-        let names = self.names(claim)?;
-        Ok(claim.each_ref().map(|term| String::from_utf8_lossy(term.text(&names)).into_owned()))
+    pub fn fact(&self, triple: Triple) -> Result<Fact, Error> {
+        let texts = self.lookups.terms.texts(triple)?;
+        Ok(triple.map(|id| texts.string(id)))
     }
 }

@@ -3,21 +3,23 @@
 //! Its rules are applied to canonical members. Where a rule or the question names another, the `owl:sameAs` is a premise.
 
 use hashbrown::HashMap;
+use tessera_expression::Aggregate;
 use tessera_query::Error;
-use tessera_rules::{Aggregate, Element, Group, Reads, SAME_AS, Slot};
+use tessera_rules::{Element, Reads, SAME_AS, Slot};
 
-use super::derive::{Way, atoms};
-use super::solve::only;
 use super::words::Words;
-use super::{Claim, Placed, Upper, Values, hold, terms};
-use crate::steps::REPLACEMENTS;
-use crate::{Fact, Proof, Prover, Reason, Step, Verdict};
+use super::{ALL_STRATA, Justification, RuleInStratum, UpperProver};
+use crate::atom::{Binding, Triple, project};
+use crate::lookups::hold;
+use crate::lower::Prover;
+use crate::proof::{Fact, Proof, REPLACEMENTS, Reason, Step, Verdict};
+use crate::rules::{NumberedGroup, Subgoal, atoms};
 
 /// So many members of a group have their facts among the premises.
 const MEMBERS_SHOWN: usize = 10;
 
-struct Writer<'w, 'a> {
-    upper: &'w Upper<'a>,
+struct ProofWriter<'w, 'a> {
+    upper: &'w UpperProver<'a>,
     prover: &'w mut Prover,
     steps: Vec<Step>,
     numbers: HashMap<Fact, usize>,
@@ -35,102 +37,117 @@ impl From<Error> for Stop {
     }
 }
 
-impl<'a> Upper<'a> {
+impl UpperProver<'_> {
     /// Looks for a proof of a `fact` that the lower layer lacks. `prover` is that layer's.
     pub fn explain(&self, prover: &mut Prover, fact: &Fact) -> Result<Verdict, Error> {
-        let claim = Claim::try_from(terms(self.closure, fact)?).ok().expect("three terms");
-        if !self.is_allowed(&claim) || !hold(self.closure, std::slice::from_ref(&claim))?[0] {
+        let triple = Triple::try_from(self.lookups.terms.ids(fact)?).expect("three terms");
+        if !self.is_allowed(triple) || !hold(&self.lookups.closure, &[triple])?[0] {
             return Ok(Verdict::Absent);
         }
-        let mut writer = Writer { upper: self, prover, steps: Vec::new(), numbers: HashMap::new() };
-        match writer.show(&claim, usize::MAX).and_then(|step| writer.respell(step, fact)) {
+        let mut writer = ProofWriter { upper: self, prover, steps: Vec::new(), numbers: HashMap::new() };
+        match writer.show(triple, ALL_STRATA).and_then(|step| writer.respell(step, fact)) {
             Ok(()) => Ok(Verdict::Proved(Proof { steps: writer.steps })),
             Err(Stop::Unfounded) => Ok(Verdict::Unfounded),
             Err(Stop::Failed(error)) => Err(error),
         }
     }
 
-    /// The first few members of the group that `values` has the keys and aggregates of. Its extremes come first.
-    fn members(&self, placed: Placed<'a>, group: &Group, values: &Values) -> Result<Vec<Values>, Error> {
-        let (keys, mut members) = (only(values, &group.keys), Vec::new());
-        let extremes = group.aggregates.iter().filter_map(|&(result, aggregate)| {
-            let (Aggregate::Min(variable) | Aggregate::Max(variable)) = aggregate else { return None };
+    /// The first few members of the group that `binding` has the keys and aggregates of. Its extremes come first.
+    fn members(&self, group: &NumberedGroup, binding: &Binding) -> Result<Vec<Binding>, Error> {
+        let (keys, mut members) = (project(binding, &group.keys), Vec::new());
+        let extremes =
+            group.aggregations.iter().filter(|it| matches!(it.function, Aggregate::Min | Aggregate::Max));
+        let extremes = extremes.filter_map(|extreme| {
             let mut start = keys.clone();
-            start[variable].clone_from(&values[result]);
+            start[extreme.argument?] = binding[extreme.result];
             Some((start, 1))
         });
         for (start, wanted) in extremes.chain([(keys.clone(), MEMBERS_SHOWN)]) {
             let enough = MEMBERS_SHOWN.min(members.len() + wanted);
-            self.solve(placed, (placed.rule.reads, &group.body), [start], &mut |rows, is_settled| {
-                for row in rows {
-                    if members.len() < enough && !members.contains(&row.values) {
-                        members.push(row.values);
+            self.with_join(|join| {
+                join.solve(&group.body, [start], &mut |rows| {
+                    for row in rows {
+                        if members.len() == enough {
+                            join.finish(0);
+                        } else if !members.contains(&row.binding) {
+                            members.push(row.binding);
+                        }
                     }
-                }
-                is_settled[0].set(members.len() == enough);
-                Ok(())
+                    Ok(())
+                })
             })?;
         }
         Ok(members)
     }
 }
 
-impl<'a> Writer<'_, 'a> {
-    /// The number of the step for a `claim`, which is of the lower layer or of the first so many `strata`.
-    fn show(&mut self, claim: &Claim, strata: usize) -> Result<usize, Stop> {
-        let (upper, claims) = (self.upper, std::slice::from_ref(claim));
-        let fact = upper.fact(claim)?;
-        if self.numbers.contains_key(&fact) || hold(upper.lower, claims)?[0] {
+impl ProofWriter<'_, '_> {
+    /// The number of the step for a `triple`, which is of the lower layer or of the first so many `strata`.
+    fn show(&mut self, triple: Triple, strata: usize) -> Result<usize, Stop> {
+        let (upper, fact) = (self.upper, self.upper.fact(triple)?);
+        if self.numbers.contains_key(&fact) || hold(&upper.lookups.lower, &[triple])?[0] {
             return self.show_lower(&fact);
         }
-        Ok(match upper.derive(claims, strata)?.remove(0).ok_or(Stop::Unfounded)? {
-            Way::Data => self.push(fact, "DATA", Vec::new(), Vec::new()),
-            Way::Rule(placed, values) => {
+        Ok(match upper.prove(&[triple], strata)?.remove(0).ok_or(Stop::Unfounded)? {
+            Justification::Data => self.push(fact, "DATA", Vec::new(), Vec::new()),
+            Justification::Rule(position, binding) => {
+                let rule = &upper.rules[position];
                 // A proof can be thousands of steps deep.
                 let (premises, conditions) =
-                    stacker::maybe_grow(256 << 10, 2 << 20, || self.show_body(placed, &values))?;
-                self.push(fact, &placed.rule.name, premises, conditions)
+                    stacker::maybe_grow(256 << 10, 2 << 20, || self.show_body(rule, &binding))?;
+                self.push(fact, &rule.written.name, premises, conditions)
             }
         })
     }
 
     /// The premises and the conditions of a solution.
-    fn show_body(&mut self, placed: Placed<'a>, values: &Values) -> Result<(Vec<usize>, Vec<String>), Stop> {
-        let (upper, rule) = (self.upper, placed.rule);
-        let strata = placed.stratum + usize::from(rule.reads == Reads::OwnStratum);
-        let constants = rule.constants();
-        let constants = constants.iter().map(|&constant| (constant, &upper.constants[constant]));
-        let names = upper.names(values.iter().flatten().chain(constants.clone().map(|(_, term)| term)))?;
-        let words = Words { rule, values, names: &names };
+    fn show_body(
+        &mut self,
+        rule: &RuleInStratum,
+        binding: &Binding,
+    ) -> Result<(Vec<usize>, Vec<String>), Stop> {
+        let (upper, RuleInStratum { stratum, written: rule, numbered }) = (self.upper, rule);
+        let strata = stratum + usize::from(rule.reads == Reads::OwnStratum);
+        let constants =
+            Vec::from_iter(rule.constants().into_iter().map(|text| (text, upper.constants[text])));
+        let texts = upper
+            .lookups
+            .terms
+            .texts(binding.iter().flatten().copied().chain(constants.iter().map(|&(_, id)| id)))?;
+        let words = Words { rule, binding, texts: &texts };
         let (mut premises, mut conditions) = (Vec::new(), Vec::new());
-        for element in &rule.body {
-            match element {
-                Element::Atom(atom) => premises.push(self.show(&upper.claim(atom, values), strata)?),
-                Element::Filter(condition) => conditions.push(words.tested(condition)),
-                Element::Set(variable, _) if rule.show(&Slot::Variable(*variable)).starts_with('_') => {}
-                Element::Set(variable, value) => conditions.push(words.computed(*variable, value)),
-                Element::Not(reads, body) => conditions.push(words.absent(*reads, body)),
-                Element::Group(group) => {
-                    let summary = upper.groups(placed, group, &[only(values, &group.keys)])?.remove(0).pop();
-                    let members = upper.members(placed, group, values)?;
+        for pair in rule.body.iter().zip(&numbered.body) {
+            match pair {
+                (_, Subgoal::Atom(atom)) => premises.push(self.show(atom.terms(binding), strata)?),
+                (Element::Filter(condition), _) => conditions.push(words.tested(condition)),
+                (Element::Set(variable, _), _) if rule.show(&Slot::Variable(*variable)).starts_with('_') => {}
+                (Element::Set(variable, value), _) => conditions.push(words.computed(*variable, value)),
+                (Element::Not(reads, body), _) => conditions.push(words.absent(*reads, body)),
+                (Element::Group(written), Subgoal::Group(group)) => {
+                    let result = upper
+                        .with_join(|join| join.groups(group, &[project(binding, &group.keys)]))?
+                        .remove(0)
+                        .pop();
+                    let members = upper.members(group, binding)?;
                     conditions.push(words.counted(
-                        group,
-                        summary.ok_or(Stop::Unfounded)?.members,
+                        written,
+                        result.ok_or(Stop::Unfounded)?.members,
                         members.len(),
                     ));
-                    for (member, atom) in
-                        members.iter().flat_map(|it| atoms(&group.body).map(move |atom| (it, atom)))
+                    for triple in
+                        members.iter().flat_map(|member| atoms(&group.body).map(|atom| atom.terms(member)))
                     {
-                        let step = self.show(&upper.claim(atom, member), strata)?;
+                        let step = self.show(triple, strata)?;
                         premises.extend((!premises.contains(&step)).then_some(step));
                     }
                 }
+                _ => unreachable!("each element has its subgoal"),
             }
         }
-        for (constant, term) in constants.filter(|(constant, term)| constant.as_bytes() != term.text(&names))
+        for (constant, id) in
+            constants.into_iter().filter(|&(constant, id)| constant.as_bytes() != texts.get(id))
         {
-            let canonical = String::from_utf8_lossy(term.text(&names)).into_owned();
-            premises.push(self.show_lower(&[constant.to_owned(), SAME_AS.to_owned(), canonical])?);
+            premises.push(self.show_lower(&[constant.to_owned(), SAME_AS.to_owned(), texts.string(id)])?);
         }
         Ok((premises, conditions))
     }

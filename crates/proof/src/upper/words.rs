@@ -1,17 +1,18 @@
 //! Says in words what a solution took besides its premises.
 
-use tessera_query::Names;
-use tessera_rules::{Aggregate, Element, Expression, Group, Reads, Slot, UpperRule};
+use tessera_expression::Aggregate;
+use tessera_rules::{Aggregation, Element, Expression, Group, Reads, Slot, UpperRule};
 
-use super::Values;
+use crate::atom::Binding;
+use crate::terms::TermTexts;
 
 const XSD: &str = "^^<http://www.w3.org/2001/XMLSchema#";
 
 /// One solution of a rule.
 pub(super) struct Words<'w> {
     pub rule: &'w UpperRule,
-    pub values: &'w Values,
-    pub names: &'w Names,
+    pub binding: &'w Binding,
+    pub texts: &'w TermTexts,
 }
 
 impl Words<'_> {
@@ -30,17 +31,17 @@ impl Words<'_> {
 
     /// For a group of so many `members`, of which some are `shown` as premises.
     pub fn counted(&self, group: &Group, members: u64, shown: usize) -> String {
-        let result = |&(variable, aggregate): &(usize, Aggregate)| {
-            let function = match aggregate {
-                Aggregate::Count => "COUNT(*)".to_owned(),
-                Aggregate::CountDistinct(of) => format!("COUNT(DISTINCT {})", self.name(of)),
-                Aggregate::Sum(of) => format!("SUM({})", self.name(of)),
-                Aggregate::Min(of) => format!("MIN({})", self.name(of)),
-                Aggregate::Max(of) => format!("MAX({})", self.name(of)),
+        let result = |Aggregation { result, function, argument }: &Aggregation| {
+            let argument = match *argument {
+                None => "*".to_owned(),
+                Some(variable) if *function == Aggregate::Count => {
+                    format!("DISTINCT {}", self.name(variable))
+                }
+                Some(variable) => self.name(variable),
             };
-            self.result(variable, &function) + ", "
+            self.result(*result, &format!("{function}({argument})")) + ", "
         };
-        let results = String::from_iter(group.aggregates.iter().map(result));
+        let results = String::from_iter(group.aggregations.iter().map(result));
         let matches = if members == 1 { "1 match".to_owned() } else { format!("{members} matches") };
         let shown = if (shown as u64) < members { format!(" ({shown} are shown)") } else { String::new() };
         format!("counted: {results}over {matches}{shown} of {}", self.body(&group.body))
@@ -78,7 +79,8 @@ impl Words<'_> {
         }
         variables.sort_unstable();
         variables.dedup();
-        variables.retain(|&variable| self.values[variable].is_some() && self.name(variable).starts_with('?'));
+        variables
+            .retain(|&variable| self.binding[variable].is_some() && self.name(variable).starts_with('?'));
         let values =
             variables.into_iter().map(|at| format!("{} = {}", self.name(at), self.term(&Slot::Variable(at))));
         let values = Vec::from_iter(values).join(" and ");
@@ -91,11 +93,8 @@ impl Words<'_> {
 
     /// Its value if it has one, and briefly if that is of a type of XML Schema.
     fn term(&self, slot: &Slot) -> String {
-        let value = slot.variables().first().and_then(|&variable| self.values[variable].as_ref());
-        let text = value.map_or_else(
-            || self.rule.show(slot),
-            |term| String::from_utf8_lossy(term.text(self.names)).into(),
-        );
+        let value = slot.variables().first().and_then(|&variable| self.binding[variable]);
+        let text = value.map_or_else(|| self.rule.show(slot), |id| self.texts.string(id));
         match text.strip_suffix('>').and_then(|text| text.rsplit_once(XSD)) {
             Some((quoted, "integer" | "boolean")) => quoted.trim_matches('"').to_owned(),
             Some((quoted, datatype)) => format!("{quoted}^^xsd:{datatype}"),

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use tessera_expression::Aggregate;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use super::terms::Reader;
@@ -10,7 +11,7 @@ use super::triples::Part;
 use super::variables::Variables;
 use super::{Document, Mistake, Parsed};
 use crate::n3::{BODY_ATOMS_MAX, HEAD_ATOMS_MAX};
-use crate::{Aggregate, Element, Group, Reads, RuleFile, Slot, UpperRule};
+use crate::{Aggregation, Element, Group, Reads, RuleFile, Slot, UpperRule};
 
 /// How deep brackets may nest, so that reading fits on any thread's stack.
 const DEPTH_MAX: usize = 32;
@@ -206,29 +207,31 @@ impl Parser<'_> {
             written.push((variable, self.aggregate()?));
         }
         self.variables.leave(&before, &keys);
-        let assign = |(variable, aggregate)| Ok((self.variables.assigned(variable)?, aggregate));
-        Ok(Group { keys, body, aggregates: written.into_iter().map(assign).collect::<Parsed<_>>()? })
+        let assign = |(variable, (function, argument))| {
+            Ok(Aggregation { result: self.variables.assigned(variable)?, function, argument })
+        };
+        Ok(Group { keys, body, aggregations: written.into_iter().map(assign).collect::<Parsed<_>>()? })
     }
 
-    fn aggregate(&mut self) -> Parsed<Aggregate> {
+    /// The function and the argument of an [`Aggregation`].
+    fn aggregate(&mut self) -> Parsed<(Aggregate, Option<usize>)> {
         let name = self.reader.take();
-        let mut function: fn(usize) -> Aggregate = match name.text.to_ascii_uppercase().as_str() {
-            "COUNT" => |_| Aggregate::Count,
+        let function = match name.text.to_ascii_uppercase().as_str() {
+            "COUNT" => Aggregate::Count,
             "SUM" => Aggregate::Sum,
             "MIN" => Aggregate::Min,
             "MAX" => Aggregate::Max,
             _ => return Err(name.instead_of("COUNT, SUM, MIN or MAX")),
         };
         self.reader.expect("(")?;
-        if name.is("COUNT") && self.reader.accept("DISTINCT") {
-            function = Aggregate::CountDistinct;
-        }
-        let aggregate = if name.is("COUNT") && self.reader.accept("*") {
-            Aggregate::Count
+        // Every member binds the variable, so `COUNT(?x)` is `COUNT(*)`.
+        let uses_variable = !name.is("COUNT") || self.reader.accept("DISTINCT");
+        let argument = if name.is("COUNT") && self.reader.accept("*") {
+            None
         } else {
             let variable = self.reader.expect_kind(Kind::Variable, "a variable")?;
-            function(self.variables.read(variable)?)
+            Some(self.variables.read(variable)?).filter(|_| uses_variable)
         };
-        self.reader.expect(")").map(|()| aggregate)
+        self.reader.expect(")").map(|()| (function, argument))
     }
 }

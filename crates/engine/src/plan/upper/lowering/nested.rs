@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, mem};
 
-use tessera_expression::Aggregate as Function;
-use tessera_rules::{Aggregate, Element, Group, Reads, Slot};
+use tessera_expression::Aggregate;
+use tessera_rules::{Aggregation, Element, Group, Reads, Slot};
 
 use super::Lowering;
 use crate::plan::{
@@ -81,23 +81,22 @@ impl Lowering {
         let others = &BTreeSet::from_iter(atoms.flat_map(Element::binds)) - &keys;
         let (key, columns) = self.key(&Vec::from_iter(keys));
 
-        let unused = group.aggregates.is_empty().then(|| (self.scope.variable(), Aggregate::Count));
-        for (output, aggregate) in group.aggregates.iter().copied().chain(unused) {
+        let unused = group.aggregations.is_empty().then(|| Aggregation {
+            result: self.scope.variable(),
+            function: Aggregate::Count,
+            argument: None,
+        });
+        for Aggregation { result: output, function, argument: mut value } in
+            group.aggregations.iter().cloned().chain(unused)
+        {
             let (mut members, mut others) = (inner.clone(), others.clone());
-            let (function, mut value) = match aggregate {
-                Aggregate::Count => (Function::Count, None),
-                Aggregate::CountDistinct(value) => (Function::Count, Some(value)),
-                Aggregate::Sum(value) => (Function::Sum, Some(value)),
-                Aggregate::Min(value) => (Function::Min, Some(value)),
-                Aggregate::Max(value) => (Function::Max, Some(value)),
-            };
             others.retain(|&other| Some(other) != value);
-            let may_be_resource = self.equality && matches!(function, Function::Min | Function::Max);
+            let may_be_resource = self.equality && matches!(function, Aggregate::Min | Aggregate::Max);
             if let Some(value) = value.as_mut().filter(|_| may_be_resource) {
                 let spelled = self.spell(value, &mut members);
                 members.tail.extend(spelled.map(|it| vec![it]));
             }
-            if let Aggregate::CountDistinct(value) = aggregate {
+            if let (Aggregate::Count, Some(value)) = (&function, value) {
                 let values = Relation { atom: self.new_atom(key, value), columns: columns.clone() };
                 self.add(&values, mem::take(&mut members));
                 members.atoms.push(vec![values.atom]);
@@ -106,7 +105,7 @@ impl Lowering {
                 let tuple = Relation { atom: self.new_atom(key, key), columns: columns.clone() };
                 members.tail.extend(self.scope.make_tuple(&tuple).map(|it| vec![it]));
             }
-            let value = value.filter(|_| function != Function::Count).unwrap_or(key);
+            let value = value.filter(|_| function != Aggregate::Count).unwrap_or(key);
             let terms = [key, value].into_iter().chain(others).collect();
             members.tail.push(vec![Operator::Reduce(Reduction { terms, may_repeat: false })]);
             let clauses = vec![self.clause(None, members)];
@@ -128,7 +127,7 @@ impl Lowering {
         &mut self,
         clauses: Vec<Clause>,
         (key, columns): (Register, &[Atom]),
-        function: Function,
+        function: Aggregate,
     ) -> Groups {
         let [results, tallies] = [(); 2].map(|()| self.new_relation());
         let (atom, only_key) = (self.internal_atom(key, results, key), self.scope.constants[key]);

@@ -5,7 +5,9 @@ use tessera_query::{Closure, Error, Reply, Request, View};
 use tessera_rules::{RuleSet, Slot};
 use tessera_store::{Entry, Id, Order, Span};
 
-use crate::{Triple, reapply::Reapplication, rules::Rules};
+use crate::atom::Triple;
+use crate::audit::Reapplication;
+use crate::rules::{LowerRules, atoms};
 
 /// How many of the upper layer's facts are tried for each atom of a head.
 const SAMPLED_MAX: usize = 256;
@@ -23,12 +25,12 @@ pub fn layer_notes(closure: &Closure, rules: &RuleSet) -> Result<LayerNotes, Err
     let equated =
         rules.upper.read_too_early(|text| ids[text].map_or(text.to_owned(), |id| id.bits().to_string()));
 
-    let (lower, sample) = (Rules::new(closure, rules)?, sample(closure, rules, |text| ids[text])?);
+    let (lower, sample) = (LowerRules::new(closure, rules)?, sample(closure, rules, |text| ids[text])?);
     let (mut reapplication, mut unconcluded) =
         (Reapplication::sampling(closure, &lower), Vec::<Unconcluded>::new());
-    for rule in &lower.list {
+    for rule in &lower.as_stored {
         for triples in sample.chunk_by(|one, other| one[1] == other[1]) {
-            (0..rule.body.len()).try_for_each(|atom| reapplication.apply_at(rule, atom, triples))?;
+            atoms(&rule.body).try_for_each(|atom| reapplication.apply_at(rule, atom, triples))?;
         }
         let fact =
             reapplication.missing.drain(..).map(|(_, triple)| triple).find(|triple| triple[1].is_resource());

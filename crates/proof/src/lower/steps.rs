@@ -9,11 +9,10 @@ use hashbrown::{HashMap, HashSet};
 use tessera_query::{Closure, Error, View};
 use tessera_store::Id;
 
-use crate::forward::Forward;
-use crate::rules::term_in;
-use crate::{Proof, Reason, Step, Triple};
-
-pub(crate) const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
+use super::forward::Forward;
+use crate::atom::{Triple, term_in};
+use crate::proof::{Proof, REPLACEMENTS, Reason, Step};
+use crate::rules::atoms;
 
 /// Shown triples, with the rule and the premises of those that are not asserted.
 type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
@@ -21,17 +20,17 @@ type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
 /// A link that is followed from one term to another.
 type Hop = (Id, usize, Id);
 
-pub(crate) struct Steps<'a> {
+pub(super) struct ShownSteps<'a> {
     goal: Triple,
     shown: Shown<'a>,
 }
 
-impl<'a> Steps<'a> {
+impl<'a> ShownSteps<'a> {
     /// The steps to a `goal` that holds in `forward`.
     pub fn of(forward: Forward<'a>, goal: Triple) -> Self {
-        let asserted = forward.records.iter().filter(|record| record.derivation.is_none());
+        let asserted = forward.records.iter().filter(|record| record.inference.is_none());
         let shown = asserted.map(|record| (record.triple, None)).collect();
-        let mut writer = Writer { forward: &forward, upwards: root_forest(&forward), shown };
+        let mut writer = RecordWriter { forward: &forward, upwards: root_forest(&forward), shown };
         writer.show(goal, forward.record_of(goal).expect("the goal holds"));
         Self { goal, shown: writer.shown }
     }
@@ -91,14 +90,14 @@ impl<'a> Steps<'a> {
     }
 }
 
-struct Writer<'a, 'f> {
+struct RecordWriter<'a, 'f> {
     forward: &'f Forward<'a>,
     /// For each term but the root of its tree, its depth and the hop towards that root.
     upwards: HashMap<Id, (usize, Hop)>,
     shown: Shown<'a>,
 }
 
-impl<'a> Writer<'a, '_> {
+impl<'a> RecordWriter<'a, '_> {
     /// Shows `wanted`, given a `record` that differs from it only by equal terms.
     fn show(&mut self, wanted: Triple, record: usize) {
         if self.shown.contains_key(&wanted) {
@@ -115,14 +114,14 @@ impl<'a> Writer<'a, '_> {
 
     fn show_by_replacing(&mut self, wanted: Triple, record: usize) {
         let record = &self.forward.records[record];
-        if let (Some(derivation), false) = (&record.derivation, self.shown.contains_key(&record.triple)) {
-            let premises: Vec<Triple> =
-                derivation.rule.body.iter().map(|&atom| derivation.values.triple(atom)).collect();
-            for (&premise, &record) in premises.iter().zip(&derivation.premises) {
+        if let (Some(inference), false) = (&record.inference, self.shown.contains_key(&record.triple)) {
+            let premises =
+                Vec::from_iter(atoms(&inference.rule.body).map(|atom| atom.triple(&inference.binding)));
+            for (&premise, &record) in premises.iter().zip(&inference.premises) {
                 // A proof can be thousands of steps deep.
                 stacker::maybe_grow(64 << 10, 1 << 20, || self.show(premise, record));
             }
-            self.step(record.triple, &derivation.rule.name, premises);
+            self.step(record.triple, &inference.rule.name, premises);
         }
         let mut triple = record.triple;
         for position in (0..3).filter(|&position| record.triple[position] != wanted[position]) {

@@ -1,34 +1,52 @@
 //! Reasons from a few asserted triples, in their own terms, and records why each fact holds.
 //!
 //! Terms are equal here only once a recorded fact says so. Rules match modulo those equalities, and
-//! [`crate::steps`] later spells out the replacements. Each fact rests only on facts recorded before it.
+//! [`super::steps`] later spells out the replacements. Each fact rests only on facts recorded before it.
 //! The closure's representatives serve only to ignore conclusions that the search has not asked about.
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::Names;
 use tessera_store::Id;
 
-use crate::rules::{Atom, Rule, Rules, Values, is_fact, rename};
-use crate::{Pattern, Triple};
+use crate::atom::{Binding, NumberedAtom, Pattern, Triple, is_fact, rename};
+use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
+use crate::terms::TermTexts;
 
 /// A fact, and unless it is asserted, how it was derived.
-pub(crate) struct Record<'a> {
+pub(super) struct Record<'a> {
     pub triple: Triple,
-    pub derivation: Option<Derivation<'a>>,
+    pub inference: Option<Inference<'a>>,
 }
 
-pub(crate) struct Derivation<'a> {
-    pub rule: &'a Rule,
-    pub values: Values,
+pub(super) struct Inference<'a> {
+    pub rule: &'a NumberedRule,
+    pub binding: Binding,
     /// For each atom of the body, a record that matches it but for equal terms.
     pub premises: Vec<usize>,
 }
 
-/// The records that match each pattern, with their triples in the leaders of the time.
-type Index = HashMap<Pattern, Vec<(usize, Triple)>>;
+/// What the search has asked about.
+pub(super) struct Scope {
+    pub goal: Triple,
+    /// The stored triples that the search has met.
+    pub relevant: HashSet<Triple>,
+    /// The closure's representative of each term that may come up.
+    pub representatives: HashMap<Id, Id>,
+    /// The texts of the literals in the relevant triples, if any rule tests values.
+    pub literals: TermTexts,
+}
 
-pub(crate) struct Forward<'a> {
-    pub rules: &'a Rules,
+/// A rule during one round, with the leaders of its constants.
+struct Applied<'a, 'i> {
+    rule: &'a NumberedRule,
+    body: Vec<NumberedAtom>,
+    index: &'i RecordIndex,
+}
+
+/// The records that match each pattern, with their triples in the leaders of the time.
+type RecordIndex = HashMap<Pattern, Vec<(usize, Triple)>>;
+
+pub(super) struct Forward<'a> {
+    pub rules: &'a LowerRules,
     pub records: Vec<Record<'a>>,
     /// The records that made two terms equal for the first time. As edges, they form a forest.
     pub links: Vec<usize>,
@@ -37,43 +55,24 @@ pub(crate) struct Forward<'a> {
     sizes: HashMap<Id, usize>,
     /// The first record of each triple in leaders.
     known: HashMap<Triple, usize>,
-    representatives: HashMap<Id, Id>,
-    relevant: HashSet<Triple>,
-    /// The texts of the literals in the relevant triples, if any rule tests values.
-    literals: Names,
-    goal: Triple,
+    scope: Scope,
     /// How many more records may be tried against an atom. None once the goal has been derived.
     pub tries_left: u64,
 }
 
 impl<'a> Forward<'a> {
-    /// Reasons until `goal` holds, or nothing is new that is `relevant` when spelled in `representatives`,
-    /// or there are no tries left.
+    /// Reasons until the goal holds, or nothing relevant is new, or there are no tries left.
     pub fn run(
-        rules: &'a Rules,
-        representatives: HashMap<Id, Id>,
-        relevant: HashSet<Triple>,
-        literals: Names,
+        rules: &'a LowerRules,
+        scope: Scope,
         asserted: impl Iterator<Item = Triple>,
-        goal: Triple,
         tries_left: u64,
     ) -> Self {
-        let (records, links, parents, sizes, known) = Default::default();
-        let mut forward = Self {
-            rules,
-            records,
-            links,
-            parents,
-            sizes,
-            known,
-            representatives,
-            relevant,
-            literals,
-            goal,
-            tries_left,
-        };
-        forward.records.extend(asserted.map(|triple| Record { triple, derivation: None }));
-        for rule in rules.list.iter().filter(|rule| rule.body.is_empty()) {
+        let (goal, records) =
+            (scope.goal, asserted.map(|triple| Record { triple, inference: None }).collect());
+        let (links, parents, sizes, known) = Default::default();
+        let mut forward = Self { rules, records, links, parents, sizes, known, scope, tries_left };
+        for rule in rules.as_written.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
             forward.conclude(rule, &[]);
         }
         // Each pass starts afresh under the equalities so far, and ends with the round that adds to them.
@@ -81,7 +80,7 @@ impl<'a> Forward<'a> {
             let links = forward.links.len();
             forward.known.clear();
             (0..forward.records.len()).for_each(|record| forward.learn(record));
-            let (mut index, mut delta) = (Index::new(), 0..forward.records.len());
+            let (mut index, mut delta) = (RecordIndex::new(), 0..forward.records.len());
             while forward.links.len() == links {
                 if delta.is_empty() || forward.tries_left == 0 || forward.holds(goal) {
                     return forward;
@@ -107,18 +106,18 @@ impl<'a> Forward<'a> {
         let differs = |&(&term, &clique): &(&Id, &Id)| {
             *leaders.entry(clique).or_insert(self.leader(term)) != self.leader(term)
         };
-        self.representatives.iter().filter(differs).map(|(_, &clique)| clique).collect()
+        self.scope.representatives.iter().filter(differs).map(|(_, &clique)| clique).collect()
     }
 
     fn is_wanted(&self, triple: Triple) -> bool {
         is_fact(triple)
             && !self.holds(triple)
-            && self.relevant.contains(&rename(triple, |term| self.representatives[&term]))
+            && self.scope.relevant.contains(&rename(triple, |term| self.scope.representatives[&term]))
     }
 
-    /// Whether a match that begins with `values` could still give something. Most of a large join cannot.
-    fn may_conclude(&self, rule: &Rule, values: &Values) -> bool {
-        rule.head.iter().any(|&atom| match values.pattern(atom) {
+    /// Whether a match that begins with `binding` could still give something. Most of a large join cannot.
+    fn may_conclude(&self, rule: &NumberedRule, binding: &Binding) -> bool {
+        rule.head.iter().any(|atom| match atom.pattern(binding) {
             [Some(subject), Some(predicate), Some(object)] => self.is_wanted([subject, predicate, object]),
             _ => true,
         })
@@ -149,7 +148,7 @@ impl<'a> Forward<'a> {
         self.known.entry(self.in_leaders([subject, predicate, object])).or_insert(record);
     }
 
-    fn round(&mut self, delta: std::ops::Range<usize>, index: &mut Index) {
+    fn round(&mut self, delta: std::ops::Range<usize>, index: &mut RecordIndex) {
         let mut delta: Vec<_> =
             delta.map(|record| (record, self.in_leaders(self.records[record].triple))).collect();
         delta.retain(|(record, triple)| self.known[triple] == *record);
@@ -163,65 +162,71 @@ impl<'a> Forward<'a> {
         }
         // In the leaders of the index. A predicate that joins `owl:sameAs` in this round must not match it before
         // its triples have become links, or a link could come to rest on itself.
-        let constants = |rule: &'a Rule| (rule, rule.values.map(|constant| self.leader(constant)));
-        for (rule, constants) in Vec::from_iter(self.rules.list.iter().map(constants)) {
+        let in_leaders = |rule: &'a NumberedRule| {
+            let body =
+                Vec::from_iter(atoms(&rule.body).map(|atom| atom.renamed(|constant| self.leader(constant))));
             // Most rules need some kind of schema that is not among these few triples.
-            let may_match =
-                |&atom: &Atom| !constants.can_look_up(atom) || index.contains_key(&constants.pattern(atom));
-            if rule.body.iter().all(may_match) {
-                let mut premises = vec![None; rule.body.len()];
-                (0..rule.body.len())
-                    .for_each(|atom| self.join(rule, atom, &delta, &constants, &mut premises, index));
-            }
+            let may_match = |atom: &NumberedAtom| {
+                !atom.can_be_looked_up(&rule.unbound) || index.contains_key(&atom.pattern(&rule.unbound))
+            };
+            body.iter().all(may_match).then_some(Applied { rule, body, index })
+        };
+        for applied in Vec::from_iter(self.rules.as_written.iter().filter_map(in_leaders)) {
+            let mut premises = vec![None; applied.body.len()];
+            (0..premises.len())
+                .for_each(|atom| self.join(&applied, atom, &delta, &applied.rule.unbound, &mut premises));
         }
     }
 
     /// Matches one atom to each of the `candidates`, and then the others that have no premise yet.
     fn join(
         &mut self,
-        rule: &'a Rule,
+        applied @ Applied { rule, body, index }: &Applied<'a, '_>,
         atom: usize,
         candidates: &[(usize, Triple)],
-        values: &Values,
+        binding: &Binding,
         premises: &mut [Option<usize>],
-        index: &Index,
     ) {
         for &(record, triple) in candidates {
             let Some(tries_left) = self.tries_left.checked_sub(1) else { return };
             self.tries_left = tries_left;
-            let Some(values) = values.matching(rule.body[atom], triple) else { continue };
+            let is_likely = body[atom].may_match(binding, triple);
+            let Some(binding) = is_likely.then(|| body[atom].matching(binding, triple)).flatten() else {
+                continue;
+            };
             // One with a new leader has its turn in the next pass, so terms that share a key are not taken in pairs.
-            if self.in_leaders(triple) != triple || !self.may_conclude(rule, &values) {
+            if self.in_leaders(triple) != triple || !self.may_conclude(rule, &binding) {
                 continue;
             }
             premises[atom] = Some(record);
             let matches =
-                |atom: usize| index.get(&values.pattern(rule.body[atom])).map_or(&[][..], Vec::as_slice);
+                |atom: usize| index.get(&body[atom].pattern(&binding)).map_or(&[][..], Vec::as_slice);
             let unmatched = (0..premises.len())
-                .filter(|&atom| premises[atom].is_none() && values.can_look_up(rule.body[atom]));
+                .filter(|&atom| premises[atom].is_none() && body[atom].can_be_looked_up(&binding));
             match unmatched.min_by_key(|&atom| matches(atom).len()) {
-                Some(next) => self.join(rule, next, matches(next), &values, premises, index),
+                Some(next) => self.join(applied, next, matches(next), &binding, premises),
                 None => self.conclude(rule, &premises.iter().flatten().copied().collect::<Vec<_>>()),
             }
             premises[atom] = None;
         }
     }
 
-    fn conclude(&mut self, rule: &'a Rule, premises: &[usize]) {
-        let mut values = rule.values.clone();
-        rule.body
-            .iter()
-            .zip(premises)
-            .for_each(|(&atom, &premise)| values.fill(atom, self.records[premise].triple));
-        if !rule.tests.iter().all(|test| values.passes(test, &self.literals)) {
+    fn conclude(&mut self, rule: &'a NumberedRule, premises: &[usize]) {
+        // A variable takes the first of the equal terms that the premises have for it.
+        let mut binding = rule.unbound.clone();
+        for (atom, &premise) in atoms(&rule.body).zip(premises) {
+            atom.bind(&mut binding, self.records[premise].triple);
+        }
+        if !rule.body.iter().filter_map(Subgoal::test).all(|test| self.scope.literals.passes(test, &binding))
+        {
             return;
         }
-        for triple in rule.head.iter().map(|&atom| values.triple(atom)) {
+        for triple in rule.head.iter().map(|atom| atom.triple(&binding)) {
             if self.is_wanted(triple) {
-                let derivation = Derivation { rule, values: values.clone(), premises: premises.to_vec() };
-                self.records.push(Record { triple, derivation: Some(derivation) });
+                let inference = Inference { rule, binding: binding.clone(), premises: premises.to_vec() };
+                self.records.push(Record { triple, inference: Some(inference) });
                 self.learn(self.records.len() - 1);
-                if self.holds(self.goal) {
+                if self.holds(self.scope.goal) {
                     self.tries_left = 0;
                 }
             }

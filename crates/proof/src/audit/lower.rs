@@ -1,0 +1,224 @@
+//! Applies the rules of the lower layer once more, to find conclusions that a closure lacks.
+//!
+//! Each rule has one *anchor* among its atoms. Whoever checks a partition matches the anchor to that partition's
+//! triples, and the other atoms to the whole closure. So every application of a rule is checked exactly once.
+
+use tessera_query::{Closure, Error};
+
+use super::index::{SolutionIndex, range_tests};
+use crate::atom::{Binding, NumberedAtom, Triple, is_fact};
+use crate::join::{Join, Row};
+use crate::lookups::{FIRST_LIMIT, Lookup, Lookups, lacking};
+use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
+
+const MISSING_MAX: usize = 20;
+/// The most solutions that are indexed.
+const INDEXED_MAX: usize = 1 << 18;
+/// An atom with more matches than this is not taken for part of the schema.
+const SCHEMA_MATCHES_MAX: usize = 1024;
+
+pub(crate) struct Reapplication<'a> {
+    lookups: Lookups,
+    rules: &'a LowerRules,
+    /// Whether it goes on with only the first few matches of each pattern.
+    samples: bool,
+    /// The first few conclusions that the closure lacks, with their rules.
+    pub missing: Vec<(&'a str, Triple)>,
+}
+
+/// A body in two parts: one that has been solved, and one that is to be solved from `starts` and joined with it.
+struct Halves<'r> {
+    index: SolutionIndex,
+    rest: Vec<&'r Subgoal>,
+    starts: Vec<Binding>,
+}
+
+impl<'a> Reapplication<'a> {
+    pub fn new(closure: &Closure, rules: &'a LowerRules) -> Self {
+        Self { lookups: Lookups::new(closure, closure), rules, samples: false, missing: Vec::new() }
+    }
+
+    /// One that takes little time whatever it is given, and may overlook something.
+    pub fn sampling(closure: &Closure, rules: &'a LowerRules) -> Self {
+        Self { samples: true, ..Self::new(closure, rules) }
+    }
+
+    /// Applies the rules that have no atoms in their bodies.
+    pub fn apply_unconditional(&mut self) -> Result<(), Error> {
+        for rule in self.rules.as_stored.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
+            check(rule, [Binding::new()].into_iter(), &self.lookups, &mut self.missing)?;
+        }
+        Ok(())
+    }
+
+    /// Applies each rule with its anchor matched to `triples`, which have one predicate.
+    pub fn apply_to(&mut self, triples: &[Triple]) -> Result<(), Error> {
+        let rules = self.rules;
+        // Equality can leave two tuples with the same columns, and a conclusion about either one is enough.
+        for rule in rules.as_stored.iter().filter(|rule| !(rule.makes_tuples && rules.same_as.is_some())) {
+            anchor(rule).into_iter().try_for_each(|anchor| self.apply_at(rule, anchor, triples))?;
+        }
+        Ok(())
+    }
+
+    /// The same for one rule, with any of its atoms as the `anchor`.
+    pub fn apply_at(
+        &mut self,
+        rule: &'a NumberedRule,
+        anchor: NumberedAtom,
+        triples: &[Triple],
+    ) -> Result<(), Error> {
+        let mut binding = rule.unbound.clone();
+        // The predicate alone rules out most rules, such as all those about kinds of property that it is not.
+        if !anchor.bind_predicate(&mut binding, triples[0][1]) {
+            return Ok(());
+        }
+        let others =
+            Vec::from_iter(rule.body.iter().filter(|it| it.atom().is_some_and(|atom| atom != anchor)));
+        if self.has_empty_atom(&binding, &others)? {
+            return Ok(());
+        }
+        let anchored = || triples.iter().filter_map(|&triple| anchor.matching(&binding, triple));
+        let Halves { index, rest, starts } =
+            match self.split_at_comparison(rule, anchor, &binding, &others, anchored())? {
+                Some(halves) => halves,
+                None => self.split_off_schema(anchor, &binding, &others, anchored())?,
+            };
+        let Self { lookups, samples, missing, .. } = self;
+        let join = if *samples { Join::limited(lookups, FIRST_LIMIT) } else { Join::new(lookups, None) };
+        join.solve(rest, starts, &mut |rows| {
+            let probes = rows.into_iter().map(|row| row.binding).collect();
+            check(rule, index.join(probes, &lookups.terms)?, lookups, missing)
+        })
+    }
+
+    fn has_empty_atom(&self, binding: &Binding, atoms: &[&Subgoal]) -> Result<bool, Error> {
+        let best = self.lookups.most_selective(&[(binding, atoms)], FIRST_LIMIT)?[0];
+        let best = Vec::from_iter(
+            best.and_then(|position| atoms[position].atom()).map(|it| Lookup::new(it, binding)),
+        );
+        Ok(self.lookups.matches(&best, FIRST_LIMIT)?.iter().any(|matches| matches.triples.is_empty()))
+    }
+
+    /// If the rule compares a value of the anchor's subject with a value of something else, indexes the solutions of the
+    /// atoms about that subject. The other atoms are then solved once for all that agree on the shared variables.
+    fn split_at_comparison<'r>(
+        &self,
+        rule: &NumberedRule,
+        anchor: NumberedAtom,
+        binding: &Binding,
+        others: &[&'r Subgoal],
+        anchored: impl Iterator<Item = Binding>,
+    ) -> Result<Option<Halves<'r>>, Error> {
+        let (own, rest) =
+            partition(others, |atom| atom.slots[0] == anchor.slots[0] && atom.can_be_looked_up(binding));
+        let indexed = Vec::from_iter(variables(&own).chain(anchor.variables()));
+        let tests = range_tests(rule, &indexed);
+        if tests.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+        let Some(solutions) = all_solutions(&Join::new(&self.lookups, None), own, anchored)? else {
+            return Ok(None);
+        };
+        let shared = variables(&rest).filter(|variable| indexed.contains(variable)).collect();
+        let index = SolutionIndex::new(solutions, shared, tests, &self.lookups.terms)?;
+        Ok(Some(Halves { starts: index.keys().cloned().collect(), index, rest }))
+    }
+
+    /// Indexes the solutions of the atoms that depend on nothing of the anchor but its predicate, if that pays. They are usually
+    /// the schema, with few solutions or none. Joining them last spares carrying each triple through each of them.
+    fn split_off_schema<'r>(
+        &self,
+        anchor: NumberedAtom,
+        binding: &Binding,
+        others: &[&'r Subgoal],
+        anchored: impl Iterator<Item = Binding>,
+    ) -> Result<Halves<'r>, Error> {
+        let is_anchors =
+            |variable| binding.get(variable) == Some(&None) && anchor.variables().any(|it| it == variable);
+        let (schema, data) =
+            partition(others, |atom| atom.can_be_looked_up(binding) && !atom.variables().any(is_anchors));
+        let indexed = Vec::from_iter(variables(&schema).filter(|&variable| binding[variable].is_none()));
+        // Without its subject or its predicate, an atom might match far more than it does with them.
+        let mut keys = data.iter().filter_map(|it| it.atom()).flat_map(|atom| [atom.slots[0], atom.slots[1]]);
+        let pays = !keys.any(|slot| slot.variable().is_some_and(|variable| indexed.contains(&variable)));
+        let join = Join::limited(&self.lookups, SCHEMA_MATCHES_MAX);
+        let (solutions, shared, rest) =
+            match pays.then(|| all_solutions(&join, schema, [binding.clone()])).transpose()? {
+                Some(Some(solutions)) => {
+                    (solutions, variables(&data).filter(|it| indexed.contains(it)).collect(), data)
+                }
+                _ => (vec![binding.clone()], Vec::new(), others.to_vec()),
+            };
+        let starts = if solutions.is_empty() { Vec::new() } else { anchored.collect() };
+        Ok(Halves {
+            index: SolutionIndex::new(solutions, shared, [None; 2], &self.lookups.terms)?,
+            rest,
+            starts,
+        })
+    }
+}
+
+/// Applies the tests of `rule` to the `matches` of its atoms, and notes the conclusions that are `missing`.
+fn check<'a>(
+    rule: &'a NumberedRule,
+    matches: impl Iterator<Item = Binding>,
+    lookups: &Lookups,
+    missing: &mut Vec<(&'a str, Triple)>,
+) -> Result<(), Error> {
+    let tests = rule.body.iter().filter(|subgoal| subgoal.test().is_some());
+    Join::new(lookups, None).solve(tests, matches, &mut |solutions| {
+        let conclusions =
+            solutions.iter().flat_map(|row| rule.head.iter().map(|atom| atom.triple(&row.binding)));
+        let lacking = lacking(&lookups.closure, conclusions.filter(|&triple| is_fact(triple)))?;
+        missing.extend(
+            lacking.into_iter().take(MISSING_MAX - missing.len()).map(|triple| (&*rule.name, triple)),
+        );
+        Ok(())
+    })
+}
+
+/// `None` if there are too many to index.
+fn all_solutions(
+    join: &Join,
+    atoms: Vec<&Subgoal>,
+    starts: impl IntoIterator<Item = Binding>,
+) -> Result<Option<Vec<Binding>>, Error> {
+    let (rows, mut solutions) = (starts.into_iter().map(|binding| Row { start: 0, binding }), Vec::new());
+    join.solve_all([(atoms, rows)], &mut |rows| {
+        solutions.extend(rows.into_iter().map(|row| row.binding));
+        if solutions.len() > INDEXED_MAX {
+            join.finish(0);
+        }
+        Ok(())
+    })?;
+    Ok((!join.is_finished(0) && !join.is_cut_short(0)).then_some(solutions))
+}
+
+fn partition<'r>(
+    atoms: &[&'r Subgoal],
+    is_first: impl Fn(NumberedAtom) -> bool,
+) -> (Vec<&'r Subgoal>, Vec<&'r Subgoal>) {
+    atoms.iter().partition(|subgoal| subgoal.atom().is_some_and(&is_first))
+}
+
+fn variables(subgoals: &[&Subgoal]) -> impl Iterator<Item = usize> {
+    subgoals.iter().flat_map(|subgoal| subgoal.variables())
+}
+
+/// The atom that is likely to be the data: one that fits any predicate, or else the one from which most others
+/// can be looked up by subject, since a subject has few triples where an object may have millions.
+fn anchor(rule: &NumberedRule) -> Option<NumberedAtom> {
+    let merit = |&atom: &NumberedAtom| {
+        let mut reached = vec![atom];
+        let follows = |reached: &[NumberedAtom], other: &NumberedAtom| {
+            let is_reached = |subject| reached.iter().any(|atom| atom.variables().any(|it| it == subject));
+            !reached.contains(other) && other.slots[0].variable().is_some_and(is_reached)
+        };
+        while let Some(next) = atoms(&rule.body).find(|other| follows(&reached, other)) {
+            reached.push(next);
+        }
+        (atom.slots[1].variable().is_some(), reached.len())
+    };
+    atoms(&rule.body).max_by_key(merit)
+}
