@@ -2,6 +2,7 @@
 
 pub(crate) mod cache;
 mod cliques;
+pub(crate) mod conjunctions;
 mod effect;
 pub(crate) mod export;
 pub(crate) mod graphs;
