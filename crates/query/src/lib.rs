@@ -16,13 +16,11 @@ mod request;
 mod shards;
 pub mod sparql;
 
-pub use closure::conjunctions::{Conjunction, Solutions};
 pub use closure::{Closure, cache::CliqueCache, export::Form, graphs::GraphPage, names::Names};
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;
 pub use error::Error;
 pub use owner::{AliasCounts, answer};
 pub use request::pattern::{Pattern, View};
-pub use request::search::Slot;
 pub use request::{Reply, Request, counts::Estimate, search::Texts};
 pub use shards::{LocalShards, ServiceCall, Shards, Upstream};

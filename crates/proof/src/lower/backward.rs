@@ -2,14 +2,14 @@
 //! which some rule gives it.
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::{Conjunction, Error, Slot, View};
+use tessera_query::{Error, View};
 use tessera_rules::Test;
 use tessera_store::Id;
 
-use crate::atom::{NumberedAtom, NumberedSlot, Pattern, Relation, Triple};
+use crate::atom::{Pattern, Triple};
 use crate::join::{Join, Row};
 use crate::lookups::{FIRST_LIMIT, Lookups};
-use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
+use crate::rules::{LowerRules, Subgoal, atoms};
 use crate::search::{Backward, Expansion};
 
 /// Beyond this many spellings of a triple, it is cheaper to read all that its subjects say.
@@ -59,45 +59,30 @@ impl Backward for LowerBackward<'_, '_> {
 }
 
 impl LowerBackward<'_, '_> {
-    /// Has the matcher of queries join the bodies of all the rules whose heads match the `goals`.
+    /// Solves the bodies of all the rules whose heads match the `goals`, in one join.
     fn derivations(&self, goals: &[Triple], limit: usize) -> Result<Vec<Expansion<Self>>, Error> {
-        let (mut starts, mut conjunctions, mut found) = (Vec::new(), Vec::new(), Vec::new());
+        // One representative may stand for two different terms.
+        let is_decided =
+            |it: &&Subgoal| self.rules.same_as.is_none() || !matches!(it.test(), Some(Test::Different(..)));
+        let (mut starts, mut bodies) = (Vec::new(), Vec::new());
         for (rule, &head) in
             self.rules.as_stored.iter().flat_map(|rule| rule.head.iter().map(move |it| (rule, it)))
         {
-            let mut seeds = Vec::new();
+            let mut rows = Vec::new();
             for (goal, &triple) in
                 goals.iter().enumerate().filter(|(_, it)| head.may_match(&rule.unbound, **it))
             {
-                seeds.extend(head.matching(&rule.unbound, triple).map(|binding| (starts.len(), binding)));
+                rows.extend(
+                    head.matching(&rule.unbound, triple).map(|binding| Row { start: starts.len(), binding }),
+                );
                 starts.push((goal, rule));
             }
-            if atoms(&rule.body).next().is_none() {
-                found.extend(seeds);
-            } else if !seeds.is_empty() {
-                conjunctions.push(Conjunction { patterns: join_order(rule, head), seeds });
-            }
+            bodies.extend((!rows.is_empty()).then(|| (rule.body.iter().filter(is_decided).collect(), rows)));
         }
-        let solutions = self.lookups.closure.solve(conjunctions, limit)?;
-        found.extend(solutions.found);
-        // A literal in the place of a predicate may have matched a helper relation.
-        found.retain(|(start, binding)| {
-            atoms(&starts[*start].1.body)
-                .all(|atom| atom.relation != Relation::Facts || atom.terms(binding)[1].is_resource())
-        });
-        found.sort_by_key(|&(start, _)| start);
-        // One representative may stand for two different terms.
-        let is_decided = |test: &Test| self.rules.same_as.is_none() || !matches!(test, Test::Different(..));
-        let tested = found.chunk_by(|one, other| one.0 == other.0).map(|alike| {
-            let tests = starts[alike[0].0].1.body.iter().filter(|it| it.test().is_some_and(is_decided));
-            (
-                Vec::<&Subgoal>::from_iter(tests),
-                alike.iter().cloned().map(|(start, binding)| Row { start, binding }),
-            )
-        });
         let mut expansions =
             Vec::from_iter(goals.iter().map(|_| Expansion { derivations: Vec::new(), is_cut_short: false }));
-        Join::new(self.lookups, None).solve_all(tested, &mut |solutions| {
+        let join = Join::limited(self.lookups, limit);
+        join.solve_all(bodies, &mut |solutions| {
             for Row { start, binding } in solutions {
                 let (goal, rule) = starts[start];
                 expansions[goal]
@@ -106,7 +91,9 @@ impl LowerBackward<'_, '_> {
             }
             Ok(())
         })?;
-        solutions.cut_short.into_iter().for_each(|start| expansions[starts[start].0].is_cut_short = true);
+        for (start, &(goal, _)) in starts.iter().enumerate() {
+            expansions[goal].is_cut_short |= join.is_cut_short(start);
+        }
         Ok(expansions)
     }
 
@@ -148,27 +135,4 @@ impl LowerBackward<'_, '_> {
         }
         Ok(spellings)
     }
-}
-
-/// The body of `rule` once its `head` is bound. Each time the atom goes next that has a subject, or else an object.
-fn join_order(rule: &NumberedRule, head: NumberedAtom) -> Vec<[Slot; 3]> {
-    let (mut bound, mut rest, mut order) =
-        (Vec::from_iter(head.variables()), Vec::from_iter(atoms(&rule.body)), Vec::new());
-    while !rest.is_empty() {
-        let merit = |atom: &NumberedAtom| {
-            let [s, p, o] = atom.slots.map(|slot| slot.variable().is_none_or(|it| bound.contains(&it)));
-            (p || !matches!(atom.relation, Relation::TernaryHelper(_)), s && o, s || o, p, s)
-        };
-        let atom = rest.remove((0..rest.len()).max_by_key(|&it| merit(&rest[it])).expect("an atom"));
-        bound.extend(atom.variables());
-        let mut slots = atom.slots.map(|slot| match slot {
-            NumberedSlot::Constant(id) => Slot::Constant(id),
-            NumberedSlot::Variable(variable) => Slot::Variable(variable),
-        });
-        if let (Relation::TernaryHelper(relation), Slot::Variable(argument)) = (atom.relation, slots[1]) {
-            slots[1] = Slot::Argument(relation, argument);
-        }
-        order.push(slots);
-    }
-    order
 }

@@ -2,7 +2,6 @@
 
 pub(crate) mod cache;
 mod cliques;
-pub(crate) mod conjunctions;
 mod effect;
 pub(crate) mod export;
 pub(crate) mod graphs;

@@ -86,8 +86,8 @@ impl SearchBounds {
 
 /// The bindings that a partition has yet to finish, and where the first resumes.
 #[derive(Clone)]
-pub(super) struct Cursor {
-    pub bindings: Arc<[Binding]>,
+struct Cursor {
+    bindings: Arc<[Binding]>,
     from: Entry,
 }
 
@@ -213,7 +213,7 @@ impl Closure {
     }
 
     /// Sorts `bindings` by the partitions that must see them.
-    pub(super) fn distribute(&self, pattern: [Slot; 3], mut bindings: Vec<Binding>) -> Vec<(usize, Cursor)> {
+    fn distribute(&self, pattern: [Slot; 3], mut bindings: Vec<Binding>) -> Vec<(usize, Cursor)> {
         let place = |binding: &Binding| {
             let [subject, predicate, object] = binding.apply(pattern);
             (route(self.layout(), [subject, predicate, object]).0, predicate, subject, object)

@@ -19,13 +19,10 @@ pub(crate) const TERM_BYTES_MAX: usize = 256;
 
 /// One position of a triple pattern.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Slot {
-    /// A term.
+pub(crate) enum Slot {
     Constant(Id),
-    /// A position among the values of a binding.
+    /// A position in [`Binding::ids`].
     Variable(usize),
-    /// The predicate of a ternary helper relation, with a variable as its argument. That must be bound before.
-    Argument(u32, usize),
 }
 
 /// Triple patterns to be joined in the order given.
@@ -103,15 +100,13 @@ impl Binding {
         pattern.map(|slot| match slot {
             Slot::Constant(id) => Some(id),
             Slot::Variable(variable) => self.ids[variable],
-            Slot::Argument(relation, variable) => self.ids[variable]
-                .map(|it| if it.is_resource() { Id::helper_of(relation, it) } else { Id::MAX }),
         })
     }
 
     /// Gives the variables of `pattern` their values in `triple`, unless one would get two.
     pub fn bind(&mut self, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
         pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
-            Slot::Constant(_) | Slot::Argument(..) => true,
+            Slot::Constant(_) => true,
             Slot::Variable(variable) => *self.ids[variable].get_or_insert(id) == id,
         })
     }
