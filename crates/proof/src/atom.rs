@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 use tessera_rdf::Kind;
-use tessera_rules::{Atom, Reads, Slot};
+use tessera_rules::{Atom, Slot};
 use tessera_store::Id;
 
 /// Subject, predicate and object.
@@ -65,7 +65,7 @@ pub(crate) enum Relation {
     /// All facts, as the lower layer's rules see them.
     Facts,
     /// The facts whose predicate is an IRI, as the upper layer's rules see them.
-    Visible(Reads),
+    Visible,
     /// The atom's middle slot has the relation's [`Id::helper`].
     BinaryHelper,
     /// The atom's middle slot has the relation's argument.
@@ -113,7 +113,7 @@ impl NumberedAtom {
             Relation::BinaryHelper => middle,
             _ if !middle.is_resource() => NO_PREDICATE,
             Relation::TernaryHelper(relation) => Id::helper_of(relation, middle),
-            Relation::Facts | Relation::Visible(_) => middle,
+            Relation::Facts | Relation::Visible => middle,
         };
         [subject, middle.map(predicate), object]
     }
@@ -132,7 +132,7 @@ impl NumberedAtom {
     pub fn bind_predicate(self, binding: &mut Binding, predicate: Id) -> bool {
         let middle = match self.relation {
             Relation::Facts => predicate.is_resource().then_some(predicate),
-            Relation::Visible(_) => (predicate.kind() != Kind::Blank).then_some(predicate),
+            Relation::Visible => (predicate.kind() != Kind::Blank).then_some(predicate),
             Relation::BinaryHelper => Some(predicate),
             Relation::TernaryHelper(own) => predicate
                 .helper_argument()

@@ -8,6 +8,7 @@ use tessera_store::{Entry, Id, Order, Span};
 use crate::atom::Triple;
 use crate::audit::Reapplication;
 use crate::rules::{LowerRules, atoms};
+use crate::terms::facts;
 
 /// How many of the upper layer's facts are tried for each atom of a head.
 const SAMPLED_MAX: usize = 256;
@@ -35,8 +36,7 @@ pub fn layer_notes(closure: &Closure, rules: &RuleSet) -> Result<LayerNotes, Err
         let fact =
             reapplication.missing.drain(..).map(|(_, triple)| triple).find(|triple| triple[1].is_resource());
         if let Some(fact) = fact.filter(|_| unconcluded.iter().all(|known| known.rule != rule.name)) {
-            let names = closure.names(View::Stored, fact.into())?;
-            let example = fact.map(|term| String::from_utf8_lossy(names.one(term)).into_owned());
+            let example = facts(closure, &[fact])?.remove(0);
             unconcluded.push(Unconcluded { rule: rule.name.clone(), example });
         }
     }

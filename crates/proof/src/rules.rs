@@ -29,8 +29,8 @@ pub(crate) enum Subgoal {
     Set(usize, NumberedExpression),
     Not(Vec<Subgoal>),
     Group(NumberedGroup),
-    /// The atom's triple follows from the strata before this one.
-    FromStrataBelow(NumberedAtom, usize),
+    /// The atom's triple is of the lower layer or, given a number, follows from `DATA` and the first so many strata.
+    Readable(NumberedAtom, Option<usize>),
 }
 
 pub(crate) struct NumberedExpression {
@@ -65,7 +65,7 @@ impl Subgoal {
     /// The variables that it reads, at any depth.
     pub fn variables(&self) -> Vec<usize> {
         match self {
-            Self::Atom(atom) | Self::FromStrataBelow(atom, _) => atom.variables().collect(),
+            Self::Atom(atom) | Self::Readable(atom, _) => atom.variables().collect(),
             Self::Test(Test::Resource(x) | Test::Iri(x) | Test::Blank(x)) => vec![*x],
             Self::Test(Test::Different(x, y)) => vec![*x, *y],
             Self::Test(Test::Values(test)) => test.variables().collect(),
@@ -100,7 +100,7 @@ impl NumberedRule {
     /// Its body starts with a subgoal for each of the rule's elements, in order. Given the rule's `stratum`, it also checks
     /// that an atom which reads the lower strata matches nothing of a higher one.
     pub fn of_upper(rule: &UpperRule, stratum: Option<usize>, ids: &ConstantIds) -> Self {
-        let atom = |atom| NumberedAtom::new(atom, Relation::Visible(Reads::OwnStratum), ids);
+        let atom = |atom| NumberedAtom::new(atom, Relation::Visible, ids);
         Self {
             name: rule.name.clone(),
             unbound: vec![None; rule.variables.len()],
@@ -117,7 +117,7 @@ fn subgoals(elements: &[Element], reads: Reads, stratum: Option<usize>, ids: &Co
         inputs: inputs.iter().map(|slot| NumberedSlot::new(slot, ids)).collect(),
     };
     let mut body = Vec::from_iter(elements.iter().map(|element| match element {
-        Element::Atom(atom) => Subgoal::Atom(NumberedAtom::new(atom, Relation::Visible(reads), ids)),
+        Element::Atom(atom) => Subgoal::Atom(NumberedAtom::new(atom, Relation::Visible, ids)),
         Element::Filter(condition) => Subgoal::Filter(expression(condition)),
         Element::Set(variable, value) => Subgoal::Set(*variable, expression(value)),
         Element::Not(reads, body) => Subgoal::Not(subgoals(body, *reads, stratum, ids)),
@@ -128,9 +128,12 @@ fn subgoals(elements: &[Element], reads: Reads, stratum: Option<usize>, ids: &Co
             cache: RefCell::default(),
         }),
     }));
-    if let Some(stratum) = stratum.filter(|_| reads == Reads::LowerStrata) {
-        body.extend(Vec::from_iter(atoms(&body).map(|atom| Subgoal::FromStrataBelow(atom, stratum))));
-    }
+    let readable = |atom| match reads {
+        Reads::Base => Some(Subgoal::Readable(atom, None)),
+        Reads::LowerStrata => stratum.map(|stratum| Subgoal::Readable(atom, Some(stratum))),
+        Reads::OwnStratum => None,
+    };
+    body.extend(Vec::from_iter(atoms(&body).filter_map(readable)));
     body
 }
 

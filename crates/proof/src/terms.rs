@@ -5,10 +5,11 @@ use std::cell::RefCell;
 use hashbrown::HashMap;
 use tessera_query::{Closure, Error, Names, View};
 use tessera_rdf::{Interner, Kind};
-use tessera_rules::Test;
+use tessera_rules::{SAME_AS, Test};
 use tessera_store::{Id, PARTITIONS_MAX};
 
-use crate::atom::Binding;
+use crate::atom::{Binding, Triple, term_in};
+use crate::proof::Fact;
 
 /// No stored term has this id or a higher one.
 const FIRST_ABSENT: u64 = 3 << (Id::BITS - 2);
@@ -89,4 +90,18 @@ impl TermTexts {
             }
         }
     }
+}
+
+/// Stored triples in text, with the record of a clique's member as the `owl:sameAs` that it stands for.
+pub(crate) fn facts(closure: &Closure, triples: &[Triple]) -> Result<Vec<Fact>, Error> {
+    let terms = triples.iter().flat_map(|&[s, p, o]| [Some(s), term_in(p), Some(o)]).flatten();
+    let names = closure.names(View::Stored, terms.collect())?;
+    let text = |term| String::from_utf8_lossy(names.one(term)).into_owned();
+    let predicate = |predicate: Id| match predicate.helper_argument() {
+        Some((_, argument)) => format!("(helper {})", text(argument)),
+        None if predicate.is_helper() => "helper".into(),
+        None if predicate == Id::ALIAS_OF => SAME_AS.into(),
+        None => text(predicate),
+    };
+    Ok(triples.iter().map(|&[s, p, o]| [text(s), predicate(p), text(o)]).collect())
 }

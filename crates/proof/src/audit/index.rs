@@ -9,6 +9,7 @@ use tessera_rules::{Operator, Slot, SortKey, Test};
 use tessera_store::Id;
 
 use crate::atom::{Binding, project, unite};
+use crate::join::Row;
 use crate::rules::NumberedRule;
 use crate::terms::{TermTexts, Vocabulary};
 
@@ -63,7 +64,7 @@ impl SolutionIndex {
         tests: RangeTests,
         terms: &Vocabulary,
     ) -> Result<Self, Error> {
-        let literals = terms.texts(literals(&solutions, tests.map(|test| Some(test?.indexed))))?;
+        let literals = terms.texts(literals(solutions.iter(), tests.map(|test| Some(test?.indexed))))?;
         let mut index = HashMap::<Binding, Vec<Indexed>>::new();
         for binding in solutions {
             let limit = |end: usize| match tests[end] {
@@ -95,13 +96,12 @@ impl SolutionIndex {
     }
 
     /// Each of the `probes` united with each solution that may pass the rule's tests together with it.
-    pub fn join(
-        &self,
-        probes: Vec<Binding>,
-        terms: &Vocabulary,
-    ) -> Result<impl Iterator<Item = Binding>, Error> {
-        let literals = terms.texts(literals(&probes, self.tests.map(|test| Some(test?.probes))))?;
-        let partners = move |probe: Binding| {
+    pub fn join(&self, probes: Vec<Row>, terms: &Vocabulary) -> Result<impl Iterator<Item = Binding>, Error> {
+        let literals = terms.texts(literals(
+            probes.iter().map(|row| &row.binding),
+            self.tests.map(|test| Some(test?.probes)),
+        ))?;
+        let partners = move |Row { binding: probe, .. }| {
             let limit = |end: usize| match self.tests[end] {
                 Some(test) => limit(test.operator, 1 - test.side, probe[test.probes]?, 1 - end, &literals),
                 None => Some(SortKey::new()),
@@ -122,8 +122,11 @@ impl SolutionIndex {
 }
 
 /// The literals that these `variables` stand for.
-fn literals(bindings: &[Binding], variables: [Option<usize>; 2]) -> impl Iterator<Item = Id> {
-    let values = bindings.iter().flat_map(move |binding| variables.map(|variable| binding[variable?]));
+fn literals<'b>(
+    bindings: impl Iterator<Item = &'b Binding>,
+    variables: [Option<usize>; 2],
+) -> impl Iterator<Item = Id> {
+    let values = bindings.flat_map(move |binding| variables.map(|variable| binding[variable?]));
     values.flatten().filter(|id| !id.is_resource())
 }
 

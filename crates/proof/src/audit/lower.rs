@@ -8,7 +8,7 @@ use tessera_query::{Closure, Error};
 use super::index::{SolutionIndex, range_tests};
 use crate::atom::{Binding, NumberedAtom, Triple, is_fact};
 use crate::join::{Join, Row};
-use crate::lookups::{FIRST_LIMIT, Lookup, Lookups, lacking};
+use crate::lookups::{FIRST_LIMIT, Lookups, lacking};
 use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
 
 const MISSING_MAX: usize = 20;
@@ -35,7 +35,7 @@ struct Halves<'r> {
 
 impl<'a> Reapplication<'a> {
     pub fn new(closure: &Closure, rules: &'a LowerRules) -> Self {
-        Self { lookups: Lookups::new(closure, closure), rules, samples: false, missing: Vec::new() }
+        Self { lookups: Lookups::new(closure), rules, samples: false, missing: Vec::new() }
     }
 
     /// One that takes little time whatever it is given, and may overlook something.
@@ -46,7 +46,9 @@ impl<'a> Reapplication<'a> {
     /// Applies the rules that have no atoms in their bodies.
     pub fn apply_unconditional(&mut self) -> Result<(), Error> {
         for rule in self.rules.as_stored.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
-            check(rule, [Binding::new()].into_iter(), &self.lookups, &mut self.missing)?;
+            let mut check =
+                |solutions| note_missing(rule, solutions, &self.lookups.closure, &mut self.missing);
+            Join::new(&self.lookups, None).solve(&rule.body, [Binding::new()], &mut check)?;
         }
         Ok(())
     }
@@ -79,24 +81,26 @@ impl<'a> Reapplication<'a> {
             return Ok(());
         }
         let anchored = || triples.iter().filter_map(|&triple| anchor.matching(&binding, triple));
-        let Halves { index, rest, starts } =
-            match self.split_at_comparison(rule, anchor, &binding, &others, anchored())? {
-                Some(halves) => halves,
-                None => self.split_off_schema(anchor, &binding, &others, anchored())?,
-            };
+        let halves = match self.split_at_comparison(rule, anchor, &binding, &others, anchored())? {
+            None => self.split_off_schema(anchor, &binding, &others, anchored())?,
+            halves => halves,
+        };
         let Self { lookups, samples, missing, .. } = self;
         let join = if *samples { Join::limited(lookups, FIRST_LIMIT) } else { Join::new(lookups, None) };
+        let tests = rule.body.iter().filter(|subgoal| subgoal.test().is_some());
+        let mut check = |solutions| note_missing(rule, solutions, &lookups.closure, missing);
+        let Some(Halves { index, rest, starts }) = halves else {
+            return join.solve(others.into_iter().chain(tests), anchored(), &mut check);
+        };
         join.solve(rest, starts, &mut |rows| {
-            let probes = rows.into_iter().map(|row| row.binding).collect();
-            check(rule, index.join(probes, &lookups.terms)?, lookups, missing)
+            join.solve(tests.clone(), index.join(rows, &lookups.terms)?, &mut check)
         })
     }
 
     fn has_empty_atom(&self, binding: &Binding, atoms: &[&Subgoal]) -> Result<bool, Error> {
         let best = self.lookups.most_selective(&[(binding, atoms)], FIRST_LIMIT)?[0];
-        let best = Vec::from_iter(
-            best.and_then(|position| atoms[position].atom()).map(|it| Lookup::new(it, binding)),
-        );
+        let best =
+            Vec::from_iter(best.and_then(|position| atoms[position].atom()).map(|it| it.pattern(binding)));
         Ok(self.lookups.matches(&best, FIRST_LIMIT)?.iter().any(|matches| matches.triples.is_empty()))
     }
 
@@ -133,7 +137,7 @@ impl<'a> Reapplication<'a> {
         binding: &Binding,
         others: &[&'r Subgoal],
         anchored: impl Iterator<Item = Binding>,
-    ) -> Result<Halves<'r>, Error> {
+    ) -> Result<Option<Halves<'r>>, Error> {
         let is_anchors =
             |variable| binding.get(variable) == Some(&None) && anchor.variables().any(|it| it == variable);
         let (schema, data) =
@@ -141,41 +145,32 @@ impl<'a> Reapplication<'a> {
         let indexed = Vec::from_iter(variables(&schema).filter(|&variable| binding[variable].is_none()));
         // Without its subject or its predicate, an atom might match far more than it does with them.
         let mut keys = data.iter().filter_map(|it| it.atom()).flat_map(|atom| [atom.slots[0], atom.slots[1]]);
-        let pays = !keys.any(|slot| slot.variable().is_some_and(|variable| indexed.contains(&variable)));
+        if schema.is_empty() || keys.any(|slot| slot.variable().is_some_and(|it| indexed.contains(&it))) {
+            return Ok(None);
+        }
         let join = Join::limited(&self.lookups, SCHEMA_MATCHES_MAX);
-        let (solutions, shared, rest) =
-            match pays.then(|| all_solutions(&join, schema, [binding.clone()])).transpose()? {
-                Some(Some(solutions)) => {
-                    (solutions, variables(&data).filter(|it| indexed.contains(it)).collect(), data)
-                }
-                _ => (vec![binding.clone()], Vec::new(), others.to_vec()),
-            };
+        let Some(solutions) = all_solutions(&join, schema, [binding.clone()])? else { return Ok(None) };
         let starts = if solutions.is_empty() { Vec::new() } else { anchored.collect() };
-        Ok(Halves {
+        let shared = variables(&data).filter(|variable| indexed.contains(variable)).collect();
+        Ok(Some(Halves {
             index: SolutionIndex::new(solutions, shared, [None; 2], &self.lookups.terms)?,
-            rest,
+            rest: data,
             starts,
-        })
+        }))
     }
 }
 
-/// Applies the tests of `rule` to the `matches` of its atoms, and notes the conclusions that are `missing`.
-fn check<'a>(
+/// Notes the conclusions of these `solutions` that `closure` lacks.
+fn note_missing<'a>(
     rule: &'a NumberedRule,
-    matches: impl Iterator<Item = Binding>,
-    lookups: &Lookups,
+    solutions: Vec<Row>,
+    closure: &Closure,
     missing: &mut Vec<(&'a str, Triple)>,
 ) -> Result<(), Error> {
-    let tests = rule.body.iter().filter(|subgoal| subgoal.test().is_some());
-    Join::new(lookups, None).solve(tests, matches, &mut |solutions| {
-        let conclusions =
-            solutions.iter().flat_map(|row| rule.head.iter().map(|atom| atom.triple(&row.binding)));
-        let lacking = lacking(&lookups.closure, conclusions.filter(|&triple| is_fact(triple)))?;
-        missing.extend(
-            lacking.into_iter().take(MISSING_MAX - missing.len()).map(|triple| (&*rule.name, triple)),
-        );
-        Ok(())
-    })
+    let conclusions = solutions.iter().flat_map(|row| rule.head.iter().map(|atom| atom.triple(&row.binding)));
+    let lacking = lacking(closure, conclusions.filter(|&triple| is_fact(triple)))?;
+    missing.extend(lacking.into_iter().take(MISSING_MAX - missing.len()).map(|triple| (&*rule.name, triple)));
+    Ok(())
 }
 
 /// `None` if there are too many to index.

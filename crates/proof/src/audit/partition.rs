@@ -2,9 +2,8 @@
 
 use std::mem::take;
 
-use tessera_query::{Closure, Error, View};
+use tessera_query::{Closure, Error};
 use tessera_rdf::Kind;
-use tessera_rules::SAME_AS;
 use tessera_store::{Entry, Flags, Id, Order, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +15,7 @@ use crate::lower::{Prover, lower_layer};
 use crate::proof::{Fact, Verdict};
 use crate::rules::LowerRules;
 use crate::sources::line_hash;
+use crate::terms::facts;
 use crate::upper::UpperProver;
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
@@ -270,18 +270,4 @@ fn prove_all(
         }
     }
     Ok(())
-}
-
-/// Stored triples in text, with the record of a clique's member as the `owl:sameAs` that it stands for.
-fn facts(closure: &Closure, triples: &[Triple]) -> Result<Vec<Fact>, Error> {
-    let terms = triples.iter().flat_map(|&[s, p, o]| [Some(s), term_in(p), Some(o)]).flatten();
-    let names = closure.names(View::Stored, terms.collect())?;
-    let text = |term| String::from_utf8_lossy(names.one(term)).into_owned();
-    let predicate = |predicate: Id| match predicate.helper_argument() {
-        Some((_, argument)) => format!("(helper {})", text(argument)),
-        None if predicate.is_helper() => "helper".into(),
-        None if predicate == Id::ALIAS_OF => SAME_AS.into(),
-        None => text(predicate),
-    };
-    Ok(triples.iter().map(|&[s, p, o]| [text(s), predicate(p), text(o)]).collect())
 }

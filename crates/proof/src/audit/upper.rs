@@ -106,12 +106,7 @@ impl UpperProver<'_> {
 
     /// Reports those of the layer's `triples` that the lower layer has too, or that nothing concludes from the closure.
     pub fn find_extra(&self, triples: &[Triple], findings: &mut Findings) -> Result<(), Error> {
-        self.report(
-            "a fact is stored in both layers",
-            triples,
-            hold(&self.lookups.lower, triples)?,
-            findings,
-        )?;
+        self.report("a fact is stored in both layers", triples, hold(&self.lower, triples)?, findings)?;
         let found = self.within_limit(triples, || self.justifications(triples, ALL_STRATA, 1))?;
         self.report("no rule gives a fact", triples, found.iter().flatten().map(Vec::is_empty), findings)
     }

@@ -14,6 +14,7 @@ use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::RuleSet;
 
 use crate::proof::{Axiom, Fact, Proof, Reason};
+use crate::terms::facts;
 
 const RDF: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#";
 const RDFS: &str = "<http://www.w3.org/2000/01/rdf-schema#";
@@ -161,8 +162,5 @@ fn descriptions(terms: &[String], closure: &Closure) -> Result<Vec<Fact>, Error>
             patterns.extend(predicates.iter().flatten().map(|&predicate| [subject, Some(predicate), None]));
         }
     }
-    let triples = closure.triples(View::Asserted, &patterns, Some(TRIPLES_EACH))?.concat();
-    let names = closure.names(View::Stored, triples.concat())?;
-    let text = |term| String::from_utf8_lossy(names.one(term)).into_owned();
-    Ok(triples.into_iter().map(|triple| triple.map(text)).collect())
+    facts(closure, &closure.triples(View::Asserted, &patterns, Some(TRIPLES_EACH))?.concat())
 }

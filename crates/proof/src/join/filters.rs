@@ -43,9 +43,9 @@ impl Join<'_> {
                 })?;
                 numbers.into_iter().map(|start| !join.is_finished(start)).collect()
             }
-            Subgoal::FromStrataBelow(atom, stratum) => {
+            Subgoal::Readable(atom, strata) => {
                 let check = self.strata_check.expect("a join of the upper layer");
-                check(&Vec::from_iter(rows.iter().map(|row| atom.terms(&row.binding))), *stratum)?
+                check(&Vec::from_iter(rows.iter().map(|row| atom.terms(&row.binding))), *strata)?
             }
             Subgoal::Atom(_) | Subgoal::Group(_) => unreachable!("these can multiply rows"),
         };

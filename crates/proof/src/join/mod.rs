@@ -14,8 +14,8 @@ use std::mem;
 use hashbrown::{HashMap, HashSet};
 use tessera_query::Error;
 
-use crate::atom::{Binding, NumberedAtom, Triple};
-use crate::lookups::{FIRST_LIMIT, Lookup, Lookups, Matches};
+use crate::atom::{Binding, NumberedAtom, Pattern, Triple};
+use crate::lookups::{FIRST_LIMIT, Lookups, Matches};
 use crate::rules::Subgoal;
 
 const ROWS_MAX: usize = 1 << 16;
@@ -49,8 +49,8 @@ struct Buffer<'r> {
 /// Takes some solutions.
 pub(crate) type Take<'t> = &'t mut dyn FnMut(Vec<Row>) -> Result<(), Error>;
 
-/// Tells for each of some triples whether it follows from the strata below a given one.
-pub(crate) type StrataCheck<'j> = &'j dyn Fn(&[Triple], usize) -> Result<Vec<bool>, Error>;
+/// Decides a [`Subgoal::Readable`] for each of some triples.
+pub(crate) type StrataCheck<'j> = &'j dyn Fn(&[Triple], Option<usize>) -> Result<Vec<bool>, Error>;
 
 pub(crate) struct Join<'j> {
     lookups: &'j Lookups,
@@ -161,8 +161,8 @@ impl<'j> Join<'j> {
                 _ => self.apply(batch, 0, &mut buffer, take)?,
             }
         }
-        let (positions, lookups) = self.choose_atoms(&matching, limit)?;
-        let mut choices = positions.into_iter().zip(self.lookups.matches(&lookups, limit)?);
+        let (positions, patterns) = self.choose_atoms(&matching, limit)?;
+        let mut choices = positions.into_iter().zip(self.lookups.matches(&patterns, limit)?);
         for RowBatch { subgoals, rows } in matching {
             let is_complete =
                 |(_, (_, matches)): &(Row, (usize, Matches))| matches.are_all || self.limit.is_some();
@@ -205,8 +205,7 @@ impl<'j> Join<'j> {
             batch.rows.iter().zip(positions).filter(|(row, _)| !self.is_finished(row.start))
         {
             let (atom, rest) = split_off_atom(&batch.subgoals, position);
-            let lookup = Lookup::new(atom, &row.binding);
-            self.lookups.source(lookup).page_through(lookup.pattern, |triples| {
+            self.lookups.closure.page_through(atom.pattern(&row.binding), |triples| {
                 self.push(buffer, rest.clone(), self.multiply(row, atom, &triples), take)?;
                 Ok(!self.is_finished(row.start))
             })?;
@@ -214,16 +213,16 @@ impl<'j> Join<'j> {
         Ok(())
     }
 
-    /// For each row of the `batches`, the position of the atom to match next, and its look-up. At first a few rows choose
+    /// For each row of the `batches`, the position of the atom to match next, and its pattern. At first a few rows choose
     /// for their whole batch, which spares looking up the other atoms. A row for which that goes badly then chooses for itself.
-    fn choose_atoms(&self, batches: &[RowBatch], limit: usize) -> Result<(Vec<usize>, Vec<Lookup>), Error> {
+    fn choose_atoms(&self, batches: &[RowBatch], limit: usize) -> Result<(Vec<usize>, Vec<Pattern>), Error> {
         let is_first_try = self.limit.is_none() && limit == FIRST_LIMIT;
         let stride = |batch: &RowBatch| if is_first_try { batch.rows.len().div_ceil(VOTERS) } else { 1 };
         let voters = batches.iter().flat_map(|batch| {
             batch.rows.iter().step_by(stride(batch)).map(|row| (&row.binding, &batch.subgoals[..]))
         });
         let mut votes = self.lookups.most_selective(&Vec::from_iter(voters), limit)?.into_iter();
-        let (mut positions, mut lookups) = (Vec::new(), Vec::new());
+        let (mut positions, mut patterns) = (Vec::new(), Vec::new());
         for batch in batches {
             let votes = votes.by_ref().take(batch.rows.len().div_ceil(stride(batch)));
             let votes = Vec::from_iter(
@@ -234,10 +233,10 @@ impl<'j> Join<'j> {
             for (number, row) in batch.rows.iter().enumerate() {
                 let position = winner.unwrap_or_else(|| votes[number]);
                 positions.push(position);
-                lookups.push(Lookup::new(batch.subgoals[position].atom().expect("an atom"), &row.binding));
+                patterns.push(batch.subgoals[position].atom().expect("an atom").pattern(&row.binding));
             }
         }
-        Ok((positions, lookups))
+        Ok((positions, patterns))
     }
 
     /// Those of `matches` that a row with so many `subgoals` left may go on with.

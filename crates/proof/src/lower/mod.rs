@@ -50,7 +50,7 @@ impl Prover {
     pub fn new(closure: &Closure, rules: &RuleSet) -> Result<Self, Error> {
         Ok(Self {
             rules: LowerRules::new(closure, rules)?,
-            lookups: Lookups::new(closure, closure),
+            lookups: Lookups::new(closure),
             members: HashMap::new(),
             keeps_lemmas: false,
             lemmas: HashSet::new(),

@@ -6,13 +6,14 @@
 //! Helper facts are then left out: a premise that is one gives way to the ordinary facts that it rests on.
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::{Closure, Error, View};
+use tessera_query::{Closure, Error};
 use tessera_store::Id;
 
 use super::forward::Forward;
 use crate::atom::{Triple, term_in};
-use crate::proof::{Proof, REPLACEMENTS, Reason, Step};
+use crate::proof::{Fact, Proof, REPLACEMENTS, Reason, Step};
 use crate::rules::atoms;
+use crate::terms::facts;
 
 /// Shown triples, with the rule and the premises of those that are not asserted.
 type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
@@ -59,9 +60,8 @@ impl<'a> ShownSteps<'a> {
                 order.extend(waiting.pop());
             }
         }
-        let names = closure.names(View::Stored, order.concat())?;
-        let step = |triple: &Triple| Step {
-            fact: triple.map(|term| String::from_utf8_lossy(names.one(term)).into_owned()),
+        let step = |(triple, fact): (&Triple, Fact)| Step {
+            fact,
             axioms: Vec::new(),
             conditions: Vec::new(),
             reason: self.shown[triple].as_ref().map_or(Reason::Asserted, |(rule, premises)| Reason::Rule {
@@ -69,7 +69,7 @@ impl<'a> ShownSteps<'a> {
                 premises: premises.iter().map(|premise| numbers[premise]).collect(),
             }),
         };
-        Ok(Proof { steps: order.iter().map(step).collect() })
+        Ok(Proof { steps: order.iter().zip(facts(closure, &order)?).map(step).collect() })
     }
 
     fn leave_out_helpers(&mut self) {

@@ -17,7 +17,7 @@ impl Backward for &UpperProver<'_> {
 
     /// Whether the lower layer has each, or an earlier search has proved it.
     fn are_given(&mut self, goals: &[UpperGoal]) -> Result<Vec<bool>, Error> {
-        let are_lower = hold(&self.lookups.lower, &Vec::from_iter(goals.iter().map(|goal| goal.triple)))?;
+        let are_lower = hold(&self.lower, &Vec::from_iter(goals.iter().map(|goal| goal.triple)))?;
         let is_proved = |goal| matches!(self.settled.borrow().get(goal), Some(Some(_)));
         Ok(goals.iter().zip(are_lower).map(|(goal, is_lower)| is_lower || is_proved(goal)).collect())
     }

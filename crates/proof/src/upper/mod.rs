@@ -49,6 +49,8 @@ pub(crate) struct UpperGoal {
 /// The upper layer of one closure. Its triples have their own predicates, and representatives as their terms.
 pub(crate) struct UpperProver<'a> {
     pub lookups: Lookups,
+    /// The closure without this layer.
+    pub lower: Closure,
     pub rules: Vec<RuleInStratum<'a>>,
     pub data: HashSet<Triple>,
     /// Whether the data equates two constants. Only then can an atom match a fact of a stratum that it must not read.
@@ -61,8 +63,7 @@ pub(crate) struct UpperProver<'a> {
 impl<'a> UpperProver<'a> {
     /// For a `closure` that was computed with `layer`, and its `lower` layer.
     pub fn new(closure: &Closure, lower: &Closure, layer: &'a UpperLayer) -> Result<Self, Error> {
-        let (lookups, texts) =
-            (Lookups::new(closure, lower), Vec::from_iter(layer.constants().chain([SAME_AS])));
+        let (lookups, texts) = (Lookups::new(closure), Vec::from_iter(layer.constants().chain([SAME_AS])));
         let constants = ConstantIds::from_iter(texts.iter().copied().zip(lookups.terms.ids(&texts)?));
         let has_equal_constants = HashSet::<_>::from_iter(constants.values()).len() < constants.len();
         let rule = |(stratum, written)| {
@@ -72,6 +73,7 @@ impl<'a> UpperProver<'a> {
         };
         Ok(Self {
             lookups,
+            lower: lower.clone(),
             rules: layer.rules().map(rule).collect(),
             data: layer.data.iter().map(|triple| triple.each_ref().map(|text| constants[&**text])).collect(),
             has_equal_constants,
@@ -83,7 +85,8 @@ impl<'a> UpperProver<'a> {
     /// Calls `solve` with a join for this layer's rules.
     pub fn with_join<T>(&self, solve: impl FnOnce(&Join) -> T) -> T {
         let check = |triples: &[Triple], strata| {
-            let are_lower = hold(&self.lookups.lower, triples)?;
+            let are_lower = hold(&self.lower, triples)?;
+            let Some(strata) = strata else { return Ok(are_lower) };
             let upper = triples.iter().zip(&are_lower).filter(|(_, is_lower)| !**is_lower);
             let mut proved =
                 self.prove(&Vec::from_iter(upper.map(|(triple, _)| *triple)), strata)?.into_iter();

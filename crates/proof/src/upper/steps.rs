@@ -85,7 +85,7 @@ impl ProofWriter<'_, '_> {
     /// The number of the step for a `triple`, which is of the lower layer or of the first so many `strata`.
     fn show(&mut self, triple: Triple, strata: usize) -> Result<usize, Stop> {
         let (upper, fact) = (self.upper, self.upper.fact(triple)?);
-        if self.numbers.contains_key(&fact) || hold(&upper.lookups.lower, &[triple])?[0] {
+        if self.numbers.contains_key(&fact) || hold(&upper.lower, &[triple])?[0] {
             return self.show_lower(&fact);
         }
         Ok(match upper.prove(&[triple], strata)?.remove(0).ok_or(Stop::Unfounded)? {
