@@ -3,7 +3,8 @@
 //! It keeps an AND/OR graph of the goals met so far and their derivations. Each wave picks the cheapest proof in it, which is
 //! the one with the fewest unexpanded leaves, and expands those. That dives straight down a long derivation, and a cycle is
 //! never the cheapest. Each wave also takes some of the oldest unexpanded goals, so a dive that leads nowhere hides nothing for
-//! ever. Where a goal has only one derivation, as along a list, there is nothing to choose, and the wave goes on to its premises.
+//! ever. Where the choice is plain, as along a list or a path, the wave goes on to the premises without weighing the whole
+//! graph again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -18,6 +19,8 @@ use crate::lookups::FIRST_LIMIT;
 const DERIVATIONS_MAX: usize = 2_000_000;
 /// Bounds its time: each wave goes through the whole graph.
 const VISITS_MAX: usize = 1 << 30;
+/// A wave takes one more of the oldest goals for every so many derivations in the graph.
+const DERIVATIONS_PER_OLD_GOAL: usize = 1 << 10;
 
 /// One layer's rules, read backwards.
 pub(crate) trait Backward: Sized {
@@ -165,7 +168,9 @@ impl<B: Backward> ProofSearch<B> {
         if !wanted.is_empty() {
             let is_unproved =
                 |node: &usize| self.cheapest.get(*node).is_some_and(|it| it.is_none_or(|it| it.cost > 0));
-            wanted.extend(open.into_iter().filter(is_unproved).take(self.waves / 4));
+            // Weighing a large graph takes long, so its waves are wide, and therefore few.
+            let oldest = self.waves / 4 + self.derivations.len() / DERIVATIONS_PER_OLD_GOAL;
+            wanted.extend(open.into_iter().filter(is_unproved).take(oldest));
         } else if open.is_empty() {
             return Ok(false);
         } else {
@@ -179,7 +184,7 @@ impl<B: Backward> ProofSearch<B> {
                 return Err(self.over_limit());
             }
             self.expand(&wanted)?;
-            wanted = self.unavoidable_premises(&wanted);
+            wanted = wanted.iter().flat_map(|&node| self.plain_continuation(node)).collect();
             if wanted.is_empty() {
                 break;
             }
@@ -194,13 +199,28 @@ impl<B: Backward> ProofSearch<B> {
         ))
     }
 
-    /// The new premises of those `nodes` that have only one derivation.
-    fn unavoidable_premises(&self, nodes: &BTreeSet<usize>) -> BTreeSet<usize> {
-        let premises = nodes.iter().filter_map(|&node| match self.nodes[node].derivations[..] {
-            [only] if self.nodes[node].limit.is_none() => Some(&self.derivations[only].premises),
-            _ => None,
-        });
-        premises.flatten().copied().filter(|&premise| self.is_new(premise)).collect()
+    /// The new premises to go on with after `node` has been expanded, if the choice is plain: it has only one derivation, or
+    /// one that needs a single new premise and so costs no more than the node did.
+    fn plain_continuation(&self, node: usize) -> Vec<usize> {
+        let GoalNode { derivations, limit, .. } = &self.nodes[node];
+        let is_given = |&node: &usize| {
+            self.nodes[node].derivations.iter().any(|&it| self.derivations[it].premises.is_empty())
+        };
+        let needed = |&derivation: &usize| {
+            Vec::from_iter(self.derivations[derivation].premises.iter().copied().filter(|it| !is_given(it)))
+        };
+        let mut premises = if derivations.len() == 1 && limit.is_none() {
+            needed(&derivations[0])
+        } else {
+            let cheap = derivations
+                .iter()
+                .rev()
+                .map(needed)
+                .filter(|it| it.len() <= 1 && it.iter().all(|&it| self.is_new(it)));
+            cheap.min_by_key(Vec::len).unwrap_or_default()
+        };
+        premises.retain(|&premise| self.is_new(premise));
+        premises
     }
 
     fn expand(&mut self, wanted: &BTreeSet<usize>) -> Result<(), Error> {

@@ -9,6 +9,7 @@ mod filters;
 mod groups;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::mem;
 
 use hashbrown::{HashMap, HashSet};
@@ -164,22 +165,24 @@ impl<'j> Join<'j> {
         let (positions, patterns) = self.choose_atoms(&matching, limit)?;
         let mut choices = positions.into_iter().zip(self.lookups.matches(&patterns, limit)?);
         for RowBatch { subgoals, rows } in matching {
-            let is_complete =
-                |(_, (_, matches)): &(Row, (usize, Matches))| matches.are_all || self.limit.is_some();
-            let (mut complete, incomplete): (Vec<_>, Vec<_>) =
-                rows.into_iter().zip(&mut choices).partition(is_complete);
-            complete.sort_by_key(|&(_, (position, _))| position);
-            for alike in complete.chunk_by(|(_, (one, _)), (_, (other, _))| one == other) {
-                let (_, (position, _)) = alike[0];
+            let (mut by_atom, mut wide, mut positions) =
+                (BTreeMap::<usize, Vec<_>>::new(), Vec::new(), Vec::new());
+            for (row, (position, matches)) in rows.into_iter().zip(&mut choices) {
+                if matches.are_all || self.limit.is_some() {
+                    by_atom.entry(position).or_default().push((row, matches));
+                } else {
+                    wide.push(row);
+                    positions.push(position);
+                }
+            }
+            for (position, rows) in by_atom {
                 let (atom, rest) = split_off_atom(&subgoals, position);
-                let rows = alike.iter().flat_map(|(row, (_, matches))| {
+                let longer = rows.iter().flat_map(|(row, matches)| {
                     self.multiply(row, atom, self.within_limit(row, subgoals.len(), matches))
                 });
-                self.push(&mut buffer, rest, rows, take)?;
+                self.push(&mut buffer, rest, longer, take)?;
             }
-            let (rows, positions) =
-                incomplete.into_iter().map(|(row, (position, _))| (row, position)).unzip();
-            self.extend_wide(RowBatch { subgoals, rows }, positions, limit, &mut buffer, take)?;
+            self.extend_wide(RowBatch { subgoals, rows: wide }, positions, limit, &mut buffer, take)?;
         }
         self.flush(buffer, take)
     }
@@ -254,8 +257,8 @@ impl<'j> Join<'j> {
 
     /// `row` extended by each of `triples` as `atom`.
     fn multiply(&self, row: &Row, atom: NumberedAtom, triples: &[Triple]) -> impl Iterator<Item = Row> {
-        let triples = triples.iter().take_while(|_| !self.is_finished(row.start));
-        triples.filter_map(move |&triple| {
+        let triples = if self.is_finished(row.start) { &[] } else { triples };
+        triples.iter().filter_map(move |&triple| {
             Some(Row { start: row.start, binding: atom.matching(&row.binding, triple)? })
         })
     }
