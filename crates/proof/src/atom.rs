@@ -61,7 +61,7 @@ impl NumberedSlot {
 
 /// Which triples an atom ranges over.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Relation {
+pub(crate) enum AtomRelation {
     /// All facts, as the lower layer's rules see them.
     Facts,
     /// The facts whose predicate is an IRI, as the upper layer's rules see them.
@@ -75,15 +75,15 @@ pub(crate) enum Relation {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct NumberedAtom {
     pub slots: [NumberedSlot; 3],
-    pub relation: Relation,
+    pub relation: AtomRelation,
 }
 
 impl NumberedAtom {
     /// It ranges over `facts`, unless it names a helper relation.
-    pub fn new(atom: &Atom, facts: Relation, ids: &ConstantIds) -> Self {
+    pub fn new(atom: &Atom, facts: AtomRelation, ids: &ConstantIds) -> Self {
         let relation = match &atom[1] {
-            Slot::Helper { arguments, .. } if arguments.is_empty() => Relation::BinaryHelper,
-            Slot::Helper { relation, .. } => Relation::TernaryHelper(*relation),
+            Slot::Helper { arguments, .. } if arguments.is_empty() => AtomRelation::BinaryHelper,
+            Slot::Helper { relation, .. } => AtomRelation::TernaryHelper(*relation),
             _ => facts,
         };
         Self { slots: atom.each_ref().map(|slot| NumberedSlot::new(slot, ids)), relation }
@@ -104,16 +104,16 @@ impl NumberedAtom {
 
     /// Whether its [`pattern`](Self::pattern) finds its matches. That of a ternary helper relation needs the argument.
     pub fn can_be_looked_up(self, binding: &Binding) -> bool {
-        !matches!(self.relation, Relation::TernaryHelper(_)) || self.slots[1].value(binding).is_some()
+        !matches!(self.relation, AtomRelation::TernaryHelper(_)) || self.slots[1].value(binding).is_some()
     }
 
     pub fn pattern(self, binding: &Binding) -> Pattern {
         let [subject, middle, object] = self.slots.map(|slot| slot.value(binding));
         let predicate = |middle: Id| match self.relation {
-            Relation::BinaryHelper => middle,
+            AtomRelation::BinaryHelper => middle,
             _ if !middle.is_resource() => NO_PREDICATE,
-            Relation::TernaryHelper(relation) => Id::helper_of(relation, middle),
-            Relation::Facts | Relation::Visible => middle,
+            AtomRelation::TernaryHelper(relation) => Id::helper_of(relation, middle),
+            AtomRelation::Facts | AtomRelation::Visible => middle,
         };
         [subject, middle.map(predicate), object]
     }
@@ -131,10 +131,10 @@ impl NumberedAtom {
     /// Binds the middle slot. Returns whether the atom can now match triples with this `predicate`.
     pub fn bind_predicate(self, binding: &mut Binding, predicate: Id) -> bool {
         let middle = match self.relation {
-            Relation::Facts => predicate.is_resource().then_some(predicate),
-            Relation::Visible => (predicate.kind() != Kind::Blank).then_some(predicate),
-            Relation::BinaryHelper => Some(predicate),
-            Relation::TernaryHelper(own) => predicate
+            AtomRelation::Facts => predicate.is_resource().then_some(predicate),
+            AtomRelation::Visible => (predicate.kind() != Kind::Blank).then_some(predicate),
+            AtomRelation::BinaryHelper => Some(predicate),
+            AtomRelation::TernaryHelper(own) => predicate
                 .helper_argument()
                 .filter(|&(relation, _)| relation == own)
                 .map(|(_, argument)| argument),

@@ -9,7 +9,7 @@ use tessera_store::{Entry, Order};
 
 use crate::atom::{Binding, Pattern, Triple};
 use crate::rules::Subgoal;
-use crate::terms::Vocabulary;
+use crate::terms::TermTable;
 
 /// How many matches of a pattern are read at first.
 pub(crate) const FIRST_LIMIT: usize = 64;
@@ -26,19 +26,19 @@ pub(crate) struct Matches {
 /// What joins read.
 pub(crate) struct Lookups {
     pub closure: Closure,
-    pub terms: Vocabulary,
+    pub terms: TermTable,
     /// How many more rows the joins may make.
     pub rows_left: Cell<u64>,
-    cache: RefCell<Cache>,
+    cache: RefCell<MatchCache>,
 }
 
 #[derive(Default)]
-struct Cache {
+struct MatchCache {
     matches: HashMap<Pattern, Matches>,
     size: usize,
 }
 
-impl Cache {
+impl MatchCache {
     fn get(&self, pattern: &Pattern, limit: usize) -> Option<&Matches> {
         self.matches.get(pattern).filter(|matches| matches.are_all || matches.triples.len() >= limit)
     }
@@ -48,7 +48,7 @@ impl Lookups {
     pub fn new(closure: &Closure) -> Self {
         Self {
             closure: closure.clone(),
-            terms: Vocabulary::new(closure),
+            terms: TermTable::new(closure),
             rows_left: Cell::new(u64::MAX),
             cache: RefCell::default(),
         }
@@ -58,7 +58,7 @@ impl Lookups {
     pub fn matches(&self, patterns: &[Pattern], limit: usize) -> Result<Vec<Matches>, Error> {
         let mut cache = self.cache.borrow_mut();
         if cache.size > CACHED_MAX {
-            *cache = Cache::default();
+            *cache = MatchCache::default();
         }
         let unread = HashSet::<Pattern>::from_iter(
             patterns.iter().copied().filter(|it| cache.get(it, limit).is_none()),

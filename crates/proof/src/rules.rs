@@ -10,7 +10,7 @@ use tessera_rules::{
 };
 use tessera_store::Id;
 
-use crate::atom::{Binding, ConstantIds, NumberedAtom, NumberedSlot, Relation};
+use crate::atom::{AtomRelation, Binding, ConstantIds, NumberedAtom, NumberedSlot};
 
 pub(crate) struct NumberedRule {
     pub name: String,
@@ -86,7 +86,7 @@ pub(crate) fn atoms(subgoals: &[Subgoal]) -> impl Iterator<Item = NumberedAtom> 
 
 impl NumberedRule {
     fn of_lower(LoweredRule { rule, tuple, .. }: &LoweredRule, ids: &ConstantIds) -> Self {
-        let atom = |atom: &Atom| NumberedAtom::new(atom, Relation::Facts, ids);
+        let atom = |atom: &Atom| NumberedAtom::new(atom, AtomRelation::Facts, ids);
         let tests = rule.tests.iter().cloned().map(Subgoal::Test);
         Self {
             name: rule.name.clone(),
@@ -100,7 +100,7 @@ impl NumberedRule {
     /// Its body starts with a subgoal for each of the rule's elements, in order. Given the rule's `stratum`, it also checks
     /// that an atom which reads the lower strata matches nothing of a higher one.
     pub fn of_upper(rule: &UpperRule, stratum: Option<usize>, ids: &ConstantIds) -> Self {
-        let atom = |atom| NumberedAtom::new(atom, Relation::Visible, ids);
+        let atom = |atom| NumberedAtom::new(atom, AtomRelation::Visible, ids);
         Self {
             name: rule.name.clone(),
             unbound: vec![None; rule.variables.len()],
@@ -117,7 +117,7 @@ fn subgoals(elements: &[Element], reads: Reads, stratum: Option<usize>, ids: &Co
         inputs: inputs.iter().map(|slot| NumberedSlot::new(slot, ids)).collect(),
     };
     let mut body = Vec::from_iter(elements.iter().map(|element| match element {
-        Element::Atom(atom) => Subgoal::Atom(NumberedAtom::new(atom, Relation::Visible, ids)),
+        Element::Atom(atom) => Subgoal::Atom(NumberedAtom::new(atom, AtomRelation::Visible, ids)),
         Element::Filter(condition) => Subgoal::Filter(expression(condition)),
         Element::Set(variable, value) => Subgoal::Set(*variable, expression(value)),
         Element::Not(reads, body) => Subgoal::Not(subgoals(body, *reads, stratum, ids)),

@@ -1,4 +1,4 @@
-//! Finds the chunks that asserted triples came from. A [`Summary`] rules out nearly all, and the text decides.
+//! Finds the chunks that asserted triples came from. A [`ChunkSummary`] rules out nearly all, and the text decides.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -26,13 +26,13 @@ fn summary_entry(terms: [u64; 3]) -> Entry {
 }
 
 /// Part of the hash of each triple of one chunk, in order.
-pub struct Summary {
+pub struct ChunkSummary {
     hashes: SortedRun,
     /// Whether the chunk clears a graph, which may bear on any triple.
     clears: bool,
 }
 
-impl Summary {
+impl ChunkSummary {
     /// The summary of `chunk`, kept in a nameless file in `scratch`.
     pub fn of(chunk: &Chunk, scratch: &Path) -> Result<Self, Error> {
         let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
@@ -50,14 +50,14 @@ impl Summary {
 }
 
 /// Finds which of some facts a chunk has.
-pub struct Wanted {
+pub struct WantedFacts {
     terms: HashMap<Vec<u8>, usize>,
     facts: HashMap<[usize; 3], usize>,
     /// Their entries in a summary, in order, each with its position.
     entries: Vec<(Entry, usize)>,
 }
 
-impl Wanted {
+impl WantedFacts {
     /// Prepares to look for `facts`, which must not repeat.
     pub fn new(facts: &[Fact]) -> Self {
         let entry = |fact: &Fact| summary_entry(fact.each_ref().map(|term| term_hash(term.as_bytes())));
@@ -71,7 +71,7 @@ impl Wanted {
     }
 
     /// The positions among the wanted facts of all that the chunk of `summary` bears on, and very few others.
-    pub fn perhaps_within(&self, summary: &Summary) -> Result<Vec<usize>, Error> {
+    pub fn perhaps_within(&self, summary: &ChunkSummary) -> Result<Vec<usize>, Error> {
         let mut reader = Reader::new([&summary.hashes]);
         guarded(|| {
             self.entries

@@ -15,12 +15,12 @@ use crate::proof::Fact;
 const FIRST_ABSENT: u64 = 3 << (Id::BITS - 2);
 
 /// The terms of one closure. A term that it lacks gets an id too, under which a look-up finds nothing.
-pub(crate) struct Vocabulary {
+pub(crate) struct TermTable {
     closure: Closure,
     absent: RefCell<Interner>,
 }
 
-impl Vocabulary {
+impl TermTable {
     pub fn new(closure: &Closure) -> Self {
         Self { closure: closure.clone(), absent: RefCell::default() }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_cases, check_random_cases, chunk, naive, turtle_lines};
-use tessera_proof::audit::{Audit, Findings, Tables};
-use tessera_proof::sources::{Summary, Wanted};
+use tessera_proof::audit::{Audit, AuditTables, Findings};
+use tessera_proof::sources::{ChunkSummary, WantedFacts};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
 use tessera_rdf::{ChunkBuilder, Format, parse_document};
 use tessera_reference::Form;
@@ -25,7 +25,7 @@ fn close(case: &Case, rules: &RuleSet) -> Checkpoint {
 /// Audits `closure` as that of `case`, with every fact in the sample.
 fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
     let memory_bytes = if case.seed.is_multiple_of(8) { 0 } else { u64::MAX };
-    let tables = &Tables::new(closure.layout().partitions, memory_bytes, std::env::temp_dir());
+    let tables = &AuditTables::new(closure.layout().partitions, memory_bytes, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
     let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
     partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
@@ -94,7 +94,7 @@ fn rules_that_compare_ranges_are_applied_without_trying_every_pair() {
     let closure =
         Setting::usual(2).finish(&parse([&fewer[0], &fewer[1]]), &Checkpoint::empty(2), &[vec![graph]]);
     let (closure, rules) = (&closure.unwrap().closure(), &parse(bodies));
-    let tables = &Tables::new(2, u64::MAX, std::env::temp_dir());
+    let tables = &AuditTables::new(2, u64::MAX, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
     (0..2).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
     let problems = (0..2).flat_map(|partition| audit.check_partitions(&[partition]).unwrap().problems);
@@ -232,7 +232,7 @@ fn a_fact_that_outlives_what_negates_it_is_found_without_a_sample() {
     let right = Case { seed: 1, rules: vec![rules("NOT { ?d <x:left> ?when }")], increments: vec![triples] };
     let wrong = Case { rules: vec![rules("")], ..right.clone() };
     let (closure, tables) =
-        (&close(&wrong, &wrong.rule_set()).closure(), &Tables::new(3, u64::MAX, std::env::temp_dir()));
+        (&close(&wrong, &wrong.rule_set()).closure(), &AuditTables::new(3, u64::MAX, std::env::temp_dir()));
     let audit = Audit { closure, rules: &right.rule_set(), sample: Some(0), tables, peers: tables };
     (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
     let problems = audit.check_partitions(&[0, 1, 2]).unwrap().problems;
@@ -286,8 +286,8 @@ impl Shards for LosingOneOrder {
 fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
     let fact = |number: usize| [format!("<x:{}>", number / 7), "<x:p>".to_owned(), format!("\"{number}\"")];
     let even = chunk(&Vec::from_iter((0..40_000).step_by(2).map(fact)));
-    let summary = Summary::of(&even, &std::env::temp_dir()).unwrap();
-    let wanted = Wanted::new(&Vec::from_iter((0..1000).map(fact)));
+    let summary = ChunkSummary::of(&even, &std::env::temp_dir()).unwrap();
+    let wanted = WantedFacts::new(&Vec::from_iter((0..1000).map(fact)));
     let mut perhaps = wanted.perhaps_within(&summary).unwrap();
     perhaps.sort_unstable();
     assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
@@ -298,7 +298,7 @@ fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
 fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
     let rules = &RuleSet::parse(&[]).unwrap();
     let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
-    let tables = &Tables::new(1, u64::MAX, std::env::temp_dir());
+    let tables = &AuditTables::new(1, u64::MAX, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
     audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
     let patch = |row: &str| parse_document(row, Format::Patch).unwrap();

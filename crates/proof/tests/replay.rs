@@ -1,12 +1,14 @@
 //! Every proof is replayed against the rules, by code that knows nothing of how it was found.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_random_cases, chunk, naive, turtle};
 use tessera_generate::{Graph, Part};
 use tessera_proof::{Fact, Proof, Prover, Reason, Verdict};
-use tessera_query::Form;
+use tessera_query::{Closure, Error, Form, LocalShards, Reply, Request, Shards};
 use tessera_rdf::{Format, parse_document};
 use tessera_rules::{Rule, RuleFile, RuleSet, SAME_AS, Slot, Test};
 
@@ -77,9 +79,11 @@ fn pairs_and_edges_between_classes_have_proofs() {
     let mut derived = Vec::from_iter(closure.sorted_lines(Form::Expanded).iter().map(|line| fact(line)));
     derived.retain(|fact| !judge.asserted.contains(fact));
     assert!(derived.len() > 1000);
-    for fact in derived.iter().step_by(derived.len() / 100) {
-        judge.prove(fact).unwrap_or_else(|reason| panic!("{fact:?}: {reason}"));
-    }
+    let prove = |fact| judge.prove(fact).unwrap_or_else(|reason| panic!("{fact:?}: {reason}")).steps.len();
+    let steps: usize = derived.iter().step_by(derived.len() / 100).map(prove).sum();
+    // Each round trip serves all the rules, of which there are nearly 200.
+    let round_trips = judge.shards.round_trips.load(Relaxed);
+    assert!(round_trips < 10 * steps, "{round_trips} round trips for {steps} steps");
 }
 
 fn check_proofs(seeds: std::ops::Range<u64>, vary: fn(&Case) -> Case) {
@@ -189,7 +193,20 @@ fn fact(line: &str) -> Fact {
     naive::terms(line).map(String::from)
 }
 
+struct CountingShards {
+    shards: LocalShards,
+    round_trips: AtomicUsize,
+}
+
+impl Shards for CountingShards {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        self.round_trips.fetch_add(1, Relaxed);
+        self.shards.ask(requests)
+    }
+}
+
 struct Judge<'a> {
+    shards: Arc<CountingShards>,
     prover: Prover,
     rules: Vec<Rule>,
     asserted: HashSet<&'a Fact>,
@@ -198,8 +215,12 @@ struct Judge<'a> {
 impl<'a> Judge<'a> {
     fn new(closure: &Checkpoint, rules: &RuleSet, asserted: &'a [Fact]) -> Self {
         let equality = if rules.equality { Rule::equality() } else { Vec::new() };
+        let (layout, partitions) = (closure.header.layout.clone(), closure.partitions.clone());
+        let shards = LocalShards { layout: layout.clone(), partitions };
+        let shards = Arc::new(CountingShards { shards, round_trips: AtomicUsize::new(0) });
         Self {
-            prover: Prover::new(&closure.closure(), rules).unwrap(),
+            prover: Prover::new(&Closure::new(layout, shards.clone()), rules).unwrap(),
+            shards,
             rules: [rules.rules.clone(), equality].concat(),
             asserted: asserted.iter().collect(),
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_cases, chunk, naive, turtle, turtle_lines};
-use tessera_proof::audit::{Audit, Tables};
+use tessera_proof::audit::{Audit, AuditTables};
 use tessera_proof::{Fact, Proof, Reason, Step, Verdict, explain};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet, SAME_AS, UpperLayer};
@@ -128,7 +128,7 @@ fn an_audit_proves_facts_that_a_search_within_a_search_has_settled() {
     let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(3), &input).unwrap().closure();
     for sample in 1..30 {
         fastrand::seed(sample as u64);
-        let tables = &Tables::new(3, u64::MAX, std::env::temp_dir());
+        let tables = &AuditTables::new(3, u64::MAX, std::env::temp_dir());
         let audit = Audit { closure, rules, sample: Some(sample), tables, peers: tables };
         (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
         let findings = audit.check_partitions(&[0, 1, 2]).unwrap();
@@ -159,4 +159,22 @@ fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
     assert_eq!(notes(typing, ":A owl:sameAs :C ."), ["<x:C> <x:A>"]);
     assert_eq!(notes("DATA { :p <http://www.w3.org/2000/01/rdf-schema#range> :R }", ""), ["rdfs3 <x:R>"]);
     assert_eq!(notes("RULE { ?x ?y ?x } WHERE { ?x :p ?y }", ":b rdfs:domain :D ."), ["rdfs2 <x:D>"]);
+}
+
+#[test]
+fn a_recursion_thousands_of_steps_deep_has_a_proof() {
+    let data =
+        String::from_iter((0..3000).map(|at| format!(":n{at} :to :n{0} . :n{0} :to :n{at} . ", at + 1)));
+    let rules = "RULE { ?y a :Reached } WHERE { ?x a :Reached ; :to ?y }";
+    assert_eq!(proof(rules, &format!("{data} :n0 a :Reached"), ":n3000 a :Reached").leaves().count(), 3001);
+}
+
+/// The group has more members than one look-up may return.
+#[test]
+fn a_giant_group_is_counted_in_pages() {
+    let rules = "RULE { :all :has ?n } WHERE { GROUP { ?s :v ?v } [ ?n := COUNT(*) ] }";
+    let values = Vec::from_iter((0..900).map(|value| value.to_string())).join(", ");
+    let data = String::from_iter((0..300).map(|subject| format!(":s{subject} :v {values} . ")));
+    let proof = proof(rules, &data, ":all :has 270000");
+    assert!(proof.steps[10].conditions[0].contains("over 270000 matches"));
 }

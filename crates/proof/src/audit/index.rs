@@ -11,7 +11,7 @@ use tessera_store::Id;
 use crate::atom::{Binding, project, unite};
 use crate::join::Row;
 use crate::rules::NumberedRule;
-use crate::terms::{TermTexts, Vocabulary};
+use crate::terms::{TermTable, TermTexts};
 
 /// A test between an `indexed` variable, which is on the given `side` of it, and a variable of the part that `probes` the index.
 #[derive(Clone, Copy)]
@@ -42,7 +42,7 @@ pub(super) fn range_tests(rule: &NumberedRule, indexed: &[usize]) -> RangeTests 
     tests
 }
 
-struct Indexed {
+struct IndexedSolution {
     start: SortKey,
     end: SortKey,
     /// The latest end of this solution and of all that are sorted before it.
@@ -54,7 +54,7 @@ pub(super) struct SolutionIndex {
     shared: Vec<usize>,
     tests: RangeTests,
     /// By their values for the shared variables, and then sorted by their starts.
-    solutions: HashMap<Binding, Vec<Indexed>>,
+    solutions: HashMap<Binding, Vec<IndexedSolution>>,
 }
 
 impl SolutionIndex {
@@ -62,17 +62,17 @@ impl SolutionIndex {
         solutions: Vec<Binding>,
         shared: Vec<usize>,
         tests: RangeTests,
-        terms: &Vocabulary,
+        terms: &TermTable,
     ) -> Result<Self, Error> {
         let literals = terms.texts(literals(solutions.iter(), tests.map(|test| Some(test?.indexed))))?;
-        let mut index = HashMap::<Binding, Vec<Indexed>>::new();
+        let mut index = HashMap::<Binding, Vec<IndexedSolution>>::new();
         for binding in solutions {
             let limit = |end: usize| match tests[end] {
                 Some(test) => limit(test.operator, test.side, binding[test.indexed]?, end, &literals),
                 None => Some(SortKey::new()),
             };
             let Some((start, end)) = limit(0).zip(limit(1)) else { continue };
-            index.entry(project(&binding, &shared)).or_default().push(Indexed {
+            index.entry(project(&binding, &shared)).or_default().push(IndexedSolution {
                 start,
                 end,
                 latest_end: SortKey::new(),
@@ -96,7 +96,7 @@ impl SolutionIndex {
     }
 
     /// Each of the `probes` united with each solution that may pass the rule's tests together with it.
-    pub fn join(&self, probes: Vec<Row>, terms: &Vocabulary) -> Result<impl Iterator<Item = Binding>, Error> {
+    pub fn join(&self, probes: Vec<Row>, terms: &TermTable) -> Result<impl Iterator<Item = Binding>, Error> {
         let literals = terms.texts(literals(
             probes.iter().map(|row| &row.binding),
             self.tests.map(|test| Some(test?.probes)),

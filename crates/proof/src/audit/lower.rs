@@ -7,7 +7,7 @@ use tessera_query::{Closure, Error};
 
 use super::index::{SolutionIndex, range_tests};
 use crate::atom::{Binding, NumberedAtom, Triple, is_fact};
-use crate::join::{Join, Row};
+use crate::join::{BodyJoin, Row};
 use crate::lookups::{FIRST_LIMIT, Lookups, lacking};
 use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
 
@@ -48,7 +48,7 @@ impl<'a> Reapplication<'a> {
         for rule in self.rules.as_stored.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
             let mut check =
                 |solutions| note_missing(rule, solutions, &self.lookups.closure, &mut self.missing);
-            Join::new(&self.lookups, None).solve(&rule.body, [Binding::new()], &mut check)?;
+            BodyJoin::new(&self.lookups, None).solve(&rule.body, [Binding::new()], &mut check)?;
         }
         Ok(())
     }
@@ -86,7 +86,8 @@ impl<'a> Reapplication<'a> {
             halves => halves,
         };
         let Self { lookups, samples, missing, .. } = self;
-        let join = if *samples { Join::limited(lookups, FIRST_LIMIT) } else { Join::new(lookups, None) };
+        let join =
+            if *samples { BodyJoin::limited(lookups, FIRST_LIMIT) } else { BodyJoin::new(lookups, None) };
         let tests = rule.body.iter().filter(|subgoal| subgoal.test().is_some());
         let mut check = |solutions| note_missing(rule, solutions, &lookups.closure, missing);
         let Some(Halves { index, rest, starts }) = halves else {
@@ -121,7 +122,7 @@ impl<'a> Reapplication<'a> {
         if tests.iter().all(Option::is_none) {
             return Ok(None);
         }
-        let Some(solutions) = all_solutions(&Join::new(&self.lookups, None), own, anchored)? else {
+        let Some(solutions) = all_solutions(&BodyJoin::new(&self.lookups, None), own, anchored)? else {
             return Ok(None);
         };
         let shared = variables(&rest).filter(|variable| indexed.contains(variable)).collect();
@@ -148,7 +149,7 @@ impl<'a> Reapplication<'a> {
         if schema.is_empty() || keys.any(|slot| slot.variable().is_some_and(|it| indexed.contains(&it))) {
             return Ok(None);
         }
-        let join = Join::limited(&self.lookups, SCHEMA_MATCHES_MAX);
+        let join = BodyJoin::limited(&self.lookups, SCHEMA_MATCHES_MAX);
         let Some(solutions) = all_solutions(&join, schema, [binding.clone()])? else { return Ok(None) };
         let starts = if solutions.is_empty() { Vec::new() } else { anchored.collect() };
         let shared = variables(&data).filter(|variable| indexed.contains(variable)).collect();
@@ -175,7 +176,7 @@ fn note_missing<'a>(
 
 /// `None` if there are too many to index.
 fn all_solutions(
-    join: &Join,
+    join: &BodyJoin,
     atoms: Vec<&Subgoal>,
     starts: impl IntoIterator<Item = Binding>,
 ) -> Result<Option<Vec<Binding>>, Error> {

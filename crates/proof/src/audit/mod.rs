@@ -1,7 +1,7 @@
 //! The checks behind `tessera verify`. Each concerns one chunk or one partition, so a cluster can share them out.
 //!
 //! Fetching a term's text from another partition unpacks a whole block, which is too slow to do for every triple.
-//! So an audit goes in three steps, each finished everywhere before the next, and leaves [`Tables`] of hashes:
+//! So an audit goes in three steps, each finished everywhere before the next, and leaves [`AuditTables`] of hashes:
 //! 1. [`Audit::hash_terms`] reads each dictionary once.
 //! 2. [`Audit::check_partitions`] reads the triples, and asks for the hashes of their terms.
 //! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
@@ -24,7 +24,7 @@ use tessera_store::Id;
 
 pub(crate) use self::lower::Reapplication;
 use self::tables::Hashes;
-pub use self::tables::{Peers, Question, Tables};
+pub use self::tables::{AllTables, AuditTables, TableQuestion};
 use crate::{proof::Fact, sources::line_hash};
 
 /// One fault tends to show many times.
@@ -90,9 +90,9 @@ pub struct Audit<'a> {
     /// How many facts of each partition to prove. With `None`, it is only fingerprinted.
     pub sample: Option<usize>,
     /// Those of the partitions that this machine is given, which must be the same in steps 1 and 2.
-    pub tables: &'a Tables,
+    pub tables: &'a AuditTables,
     /// The way to everybody's tables.
-    pub peers: &'a dyn Peers,
+    pub peers: &'a dyn AllTables,
 }
 
 impl Audit<'_> {

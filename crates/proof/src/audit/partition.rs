@@ -45,7 +45,7 @@ impl Audit<'_> {
             })
         };
         let (mut chosen, mut waiting) =
-            (Sample::of_size(sample.saturating_mul(partitions.len())), Vec::new());
+            (Reservoir::of_size(sample.saturating_mul(partitions.len())), Vec::new());
         for &partition in partitions {
             closure.scan(partition, Order::BySubject, Span::LOWER_LAYER, |entries| {
                 check_rewritten(closure, &entries, &mut findings)?;
@@ -93,7 +93,7 @@ impl Audit<'_> {
         findings: &mut Findings,
     ) -> Result<(), Error> {
         let (upper, mut chosen) =
-            (UpperProver::new(self.closure, lower, &self.rules.upper)?, Sample::of_size(sample));
+            (UpperProver::new(self.closure, lower, &self.rules.upper)?, Reservoir::of_size(sample));
         upper.find_missing(partition, findings)?;
         for order in [Order::BySubject, Order::ByObject] {
             self.closure.scan(partition, order, Span::UPPER_FACTS, |entries| {
@@ -135,13 +135,13 @@ impl Audit<'_> {
 }
 
 /// So many of the triples that are offered, each as likely as any other.
-struct Sample {
+struct Reservoir {
     size: usize,
     triples: Vec<Triple>,
     offered: usize,
 }
 
-impl Sample {
+impl Reservoir {
     fn of_size(size: usize) -> Self {
         Self { size, triples: Vec::new(), offered: 0 }
     }

@@ -30,7 +30,7 @@ pub(super) struct Hashes {
 
 /// What may be asked of one partition's tables. The items rise.
 #[derive(Serialize, Deserialize)]
-pub enum Question {
+pub enum TableQuestion {
     /// The hashes of the terms with these sequence numbers.
     Terms(Vec<u32>),
     /// A byte for each of these hashes of triples: 1 if it is asserted.
@@ -38,13 +38,13 @@ pub enum Question {
 }
 
 /// The tables of all partitions, wherever they are.
-pub trait Peers {
+pub trait AllTables {
     /// The answer to each question from the partition that it names, in order.
-    fn ask(&self, questions: Vec<(usize, Question)>) -> Result<Vec<Vec<u8>>, Error>;
+    fn ask(&self, questions: Vec<(usize, TableQuestion)>) -> Result<Vec<Vec<u8>>, Error>;
 }
 
 /// The tables on one machine.
-pub struct Tables {
+pub struct AuditTables {
     /// How many terms a partition has, and their hashes in parts of [`PART_TERMS`].
     terms: Vec<OnceLock<(usize, Vec<Blocks>)>>,
     lines: Vec<OnceLock<Vec<SortedRun>>>,
@@ -52,7 +52,7 @@ pub struct Tables {
     scratch: PathBuf,
 }
 
-impl Tables {
+impl AuditTables {
     /// Empty tables. Beyond `memory_bytes` they go to nameless files in `scratch`.
     pub fn new(partitions: usize, memory_bytes: u64, scratch: PathBuf) -> Self {
         let (terms, lines) = (vec![OnceLock::new(); partitions], vec![OnceLock::new(); partitions]);
@@ -72,9 +72,9 @@ impl Tables {
         self.room_bytes.try_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).is_ok()
     }
 
-    fn answer(&self, partition: usize, question: &Question) -> Option<Vec<u8>> {
+    fn answer(&self, partition: usize, question: &TableQuestion) -> Option<Vec<u8>> {
         match question {
-            Question::Terms(sequences) => {
+            TableQuestion::Terms(sequences) => {
                 let (terms, parts) = self.terms[partition].get()?;
                 let mut answer = Vec::with_capacity(sequences.len() * HASHES_BYTES);
                 let block_of = |sequence: &u32| *sequence as usize / BLOCK_TERMS;
@@ -91,7 +91,7 @@ impl Tables {
                 }
                 Some(answer)
             }
-            Question::Lines(hashes) => {
+            TableQuestion::Lines(hashes) => {
                 let mut reader = Reader::new(self.lines[partition].get()?);
                 Some(hashes.iter().map(|&hash| reader.get(line(hash)).is_some().into()).collect())
             }
@@ -99,9 +99,9 @@ impl Tables {
     }
 }
 
-impl Peers for Tables {
-    fn ask(&self, questions: Vec<(usize, Question)>) -> Result<Vec<Vec<u8>>, Error> {
-        let answer = |(partition, question): &(usize, Question)| {
+impl AllTables for AuditTables {
+    fn ask(&self, questions: Vec<(usize, TableQuestion)>) -> Result<Vec<Vec<u8>>, Error> {
+        let answer = |(partition, question): &(usize, TableQuestion)| {
             let answer = guarded(|| self.answer(*partition, question))?;
             answer.ok_or_else(|| {
                 Error::Unavailable(format!("partition {partition} lacks a term that a triple names"))
@@ -117,7 +117,7 @@ fn line(hash: u64) -> Entry {
 
 /// Takes the terms in the order of their sequence numbers.
 pub(super) struct TermWriter<'a> {
-    tables: &'a Tables,
+    tables: &'a AuditTables,
     partition: usize,
     parts: Vec<Blocks>,
     open: Blocks,
@@ -160,7 +160,7 @@ const ONCE: &str = "each partition is audited once";
 
 /// Takes hashes in any order.
 pub(super) struct LineWriter<'a> {
-    tables: &'a Tables,
+    tables: &'a AuditTables,
     partition: usize,
     runs: Vec<SortedRun>,
     hashes: Vec<u64>,
@@ -192,7 +192,7 @@ impl LineWriter<'_> {
 
 /// The hashes of the terms of each of some by-subject `entries`, in one round trip.
 pub(super) fn hashes(
-    peers: &dyn Peers,
+    peers: &dyn AllTables,
     entries: &[Entry],
 ) -> Result<impl Iterator<Item = [Hashes; 3]> + use<>, Error> {
     let (mut numbers, mut above) = (HashMap::<Id, u32>::new(), [(Id::MAX, 0); 3]);
@@ -210,7 +210,7 @@ pub(super) fn hashes(
     );
     wanted.sort_unstable_by_key(|&(partition, sequence, _)| u64::from(partition) << 32 | u64::from(sequence));
     let questions = wanted.chunk_by(|one, other| one.0 == other.0).map(|group| {
-        (group[0].0 as usize, Question::Terms(group.iter().map(|&(_, sequence, _)| sequence).collect()))
+        (group[0].0 as usize, TableQuestion::Terms(group.iter().map(|&(_, sequence, _)| sequence).collect()))
     });
     let answers = peers.ask(questions.collect())?;
     let mut hashes = vec![Hashes { own: 0, canonical: TermDigest([0; 16]) }; wanted.len()];
@@ -225,14 +225,15 @@ pub(super) fn hashes(
 
 /// The positions of those `lines`, each a partition and a hash, that are not asserted there.
 pub(super) fn unseen(
-    peers: &dyn Peers,
+    peers: &dyn AllTables,
     lines: impl Iterator<Item = (usize, u64)>,
 ) -> Result<Vec<usize>, Error> {
     let mut lines = Vec::from_iter(lines.zip(0..));
     lines.sort_unstable();
     let groups = lines.chunk_by(|(one, _), (other, _)| one.0 == other.0);
-    let questions = groups
-        .map(|group| (group[0].0.0, Question::Lines(group.iter().map(|((_, hash), _)| *hash).collect())));
+    let questions = groups.map(|group| {
+        (group[0].0.0, TableQuestion::Lines(group.iter().map(|((_, hash), _)| *hash).collect()))
+    });
     let seen = peers.ask(questions.collect())?.concat();
     assert_eq!(seen.len(), lines.len(), "an answer for each line");
     Ok(lines
@@ -247,15 +248,15 @@ pub(super) fn unseen(
 fn every_term_is_found_across_blocks_and_parts_in_memory_or_not() {
     let terms = PART_TERMS as u32 + 200;
     for memory_bytes in [0, u64::MAX] {
-        let tables = Tables::new(1, memory_bytes, std::env::temp_dir());
+        let tables = AuditTables::new(1, memory_bytes, std::env::temp_dir());
         let mut writer = tables.write_terms(0);
         for own in 0..terms.into() {
             writer.push(Hashes { own, canonical: TermDigest([0; 16]) }).unwrap();
         }
         writer.finish().unwrap();
         let wanted = [0, 127, 128, terms - 201, terms - 200, terms - 1];
-        let answer = tables.ask(vec![(0, Question::Terms(wanted.into()))]).unwrap().remove(0);
+        let answer = tables.ask(vec![(0, TableQuestion::Terms(wanted.into()))]).unwrap().remove(0);
         assert!(answer.chunks(HASHES_BYTES).map(|hashes| &hashes[..4]).eq(wanted.map(u32::to_le_bytes)));
-        assert!(tables.ask(vec![(0, Question::Terms(vec![terms]))]).is_err());
+        assert!(tables.ask(vec![(0, TableQuestion::Terms(vec![terms]))]).is_err());
     }
 }

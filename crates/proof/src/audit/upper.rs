@@ -16,7 +16,7 @@ const TRIES_PER_FACT: u64 = 256;
 const FREE_TRIES: u64 = 1 << 22;
 
 /// A variable by whose value a rule's solutions are shared out among the partitions.
-struct Split {
+struct PartitionKey {
     variable: usize,
     /// Every solution matches this atom, which has the variable as its key in this order.
     atom: NumberedAtom,
@@ -32,7 +32,7 @@ impl UpperProver<'_> {
         }
         for rule in &self.rules {
             let unbound = &rule.numbered.unbound;
-            let Some(Split { variable, atom, order }) = split(&rule.numbered.body) else {
+            let Some(PartitionKey { variable, atom, order }) = split(&rule.numbered.body) else {
                 self.reapply(rule, (partition == 0).then(|| unbound.clone()), findings)?;
                 continue;
             };
@@ -152,17 +152,17 @@ impl UpperProver<'_> {
 
 /// The variable is one from which the rest can be looked up, as nothing has been computed before it. It is a group's key
 /// if that is possible, so that each group is computed once.
-fn split(body: &[Subgoal]) -> Option<Split> {
-    fn before_computing(body: &[Subgoal]) -> impl Iterator<Item = Split> {
+fn split(body: &[Subgoal]) -> Option<PartitionKey> {
+    fn before_computing(body: &[Subgoal]) -> impl Iterator<Item = PartitionKey> {
         let end = body.iter().position(|subgoal| matches!(subgoal, Subgoal::Set(..) | Subgoal::Group(_)));
         atoms(&body[..end.unwrap_or(body.len())]).flat_map(|atom| {
             [(0, Order::BySubject), (2, Order::ByObject)].into_iter().filter_map(move |(position, order)| {
-                Some(Split { variable: atom.slots[position].variable()?, atom, order })
+                Some(PartitionKey { variable: atom.slots[position].variable()?, atom, order })
             })
         })
     }
     let group = body.iter().find_map(|it| if let Subgoal::Group(group) = it { Some(group) } else { None });
-    let is_key = |split: &Split| group.is_some_and(|group| group.keys.contains(&split.variable));
+    let is_key = |split: &PartitionKey| group.is_some_and(|group| group.keys.contains(&split.variable));
     let in_group = || group.filter(|_| matches!(body[0], Subgoal::Group(_)));
     before_computing(body)
         .min_by_key(|split| !is_key(split))

@@ -5,11 +5,11 @@ use tessera_expression::Value;
 use tessera_query::Error;
 use tessera_rules::Test;
 
-use super::{Join, Row};
+use super::{BodyJoin, Row};
 use crate::atom::{Binding, NumberedSlot, project};
 use crate::rules::{NumberedExpression, Subgoal};
 
-impl Join<'_> {
+impl BodyJoin<'_> {
     /// Keeps the `rows` that satisfy `subgoal`. A `SET` also binds its variable in them.
     pub(super) fn filter(&self, subgoal: &Subgoal, rows: &mut Vec<Row>) -> Result<(), Error> {
         let terms = &self.lookups.terms;

@@ -8,7 +8,7 @@ use tessera_rules::Aggregation;
 use tessera_store::Id;
 
 use super::filters::distinct;
-use super::{Join, Row};
+use super::{BodyJoin, Row};
 use crate::atom::{Binding, project, unite};
 use crate::rules::{GroupResult, NumberedGroup};
 use crate::terms::TermTexts;
@@ -16,7 +16,7 @@ use crate::terms::TermTexts;
 /// The result of a group with so many members is cached.
 const CACHED_MEMBERS_MIN: u64 = 1 << 10;
 
-impl Join<'_> {
+impl BodyJoin<'_> {
     /// Each of `rows` with the keys and aggregates of each group that agrees with it.
     pub(super) fn join_groups(
         &self,

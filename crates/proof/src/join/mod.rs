@@ -42,21 +42,21 @@ struct RowBatch<'r> {
 
 /// The batches for the next step.
 #[derive(Default)]
-struct Buffer<'r> {
+struct NextStep<'r> {
     batches: Vec<RowBatch<'r>>,
     rows: usize,
 }
 
 /// Takes some solutions.
-pub(crate) type Take<'t> = &'t mut dyn FnMut(Vec<Row>) -> Result<(), Error>;
+pub(crate) type SolutionSink<'t> = &'t mut dyn FnMut(Vec<Row>) -> Result<(), Error>;
 
 /// Decides a [`Subgoal::Readable`] for each of some triples.
 pub(crate) type StrataCheck<'j> = &'j dyn Fn(&[Triple], Option<usize>) -> Result<Vec<bool>, Error>;
 
-pub(crate) struct Join<'j> {
+pub(crate) struct BodyJoin<'j> {
     lookups: &'j Lookups,
     strata_check: Option<StrataCheck<'j>>,
-    /// See [`Join::limited`].
+    /// See [`BodyJoin::limited`].
     limit: Option<usize>,
     /// Under a limit: how many rows each start has had, by how many subgoals they had left.
     row_counts: RefCell<HashMap<(usize, usize), usize>>,
@@ -64,7 +64,7 @@ pub(crate) struct Join<'j> {
     finished: RefCell<HashSet<usize>>,
 }
 
-impl<'j> Join<'j> {
+impl<'j> BodyJoin<'j> {
     /// A join that finds all solutions.
     pub fn new(lookups: &'j Lookups, strata_check: Option<StrataCheck<'j>>) -> Self {
         let (row_counts, cut_short, finished) = Default::default();
@@ -96,7 +96,7 @@ impl<'j> Join<'j> {
         &self,
         body: impl IntoIterator<Item = &'r Subgoal>,
         starts: impl IntoIterator<Item = Binding>,
-        take: Take,
+        take: SolutionSink,
     ) -> Result<(), Error> {
         let rows = starts.into_iter().enumerate().map(|(start, binding)| Row { start, binding });
         self.solve_all([(Vec::from_iter(body), rows)], take)
@@ -106,9 +106,9 @@ impl<'j> Join<'j> {
     pub fn solve_all<'r>(
         &self,
         bodies: impl IntoIterator<Item = (Vec<&'r Subgoal>, impl IntoIterator<Item = Row>)>,
-        take: Take,
+        take: SolutionSink,
     ) -> Result<(), Error> {
-        let mut buffer = Buffer::default();
+        let mut buffer = NextStep::default();
         for (body, rows) in bodies {
             self.push(&mut buffer, body, rows.into_iter(), take)?;
         }
@@ -118,10 +118,10 @@ impl<'j> Join<'j> {
     /// Adds `rows` to the buffer, and flushes it whenever it is full.
     fn push<'r>(
         &self,
-        buffer: &mut Buffer<'r>,
+        buffer: &mut NextStep<'r>,
         subgoals: Vec<&'r Subgoal>,
         rows: impl Iterator<Item = Row>,
-        take: Take,
+        take: SolutionSink,
     ) -> Result<(), Error> {
         let mut rows = rows.peekable();
         while rows.peek().is_some() {
@@ -139,7 +139,7 @@ impl<'j> Join<'j> {
         Ok(())
     }
 
-    fn flush(&self, buffer: Buffer, take: Take) -> Result<(), Error> {
+    fn flush(&self, buffer: NextStep, take: SolutionSink) -> Result<(), Error> {
         if buffer.rows == 0 {
             Ok(())
         } else {
@@ -148,8 +148,8 @@ impl<'j> Join<'j> {
     }
 
     /// Takes the `batches` one subgoal further, reading `limit` matches of a pattern, and then on to the end.
-    fn extend(&self, batches: Vec<RowBatch>, limit: usize, take: Take) -> Result<(), Error> {
-        let (mut matching, mut buffer) = (Vec::new(), Buffer::default());
+    fn extend(&self, batches: Vec<RowBatch>, limit: usize, take: SolutionSink) -> Result<(), Error> {
+        let (mut matching, mut buffer) = (Vec::new(), NextStep::default());
         for mut batch in batches {
             batch.rows.retain(|row| !self.is_finished(row.start));
             while let Some(position) = batch.ready_filter() {
@@ -193,8 +193,8 @@ impl<'j> Join<'j> {
         mut batch: RowBatch<'r>,
         positions: Vec<usize>,
         limit: usize,
-        buffer: &mut Buffer<'r>,
-        take: Take,
+        buffer: &mut NextStep<'r>,
+        take: SolutionSink,
     ) -> Result<(), Error> {
         if let Some(position) = batch.ready_subquery() {
             return self.apply(batch, position, buffer, take);
@@ -268,8 +268,8 @@ impl<'j> Join<'j> {
         &self,
         RowBatch { mut subgoals, mut rows }: RowBatch<'r>,
         position: usize,
-        buffer: &mut Buffer<'r>,
-        take: Take,
+        buffer: &mut NextStep<'r>,
+        take: SolutionSink,
     ) -> Result<(), Error> {
         match subgoals.remove(position) {
             Subgoal::Group(group) => self.push(buffer, subgoals, self.join_groups(group, rows)?, take),

@@ -7,7 +7,7 @@ use tessera_rules::Test;
 use tessera_store::Id;
 
 use crate::atom::{Pattern, Triple};
-use crate::join::{Join, Row};
+use crate::join::{BodyJoin, Row};
 use crate::lookups::{FIRST_LIMIT, Lookups};
 use crate::rules::{LowerRules, Subgoal, atoms};
 use crate::search::{Backward, Expansion};
@@ -81,7 +81,7 @@ impl LowerBackward<'_, '_> {
         }
         let mut expansions =
             Vec::from_iter(goals.iter().map(|_| Expansion { derivations: Vec::new(), is_cut_short: false }));
-        let join = Join::limited(self.lookups, limit);
+        let join = BodyJoin::limited(self.lookups, limit);
         join.solve_all(bodies, &mut |solutions| {
             for Row { start, binding } in solutions {
                 let (goal, rule) = starts[start];

@@ -12,7 +12,7 @@ use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
 use crate::terms::TermTexts;
 
 /// A fact, and unless it is asserted, how it was derived.
-pub(super) struct Record<'a> {
+pub(super) struct FactRecord<'a> {
     pub triple: Triple,
     pub inference: Option<Inference<'a>>,
 }
@@ -25,7 +25,7 @@ pub(super) struct Inference<'a> {
 }
 
 /// What the search has asked about.
-pub(super) struct Scope {
+pub(super) struct Relevance {
     pub goal: Triple,
     /// The stored triples that the search has met.
     pub relevant: HashSet<Triple>,
@@ -36,7 +36,7 @@ pub(super) struct Scope {
 }
 
 /// A rule during one round, with the leaders of its constants.
-struct Applied<'a, 'i> {
+struct RuleInRound<'a, 'i> {
     rule: &'a NumberedRule,
     body: Vec<NumberedAtom>,
     index: &'i RecordIndex,
@@ -47,7 +47,7 @@ type RecordIndex = HashMap<Pattern, Vec<(usize, Triple)>>;
 
 pub(super) struct Forward<'a> {
     pub rules: &'a LowerRules,
-    pub records: Vec<Record<'a>>,
+    pub records: Vec<FactRecord<'a>>,
     /// The records that made two terms equal for the first time. As edges, they form a forest.
     pub links: Vec<usize>,
     /// A union-find by size. A term without a parent is the *leader* of those that are equal to it.
@@ -55,7 +55,7 @@ pub(super) struct Forward<'a> {
     sizes: HashMap<Id, usize>,
     /// The first record of each triple in leaders.
     known: HashMap<Triple, usize>,
-    scope: Scope,
+    scope: Relevance,
     /// How many more records may be tried against an atom. None once the goal has been derived.
     pub tries_left: u64,
 }
@@ -64,12 +64,12 @@ impl<'a> Forward<'a> {
     /// Reasons until the goal holds, or nothing relevant is new, or there are no tries left.
     pub fn run(
         rules: &'a LowerRules,
-        scope: Scope,
+        scope: Relevance,
         asserted: impl Iterator<Item = Triple>,
         tries_left: u64,
     ) -> Self {
         let (goal, records) =
-            (scope.goal, asserted.map(|triple| Record { triple, inference: None }).collect());
+            (scope.goal, asserted.map(|triple| FactRecord { triple, inference: None }).collect());
         let (links, parents, sizes, known) = Default::default();
         let mut forward = Self { rules, records, links, parents, sizes, known, scope, tries_left };
         for rule in rules.as_written.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
@@ -169,7 +169,7 @@ impl<'a> Forward<'a> {
             let may_match = |atom: &NumberedAtom| {
                 !atom.can_be_looked_up(&rule.unbound) || index.contains_key(&atom.pattern(&rule.unbound))
             };
-            body.iter().all(may_match).then_some(Applied { rule, body, index })
+            body.iter().all(may_match).then_some(RuleInRound { rule, body, index })
         };
         for applied in Vec::from_iter(self.rules.as_written.iter().filter_map(in_leaders)) {
             let mut premises = vec![None; applied.body.len()];
@@ -181,7 +181,7 @@ impl<'a> Forward<'a> {
     /// Matches one atom to each of the `candidates`, and then the others that have no premise yet.
     fn join(
         &mut self,
-        applied @ Applied { rule, body, index }: &Applied<'a, '_>,
+        applied @ RuleInRound { rule, body, index }: &RuleInRound<'a, '_>,
         atom: usize,
         candidates: &[(usize, Triple)],
         binding: &Binding,
@@ -224,7 +224,7 @@ impl<'a> Forward<'a> {
         for triple in rule.head.iter().map(|atom| atom.triple(&binding)) {
             if self.is_wanted(triple) {
                 let inference = Inference { rule, binding: binding.clone(), premises: premises.to_vec() };
-                self.records.push(Record { triple, inference: Some(inference) });
+                self.records.push(FactRecord { triple, inference: Some(inference) });
                 self.learn(self.records.len() - 1);
                 if self.holds(self.scope.goal) {
                     self.tries_left = 0;

@@ -20,7 +20,7 @@ use tessera_rules::{RuleSet, Test};
 use tessera_store::Id;
 
 use self::backward::LowerBackward;
-use self::forward::{Forward, Scope};
+use self::forward::{Forward, Relevance};
 use self::steps::ShownSteps;
 use crate::atom::Triple;
 use crate::lookups::{FIRST_LIMIT, Lookups, hold};
@@ -141,7 +141,7 @@ impl<'r> Guess<'r, '_> {
         let tests_values = subgoals.any(|subgoal| matches!(subgoal.test(), Some(Test::Values(_))));
         let literals =
             met().map(|[_, _, object]| object).filter(|object| tests_values && !object.is_resource());
-        let scope = Scope {
+        let scope = Relevance {
             goal: self.goal,
             representatives,
             relevant: met().collect(),

@@ -19,7 +19,7 @@ use crate::terms::facts;
 type Shown<'a> = HashMap<Triple, Option<(&'a str, Vec<Triple>)>>;
 
 /// A link that is followed from one term to another.
-type Hop = (Id, usize, Id);
+type LinkStep = (Id, usize, Id);
 
 pub(super) struct ShownSteps<'a> {
     goal: Triple,
@@ -93,7 +93,7 @@ impl<'a> ShownSteps<'a> {
 struct RecordWriter<'a, 'f> {
     forward: &'f Forward<'a>,
     /// For each term but the root of its tree, its depth and the hop towards that root.
-    upwards: HashMap<Id, (usize, Hop)>,
+    upwards: HashMap<Id, (usize, LinkStep)>,
     shown: Shown<'a>,
 }
 
@@ -133,7 +133,7 @@ impl<'a> RecordWriter<'a, '_> {
     }
 
     /// Shows that the first term of `path` is the same as its last. Halving keeps a long chain's proof shallow.
-    fn show_path(&mut self, path: &[Hop]) -> Triple {
+    fn show_path(&mut self, path: &[LinkStep]) -> Triple {
         let same_as = self.forward.rules.same_as.expect("terms are linked only under equality");
         let (from, to) = (path[0].0, path[path.len() - 1].2);
         let triple = [from, same_as, to];
@@ -159,7 +159,7 @@ impl<'a> RecordWriter<'a, '_> {
         self.shown.entry(triple).or_insert(Some((rule, premises)));
     }
 
-    fn path(&self, mut from: Id, mut to: Id) -> Vec<Hop> {
+    fn path(&self, mut from: Id, mut to: Id) -> Vec<LinkStep> {
         let (mut up, mut down) = (Vec::new(), Vec::new());
         let depth = |term: Id| self.upwards.get(&term).map_or(0, |&(depth, _)| depth);
         while from != to {
@@ -178,7 +178,7 @@ impl<'a> RecordWriter<'a, '_> {
     }
 }
 
-fn root_forest(forward: &Forward) -> HashMap<Id, (usize, Hop)> {
+fn root_forest(forward: &Forward) -> HashMap<Id, (usize, LinkStep)> {
     let mut neighbours = HashMap::<Id, Vec<(usize, Id)>>::new();
     for &link in &forward.links {
         let [subject, _, object] = forward.records[link].triple;

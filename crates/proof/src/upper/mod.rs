@@ -15,7 +15,7 @@ use tessera_rdf::Kind;
 use tessera_rules::{SAME_AS, UpperLayer, UpperRule};
 
 use crate::atom::{Binding, ConstantIds, Triple};
-use crate::join::{Join, Row};
+use crate::join::{BodyJoin, Row};
 use crate::lookups::{Lookups, hold};
 use crate::proof::Fact;
 use crate::rules::NumberedRule;
@@ -83,7 +83,7 @@ impl<'a> UpperProver<'a> {
     }
 
     /// Calls `solve` with a join for this layer's rules.
-    pub fn with_join<T>(&self, solve: impl FnOnce(&Join) -> T) -> T {
+    pub fn with_join<T>(&self, solve: impl FnOnce(&BodyJoin) -> T) -> T {
         let check = |triples: &[Triple], strata| {
             let are_lower = hold(&self.lower, triples)?;
             let Some(strata) = strata else { return Ok(are_lower) };
@@ -92,7 +92,7 @@ impl<'a> UpperProver<'a> {
                 self.prove(&Vec::from_iter(upper.map(|(triple, _)| *triple)), strata)?.into_iter();
             Ok(are_lower.iter().map(|&is_lower| is_lower || proved.next().flatten().is_some()).collect())
         };
-        solve(&Join::new(&self.lookups, Some(&check)))
+        solve(&BodyJoin::new(&self.lookups, Some(&check)))
     }
 
     /// For each of `triples`, the last step of a proof by `DATA` and the first so many `strata`, if there is one.

@@ -7,7 +7,7 @@ use tessera_expression::Aggregate;
 use tessera_query::Error;
 use tessera_rules::{Element, Reads, SAME_AS, Slot};
 
-use super::words::Words;
+use super::words::ConditionWriter;
 use super::{ALL_STRATA, Justification, RuleInStratum, UpperProver};
 use crate::atom::{Binding, Triple, project};
 use crate::lookups::hold;
@@ -26,12 +26,12 @@ struct ProofWriter<'w, 'a> {
 }
 
 /// Why writing stops.
-enum Stop {
+enum WriteFailure {
     Unfounded,
     Failed(Error),
 }
 
-impl From<Error> for Stop {
+impl From<Error> for WriteFailure {
     fn from(error: Error) -> Self {
         Self::Failed(error)
     }
@@ -47,8 +47,8 @@ impl UpperProver<'_> {
         let mut writer = ProofWriter { upper: self, prover, steps: Vec::new(), numbers: HashMap::new() };
         match writer.show(triple, ALL_STRATA).and_then(|step| writer.respell(step, fact)) {
             Ok(()) => Ok(Verdict::Proved(Proof { steps: writer.steps })),
-            Err(Stop::Unfounded) => Ok(Verdict::Unfounded),
-            Err(Stop::Failed(error)) => Err(error),
+            Err(WriteFailure::Unfounded) => Ok(Verdict::Unfounded),
+            Err(WriteFailure::Failed(error)) => Err(error),
         }
     }
 
@@ -83,12 +83,12 @@ impl UpperProver<'_> {
 
 impl ProofWriter<'_, '_> {
     /// The number of the step for a `triple`, which is of the lower layer or of the first so many `strata`.
-    fn show(&mut self, triple: Triple, strata: usize) -> Result<usize, Stop> {
+    fn show(&mut self, triple: Triple, strata: usize) -> Result<usize, WriteFailure> {
         let (upper, fact) = (self.upper, self.upper.fact(triple)?);
         if self.numbers.contains_key(&fact) || hold(&upper.lower, &[triple])?[0] {
             return self.show_lower(&fact);
         }
-        Ok(match upper.prove(&[triple], strata)?.remove(0).ok_or(Stop::Unfounded)? {
+        Ok(match upper.prove(&[triple], strata)?.remove(0).ok_or(WriteFailure::Unfounded)? {
             Justification::Data => self.push(fact, "DATA", Vec::new(), Vec::new()),
             Justification::Rule(position, binding) => {
                 let rule = &upper.rules[position];
@@ -105,7 +105,7 @@ impl ProofWriter<'_, '_> {
         &mut self,
         rule: &RuleInStratum,
         binding: &Binding,
-    ) -> Result<(Vec<usize>, Vec<String>), Stop> {
+    ) -> Result<(Vec<usize>, Vec<String>), WriteFailure> {
         let (upper, RuleInStratum { stratum, written: rule, numbered }) = (self.upper, rule);
         let strata = stratum + usize::from(rule.reads == Reads::OwnStratum);
         let constants =
@@ -114,7 +114,7 @@ impl ProofWriter<'_, '_> {
             .lookups
             .terms
             .texts(binding.iter().flatten().copied().chain(constants.iter().map(|&(_, id)| id)))?;
-        let words = Words { rule, binding, texts: &texts };
+        let words = ConditionWriter { rule, binding, texts: &texts };
         let (mut premises, mut conditions) = (Vec::new(), Vec::new());
         for pair in rule.body.iter().zip(&numbered.body) {
             match pair {
@@ -131,7 +131,7 @@ impl ProofWriter<'_, '_> {
                     let members = upper.members(group, binding)?;
                     conditions.push(words.counted(
                         written,
-                        result.ok_or(Stop::Unfounded)?.members,
+                        result.ok_or(WriteFailure::Unfounded)?.members,
                         members.len(),
                     ));
                     for triple in
@@ -152,9 +152,11 @@ impl ProofWriter<'_, '_> {
         Ok((premises, conditions))
     }
 
-    fn show_lower(&mut self, fact: &Fact) -> Result<usize, Stop> {
+    fn show_lower(&mut self, fact: &Fact) -> Result<usize, WriteFailure> {
         if !self.numbers.contains_key(fact) {
-            let Verdict::Proved(proof) = self.prover.prove(fact)? else { return Err(Stop::Unfounded) };
+            let Verdict::Proved(proof) = self.prover.prove(fact)? else {
+                return Err(WriteFailure::Unfounded);
+            };
             let mut numbers = Vec::new();
             for mut step in proof.steps {
                 if let Reason::Rule { premises, .. } = &mut step.reason {
@@ -167,7 +169,7 @@ impl ProofWriter<'_, '_> {
     }
 
     /// Goes from the fact of `step` to `wanted`, which differs from it only by equal terms.
-    fn respell(&mut self, mut step: usize, wanted: &Fact) -> Result<(), Stop> {
+    fn respell(&mut self, mut step: usize, wanted: &Fact) -> Result<(), WriteFailure> {
         for (position, (term, rule)) in wanted.iter().zip(REPLACEMENTS).enumerate() {
             let mut fact = self.steps[step].fact.clone();
             let canonical = std::mem::replace(&mut fact[position], term.clone());

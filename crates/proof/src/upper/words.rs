@@ -9,13 +9,13 @@ use crate::terms::TermTexts;
 const XSD: &str = "^^<http://www.w3.org/2001/XMLSchema#";
 
 /// One solution of a rule.
-pub(super) struct Words<'w> {
+pub(super) struct ConditionWriter<'w> {
     pub rule: &'w UpperRule,
     pub binding: &'w Binding,
     pub texts: &'w TermTexts,
 }
 
-impl Words<'_> {
+impl ConditionWriter<'_> {
     pub fn tested(&self, condition: &Expression) -> String {
         format!("tested: {}{}", one_line(condition), self.with(&condition.inputs))
     }

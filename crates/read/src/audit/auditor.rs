@@ -14,7 +14,7 @@ use tessera_catalog::FileId;
 use tessera_node::Node;
 use tessera_node::priority::spawn_in_background;
 use tessera_peer::{Call, Channel, PeerError};
-use tessera_proof::audit::{Audit, Findings, Peers, Question, Tables};
+use tessera_proof::audit::{AllTables, Audit, AuditTables, Findings, TableQuestion};
 use tessera_query::Error;
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
@@ -48,7 +48,7 @@ pub(super) enum Check {
 #[derive(Serialize, Deserialize)]
 struct Consult {
     audit: u64,
-    questions: Vec<(usize, Question)>,
+    questions: Vec<(usize, TableQuestion)>,
 }
 
 impl Call for Consult {
@@ -67,7 +67,7 @@ struct Auditor {
     spec: AuditSpec,
     reading: Reading,
     rules: RuleSet,
-    tables: Tables,
+    tables: AuditTables,
     /// Where each chunk of the version comes among all.
     positions: HashMap<FileId, usize>,
     /// The chunks that may delete or clear, with their positions.
@@ -139,7 +139,7 @@ impl Auditor {
         let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
             .map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
-        let tables = Tables::new(spec.owners.len(), table_bytes, node.config.data.clone());
+        let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let catalog = node.consensus.local();
         let chunks = chunks(&catalog, spec.version);
         let removing =
@@ -188,8 +188,8 @@ impl Auditor {
     }
 }
 
-impl Peers for Auditor {
-    fn ask(&self, questions: Vec<(usize, Question)>) -> Result<Vec<Vec<u8>>, Error> {
+impl AllTables for Auditor {
+    fn ask(&self, questions: Vec<(usize, TableQuestion)>) -> Result<Vec<Vec<u8>>, Error> {
         let mut answers = vec![Vec::new(); questions.len()];
         let mut shares = BTreeMap::<&str, (Vec<usize>, Vec<_>)>::new();
         for (position, question) in questions.into_iter().enumerate() {

@@ -19,7 +19,7 @@ use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_peer::Call;
 use tessera_proof::Fact;
-use tessera_proof::sources::{Mention, Summary, Wanted, earliest_in_force};
+use tessera_proof::sources::{ChunkSummary, Mention, WantedFacts, earliest_in_force};
 use tessera_query::Error;
 use tessera_rdf::Action;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,7 +36,7 @@ const SUMMARISE_EVERY: Duration = Duration::from_secs(2);
 /// A node's way to what the batches contain.
 pub struct Batches {
     pub(super) versions: Arc<Versions>,
-    summaries: Mutex<HashMap<FileId, Arc<Summary>>>,
+    summaries: Mutex<HashMap<FileId, Arc<ChunkSummary>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,10 +133,10 @@ fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
 }
 
 async fn find(batches: Arc<Batches>, Find { facts, files, only_adds }: Find) -> <Find as Call>::Reply {
-    let (Versions { node, admission, .. }, wanted) = (&*batches.versions, Arc::new(Wanted::new(&facts)));
+    let (Versions { node, admission, .. }, wanted) = (&*batches.versions, Arc::new(WantedFacts::new(&facts)));
     let summaries = Vec::from_iter(files.iter().map(|file| batches.summaries.lock().get(file).cloned()));
     let asked = wanted.clone();
-    let consult = move |summary: Option<Arc<Summary>>| asked.perhaps_within(&*summary?).ok();
+    let consult = move |summary: Option<Arc<ChunkSummary>>| asked.perhaps_within(&*summary?).ok();
     let candidates = node.files.on_disk(|_| Ok(Vec::from_iter(summaries.into_iter().map(consult)))).await?;
 
     let located = &Mutex::new(HashSet::new());
@@ -180,7 +180,8 @@ async fn keep_summarising(batches: Arc<Batches>) {
                 break;
             }
             let scratch = node.config.data.clone();
-            if let Ok(Ok(summary)) = with_chunk(node, file, move |chunk| Summary::of(&chunk, &scratch)).await
+            if let Ok(Ok(summary)) =
+                with_chunk(node, file, move |chunk| ChunkSummary::of(&chunk, &scratch)).await
                 && let Ok(summary) = node.files.store.track(file, summary)
             {
                 summaries.lock().insert(file, summary);
