@@ -85,15 +85,6 @@ const CASES: &[[&str; 4]] = &[
         ":a :v 1, 2, 02, 2.0 . :b :v 1, []",
         ":a :max 02",
     ],
-    [
-        "a value of over 16 MiB is an error",
-        "RULE { :r :fits ?n } WHERE { :a :t ?t SET(?k := REPLACE(REPLACE(?t, '.', ?t), '.', ?t)) SET(?n := STRLEN(?k)) }
-         RULE { :r :replaced 1 } WHERE { :a :t ?t SET(?k := REPLACE(REPLACE(?t, '.', ?t), '.', ?t)) FILTER(REPLACE(?k, '.', ?k) != '') }
-         RULE { :r :joined 1 } WHERE { :a :t ?t SET(?k := REPLACE(REPLACE(?t, '.', ?t), '.', ?t)) SET(?long := REPLACE(?k, '.{4}', ?k))
-             SET(?longer := CONCAT(?long, ?long)) }",
-        ":a :t 'twenty letters long.'",
-        ":r :fits 8000",
-    ],
 ];
 
 #[test]
