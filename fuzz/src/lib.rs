@@ -8,14 +8,18 @@ use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Chunk, Format, Kind, parse_document};
 use tessera_rules::RuleSet;
-use tessera_store::{Change, Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, Span, Stamp};
+use tessera_store::{
+    Change, Dictionary, Entry, Flags, Id, Quad, QuadRun, Reader, Segment, SortedRunWriter, Span, Stamp,
+};
 
 /// What a text that is being fuzzed need not declare.
 pub const PREFIXES: &str = "PREFIX : <http://e/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
 
+const GRAPH: &str = include_str!("../seeds/rdf/turtle");
+
 /// A small graph with many sorts of term.
 pub fn graph() -> Chunk {
-    parse_document(include_str!("../seeds/rdf/turtle"), Format::Turtle).unwrap()
+    parse_document(GRAPH, Format::Turtle).unwrap()
 }
 
 /// The engine's closure of [`graph`], in three partitions.
@@ -37,23 +41,22 @@ pub fn ask(closure: &Closure, query: &str) -> Result<String, Error> {
     Ok(String::from_utf8(answer).unwrap())
 }
 
-/// The [`graph`] as the one segment of partition 0.
-pub fn segment(compress: bool) -> Segment {
-    let chunk = graph();
+/// The [`graph`] as the one segment of partition 0. A large one also has packed terms, several blocks, and births.
+pub fn segment(is_large: bool) -> Segment {
+    let filler = |n: u32| format!("<http://e/a-name-with-some-length/{n}> :size {} .", n * n);
+    let filler = String::from_iter((0..if is_large { 600 } else { 0 }).map(filler));
+    let chunk = parse_document(format!("{GRAPH}{filler}"), Format::Turtle).unwrap();
     let terms: Vec<_> = chunk.terms.iter().collect();
     let id = |position: u32| Id::new(Kind::of(terms[position as usize]), 0, position);
     let run = |[predicate, key, value]: [usize; 3]| {
         let entry = |triple: &[u32; 3]| Entry::new(id(triple[predicate]), id(triple[key]), id(triple[value]));
-        let sorted: BTreeSet<_> = chunk.triples.iter().map(entry).collect();
-        sorted.into_iter().map(|entry| entry.with(Flags::ASSERTED)).collect()
+        let mut writer = SortedRunWriter::new(None);
+        for (entry, birth) in BTreeSet::from_iter(chunk.triples.iter().map(entry)).into_iter().zip(1..) {
+            if is_large { writer.push_born(entry, birth) } else { writer.push(entry.with(Flags::ASSERTED)) }
+        }
+        writer.finish()
     };
-    // Only so much text is compressed.
-    let long = [b'a'; 16 << 10];
-    let dictionary = Dictionary::new(
-        0,
-        &[&terms[..], &[&long[..if compress { long.len() } else { 1 }]]].concat(),
-        compress,
-    );
+    let dictionary = Dictionary::new(0, &terms, is_large);
     let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
     let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::new(1, Change::Added) };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);

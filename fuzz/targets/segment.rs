@@ -12,9 +12,9 @@ use tessera_store::{Births, Entry, Id, Order, Partition, Quad, QuadReader, Reade
 
 static FILE: LazyLock<File> = LazyLock::new(|| tempfile::tempfile().unwrap());
 static SOUND: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
-    let file = |compress| {
+    let file = |is_large| {
         let mut bytes = Vec::new();
-        tessera_fuzz::segment(compress).write_to(&mut bytes).unwrap();
+        tessera_fuzz::segment(is_large).write_to(&mut bytes).unwrap();
         bytes
     };
     let mut entries = Vec::new();
@@ -24,10 +24,10 @@ static SOUND: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
-    let [plain, compressed, entries, quads] = SOUND.each_ref().map(|sound| damaged(sound, edits));
+    let [small, large, entries, quads] = SOUND.each_ref().map(|sound| damaged(sound, edits));
     Entry::unpack(&entries);
     Quad::unpack(&quads, &mut Vec::new());
-    for bytes in [plain, compressed] {
+    for bytes in [small, large] {
         FILE.write_all_at(&bytes, 0).unwrap();
         if let Ok(segment) =
             Segment::from_file(FILE.try_clone().unwrap(), "fuzz".as_ref(), bytes.len() as u64)
@@ -38,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
 });
 
 fn read(segment: Segment) {
-    let sequences = segment.dictionary.sequences().take(100);
+    let sequences = segment.dictionary.sequences().step_by(7).take(200);
     let ids: Vec<_> = sequences.filter(|it| *it < 1000).map(|it| Id::new(Kind::Iri, 0, it)).collect();
     let partition = Partition::new(0, vec![Arc::new(segment)]);
     read_entries(partition.reader(Order::BySubject));
