@@ -26,7 +26,7 @@ static SOUND: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let [small, large, entries, quads] = SOUND.each_ref().map(|sound| damaged(sound, edits));
     Entry::unpack(&entries);
-    Quad::unpack(&quads, &mut Vec::new());
+    Quad::unpack(&quads, |_| {});
     for bytes in [small, large] {
         FILE.write_all_at(&bytes, 0).unwrap();
         if let Ok(segment) =
