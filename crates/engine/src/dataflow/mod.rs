@@ -33,20 +33,19 @@ use tessera_failpoints::planted;
 use xxhash_rust::const_xxh32::xxh32;
 
 pub use self::grid::{Grid, Hop, Neighbour};
-use self::{
-    inbox::SpillBuffer,
-    message::{Message, MessageBody, Recipient},
-    tally::Tally,
-    transport::{END, Envelope, Transport},
-};
 pub(crate) use self::{
-    inbox::{Arrivals, Delivery, Inbox},
+    inbox::{Arrivals, Delivery},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
     port::{Any, Port, Sum},
     router::route,
-    tally::Votes,
     transport::Packet,
+};
+use self::{
+    inbox::{Inbox, SpillBuffer},
+    message::{Message, MessageBody, Recipient},
+    tally::{Tally, Votes},
+    transport::{END, Envelope, Transport},
 };
 use crate::execution::{Budget, Execution};
 
@@ -99,7 +98,7 @@ pub(crate) struct Exchange<'a> {
     /// This exchange and the next, which a faster worker may already have begun.
     open: [(Inbox, Tally); 2],
     /// For the sums of this exchange.
-    votes: Vec<u64>,
+    votes: Votes,
     /// The partitions that this worker owns.
     partitions: Rc<[usize]>,
     pub traffic: Traffic,
@@ -138,7 +137,7 @@ impl<'a> Exchange<'a> {
             outbound_bytes: 0,
             buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
             open: Default::default(),
-            votes: Vec::new(),
+            votes: Votes::default(),
             partitions: execution.partitions_of(index).collect(),
             traffic: Traffic::default(),
         }
@@ -177,12 +176,13 @@ impl<'a> Exchange<'a> {
         self.buffer.keep(self.index, payload.items(), MessageBody::plain(payload))
     }
 
-    /// Ends this exchange. Returns all that was sent here in it, and the sum of all workers' votes.
+    /// Ends this exchange, and returns all that was sent here in it. Only [`Exchange::complete`] calls it.
     #[track_caller]
-    pub fn barrier(&mut self, votes: Votes) -> (Inbox, Votes) {
+    fn barrier(&mut self) -> Inbox {
         let step = Location::caller();
         self.open[0].1.step = xxh32(step.file().as_bytes(), step.line());
         let next = (self.number + 1) << WAVE_BITS;
+        let votes = mem::take(&mut self.votes);
         self.ship(Some(votes), next);
         self.wait_for(next);
 
@@ -190,9 +190,11 @@ impl<'a> Exchange<'a> {
         self.traffic.exchanges += 1;
         self.open.swap(0, 1);
         let (mut inbox, tally) = mem::take(&mut self.open[1]);
-        inbox.partitions = self.partitions.clone();
-        let votes = tally.close(self.index, self.wave.len());
-        (inbox, votes.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}")))
+        let sums = tally.close(self.index, self.wave.len());
+        let Votes(sums) =
+            sums.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}"));
+        (inbox.sums, inbox.partitions) = (sums.into_iter(), self.partitions.clone());
+        inbox
     }
 
     /// Leaves the dataflow, once every worker does.

@@ -7,16 +7,14 @@
 //! | [`ask`](Exchange::ask) | an answer to each of its questions, from the partition that knows |
 //! | [`complete`](Exchange::complete) | what some [`Port`]s bring: several shuffles and sums for the price of one trip |
 
-use super::{Address, Any, Channel, Exchange, Item, Port, Votes};
+use super::{Address, Any, Channel, Exchange, Item, Port};
 
 impl Exchange<'_> {
     /// Sends what is left in `port`, waits until all workers have done so, and returns what the port has brought.
     #[track_caller]
     pub fn complete<P: Port>(&mut self, mut port: P) -> P::Output {
         port.close(self);
-        let votes = Votes::of(&mut self.votes);
-        let (mut inbox, votes) = self.barrier(votes);
-        inbox.sums = Vec::from(votes.sums).into_iter();
+        let mut inbox = self.barrier();
         let output = port.receive(&mut inbox);
         assert!(inbox.is_empty(), "a message was sent on a channel that is not among the exchange's ports");
         output

@@ -53,7 +53,7 @@ impl Port for Sum {
     type Output = u64;
 
     fn close(&mut self, exchange: &mut Exchange) {
-        exchange.votes.push(self.0);
+        exchange.votes.0.push(self.0);
     }
 
     fn receive(self, inbox: &mut Inbox) -> u64 {

@@ -12,22 +12,13 @@ use xxhash_rust::const_xxh32::xxh32;
 use super::message::{Message, Recipient};
 
 /// The numbers that a worker gives to the [sums](super::Sum) of an exchange, or those sums.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Votes {
-    pub sums: [u64; 7],
-    pub lost: u64,
-}
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Votes(pub Vec<u64>);
 
 impl Votes {
-    pub(super) fn of(numbers: &mut Vec<u64>) -> Self {
-        let mut votes = Self::default();
-        numbers.drain(..).enumerate().for_each(|(place, number)| votes.sums[place] = number);
-        votes
-    }
-
-    fn add(&mut self, other: Self) {
-        self.sums.iter_mut().zip(other.sums).for_each(|(sum, more)| *sum += more);
-        self.lost += other.lost;
+    fn add(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(sum, more)| *sum += more);
     }
 }
 
@@ -65,7 +56,7 @@ impl Closing {
         self.sent.resize(self.sent.len().max(other.sent.len()), Checksum::default());
         self.sent.iter_mut().zip(&other.sent).for_each(|(sum, more)| *sum += more);
         self.sent_to_all += other.sent_to_all;
-        self.votes.add(other.votes);
+        self.votes.add(&other.votes);
     }
 }
 
@@ -172,10 +163,10 @@ mod tests {
     #[test]
     fn an_exchange_closes_only_when_all_that_was_sent_has_arrived() {
         let message = message(5);
-        let votes = Votes::of(&mut vec![3]);
+        let votes = Votes(vec![3]);
         // (case, copies of the message that arrive, copies of the closing that do, the outcome)
         let cases = [
-            ("all there", 1, 1, Some(votes)),
+            ("all there", 1, 1, Some(votes.clone())),
             ("message in flight", 0, 1, None),
             ("message repeated", 2, 1, None),
             ("both repeated", 2, 2, None),
@@ -185,7 +176,7 @@ mod tests {
             for to in [Some(0), None] {
                 let mut tally = Tally::default();
                 tally.count_sent(0, to, &message);
-                let closing = tally.closing(0, votes);
+                let closing = tally.closing(0, votes.clone());
                 (0..copies).for_each(|_| tally.count_received(0, &message));
                 (0..closings).for_each(|_| tally.closings.add(&closing));
                 assert_eq!(tally.close(0, 1).ok(), expected, "{case}, to {to:?}");
