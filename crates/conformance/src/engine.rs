@@ -101,7 +101,7 @@ impl Setting {
         let processes = rng.usize(1..=8);
         let tuning = Tuning {
             index_cost: [-1e9, 0.0, tuning.index_cost][placement as usize % 3],
-            tallied_members_min: [0, 1, 2, 3, u64::MAX][placement as usize % 5],
+            stored_state_members_min: [0, 1, 2, 3, u64::MAX][placement as usize % 5],
             few_groups_max: [0, 0, 1, usual.few_groups_max][placement as usize / 5 % 4],
             schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4],
             ..tuning

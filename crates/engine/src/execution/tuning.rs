@@ -49,7 +49,7 @@ pub struct Tuning {
     pub deletion_work_max: f64,
     /// A group with at least this many members stores its state, so that it can be updated. A smaller one is aggregated
     /// again when it changes.
-    pub tallied_members_min: u64,
+    pub stored_state_members_min: u64,
     /// If a worker has no more groups than this, all store their state, since finding even a few members may take a large
     /// join.
     pub few_groups_max: usize,
@@ -78,7 +78,7 @@ impl Default for Tuning {
             schema_triples_min: 1 << 14,
             index_cost: 10_000.0,
             deletion_work_max: 0.125,
-            tallied_members_min: 32,
+            stored_state_members_min: 32,
             few_groups_max: 64,
             describe_plans: false,
             round_cost_triples: 32_000,

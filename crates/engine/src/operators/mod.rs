@@ -18,6 +18,6 @@ pub(crate) use self::{
     candidates::{CandidateOutbox, Candidates, Derivations, Portion, SentFilter, Waiting},
     components::{Forest, Known, Link, Links, Vertex, union_find},
     insert::{Inserted, amend, insert, link},
-    join::{Doubling, Input, Neighbours, RunAhead, fetch_texts, join},
+    join::{Doubling, JoinInput, Neighbours, RunAhead, fetch_texts, join},
     members::{MemberCount, Members},
 };

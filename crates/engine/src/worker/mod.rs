@@ -62,7 +62,6 @@ pub(crate) struct Worker<'a> {
     store: Store<'a>,
     replicated: Replicated,
     program: Program,
-
     degrees: Degrees,
     doubling: Doubling,
     run_ahead: RunAhead,
@@ -86,10 +85,8 @@ impl<'a> Worker<'a> {
         started: Instant,
     ) -> Result<Self, Error> {
         let execution = exchange.execution;
-        let (whole, program) = (
-            Store::open(execution, exchange.index(), host)?,
-            Program::new(&execution.rules, execution.owners.len()),
-        );
+        let whole = Store::open(execution, exchange.index(), host)?;
+        let program = Program::new(&execution.rules, execution.owners.len());
         // While a deletion retires triples, the rules keep to the closure as it was before.
         let store = whole.as_of(whole.deleting_from.unwrap_or(whole.generation));
         let is_new = whole.generation == 0;
@@ -232,8 +229,7 @@ impl<'a> Worker<'a> {
                 self.lend(JOIN, |it| upper.step(&mut progress, it))?;
             }
             self.upper = progress;
-            // The host relies on no worker being a whole round ahead of another, and the last steps may have had no
-            // exchange.
+            // The last steps may have had no exchange, and the host relies on no worker being a whole round ahead.
             self.exchange.complete(());
         }
         self.end_round(false)

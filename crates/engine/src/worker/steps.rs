@@ -10,7 +10,7 @@ use crate::{
     execution::Error,
     load::number,
     maintain::Context,
-    operators::{Candidates, Derivations, Input, Inserted, RunAhead, insert, join, range_index},
+    operators::{Candidates, Derivations, Inserted, JoinInput, RunAhead, insert, join, range_index},
     plan::{Plan, Planner},
     state::{Purpose, Replicated},
 };
@@ -41,15 +41,9 @@ impl Worker<'_> {
     }
 
     fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
-        let Self {
-            execution,
-            store,
-            replicated: Replicated { cardinalities, broadcast },
-            exchange,
-            shared,
-            ..
-        } = self;
-        let input = Input { store, broadcast, cardinalities, given: None, work_max: u64::MAX };
+        let Self { execution, store, exchange, shared, .. } = self;
+        let Replicated { cardinalities, broadcast } = &self.replicated;
+        let input = JoinInput { store, broadcast, cardinalities, given: None, work_max: u64::MAX };
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         if runs_ahead {
             let planner = Planner { execution, cardinalities, degrees: &self.degrees, range_indexes: &[] };

@@ -85,9 +85,16 @@ fn a_night_of_one_range_reads_only_the_values_within_it() {
 fn a_night_of_one_period_or_prefix_reads_only_what_is_near_it() {
     type Record = fn(u64) -> String;
     let overlap = "?x :on ?w ; :from ?s ; :to ?e . ?y :on ?w ; :from ?t ; :to ?f . ?s math:lessThan ?f . ?t math:lessThan ?e";
+    let within =
+        "?x :on ?w ; :at ?p . ?y :of ?w ; :from ?s ; :to ?e . ?p math:notLessThan ?s ; math:lessThan ?e";
     let prefix = "?x :code ?c . ?y :prefix ?p . ?c <http://www.w3.org/2000/10/swap/string#startsWith> ?p";
     // The body, the record with each number, a night, and how many triples follow from it.
-    let cases: [(_, Record, _, _); 4] = [
+    let cases: [(_, Record, _, _); 5] = [
+        (
+            within,
+            |n| format!(":v{n} :on :w{} ; :at {n} . :g{0} :of :w{0} ; :from 0 ; :to 1", n % 20),
+            ":new :of :w0 ; :from 5000 ; :to 5080", 4,
+        ),
         // The first period overlaps all.
         (
             overlap,

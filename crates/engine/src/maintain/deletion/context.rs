@@ -8,7 +8,7 @@ use super::{allowance::Allowance, triples::Triples};
 use crate::{
     dataflow::{Any, Exchange},
     execution::{Error, Host, Statistics},
-    operators::{Candidates, Derivations, Doubling, Input, SentFilter, join},
+    operators::{Candidates, Derivations, Doubling, JoinInput, SentFilter, join},
     plan::{GivenJoins, Plan, Planner, Program, Task, questions_for},
     state::{Broadcast, Degrees, Purpose, Replicated, Store},
 };
@@ -104,8 +104,13 @@ impl Context<'_, '_> {
         let (store, broadcast) = earlier.map_or((&*self.store, broadcast), |it| (&it.store, &it.broadcast));
         let mut derivations = Derivations::new(store, sent, self.host, self.exchange);
         derivations.withhold_nothing();
-        let input =
-            Input { store, broadcast, cardinalities, given: given.map(|it| &it.partitions[..]), work_max };
+        let input = JoinInput {
+            store,
+            broadcast,
+            cardinalities,
+            given: given.map(|it| &it.partitions[..]),
+            work_max,
+        };
         join(plans, input, derivations, &mut Doubling::default(), self.exchange, self.statistics)
     }
 }

@@ -46,7 +46,7 @@ impl GroupState {
     /// It has a space, which no label in the input does.
     fn to_label(&self) -> String {
         let mut label = "_: ".to_owned();
-        for byte in postcard::to_stdvec(self).expect("a tally is plain data") {
+        for byte in postcard::to_stdvec(self).expect("a state is plain data") {
             write!(label, "{byte:02x}").expect("a string takes anything");
         }
         label
@@ -55,7 +55,7 @@ impl GroupState {
     fn from_label(label: &[u8]) -> Self {
         let byte = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
         let bytes: Option<Vec<u8>> = label["_: ".len()..].chunks(2).map(byte).collect();
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).expect("a tally as it was written")
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).expect("a state as it was written")
     }
 }
 
@@ -74,10 +74,10 @@ impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) -> Result<(), Error> {
         if self.complete_in.is_none() {
             let members = self.join_all(&groups.clauses, worker);
-            let mut tallies = self.tally(members, groups, worker);
-            let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && tallies.is_empty();
-            tallies.extend(groups.only_key.filter(is_own).map(|key| (key, GroupState::new(groups))));
-            self.store(&[], tallies, groups, worker);
+            let mut states = self.reduce(members, groups, worker);
+            let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && states.is_empty();
+            states.extend(groups.only_key.filter(is_own).map(|key| (key, GroupState::new(groups))));
+            self.store(&[], states, groups, worker);
             return Ok(());
         }
         let Some(changes) = self.changes(&groups.clauses, worker) else { return Ok(()) };
@@ -90,7 +90,7 @@ impl State {
             departures = to_owners(departures, worker);
         }
         let gained = self.gained(&groups.clauses, &changes, worker);
-        let arrivals = self.tally(gained, groups, worker);
+        let arrivals = self.reduce(gained, groups, worker);
 
         let mut keys = Vec::from_iter(arrivals.iter().map(|it| it.0).chain(departures.iter().map(|it| it.0)));
         keys.sort_unstable_by_key(|&key| (key.partition(), key));
@@ -98,73 +98,73 @@ impl State {
         if !worker.exchange.complete(Any(!keys.is_empty())) {
             return Ok(());
         }
-        let mut tallies = read_tallies(&keys, groups, worker);
+        let mut states = read_states(&keys, groups, worker);
         for (key, more) in arrivals {
-            tallies.entry(key).and_modify(|tally| tally.merge(more));
+            states.entry(key).and_modify(|state| state.merge(more));
         }
         for (key, Departure { value, times }) in departures {
-            let Some(tally) = tallies.get_mut(&key) else { continue };
-            tally.members -= times;
-            if !tally.accumulator.remove(value.as_ref(), times) {
-                tallies.remove(&key);
+            let Some(state) = states.get_mut(&key) else { continue };
+            state.members -= times;
+            if !state.accumulator.remove(value.as_ref(), times) {
+                states.remove(&key);
             }
         }
 
-        let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !tallies.contains_key(key)));
+        let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !states.contains_key(key)));
         let joins = GivenJoins::of_keys(groups, &worker.replicated.cardinalities);
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
         let members = self.join_again(&joins, &given, worker)?;
-        tallies.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
-        tallies.extend(self.tally(members, groups, worker));
-        self.store(&keys, Vec::from_iter(tallies), groups, worker);
+        states.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
+        states.extend(self.reduce(members, groups, worker));
+        self.store(&keys, Vec::from_iter(states), groups, worker);
         Ok(())
     }
 
-    /// The tallies of the members that a join has `found`, at the owners of their keys.
-    fn tally(
+    /// The states of the members that a join has `found`, at the owners of their keys.
+    fn reduce(
         &mut self,
         found: Option<Candidates>,
         groups: &Groups,
         worker: &mut Context,
     ) -> Vec<(Id, GroupState)> {
         let Some(mut found) = found else { return Vec::new() };
-        let (members, mut tallies) = (mem::take(&mut found.members), Vec::<(Id, GroupState)>::new());
+        let (members, mut states) = (mem::take(&mut found.members), Vec::<(Id, GroupState)>::new());
         // The remaining candidates are the columns of keys that are tuples.
         self.file(found, worker);
         for_each_value(members, groups, worker, |key, value, times| {
-            if tallies.last().is_none_or(|last| last.0 != key) {
-                tallies.push((key, GroupState::new(groups)));
+            if states.last().is_none_or(|last| last.0 != key) {
+                states.push((key, GroupState::new(groups)));
             }
-            let (_, tally) = tallies.last_mut().expect("one was just added");
-            tally.members += times;
-            tally.accumulator.add(value, times);
+            let (_, state) = states.last_mut().expect("one was just added");
+            state.members += times;
+            state.accumulator.add(value, times);
         });
-        let mut tallies = to_owners(tallies, worker);
-        tallies.sort_by_key(|&(key, _)| key);
-        tallies.dedup_by(|later, kept| {
+        let mut states = to_owners(states, worker);
+        states.sort_by_key(|&(key, _)| key);
+        states.dedup_by(|later, kept| {
             let is_same = later.0 == kept.0;
             if is_same {
                 kept.1.merge(mem::replace(&mut later.1, GroupState::new(groups)));
             }
             is_same
         });
-        tallies
+        states
     }
 
-    /// Stores the results of the `tallies`, in place of all that is stored for the `keys`.
-    fn store(&mut self, keys: &[Id], tallies: Vec<(Id, GroupState)>, groups: &Groups, worker: &mut Context) {
+    /// Stores the results of the `states`, in place of all that is stored for the `keys`.
+    fn store(&mut self, keys: &[Id], states: Vec<(Id, GroupState)>, groups: &Groups, worker: &mut Context) {
         let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
         let tuning = &worker.store.execution.tuning;
-        let are_few = tallies.len() <= tuning.few_groups_max;
-        for (key, tally) in tallies {
-            let exists = tally.members > 0 || groups.only_key.is_some();
-            if let Some(result) = tally.accumulator.result().filter(|_| exists) {
+        let are_few = states.len() <= tuning.few_groups_max;
+        for (key, state) in states {
+            let exists = state.members > 0 || groups.only_key.is_some();
+            if let Some(result) = state.accumulator.result().filter(|_| exists) {
                 text.clear();
                 result.write(&mut text);
                 triples.push((groups.results, key, texts.intern(&text)));
             }
-            if tally.members >= tuning.tallied_members_min || (are_few && exists) {
-                triples.push((groups.tallies, key, texts.intern(tally.to_label().as_bytes())));
+            if state.members >= tuning.stored_state_members_min || (are_few && exists) {
+                triples.push((groups.states, key, texts.intern(state.to_label().as_bytes())));
             }
         }
         let ids = number_made_terms(texts.terms(), worker.store, worker.exchange);
@@ -173,7 +173,7 @@ impl State {
         new.retain(|entry| !groups.are_cliques || entry.key() != entry.value());
         new.sort_unstable();
 
-        let old = [groups.results, groups.tallies].map(|relation| stored(relation, keys, worker.store));
+        let old = [groups.results, groups.states].map(|relation| stored(relation, keys, worker.store));
         self.file_each(worker, |_, propose| {
             let gone = old.into_iter().flatten().filter(|entry| new.binary_search(entry).is_err());
             gone.map(|entry| entry.with(Flags::RETIRED)).chain(new.iter().copied()).for_each(propose);
@@ -232,8 +232,8 @@ fn stored(relation: Id, keys: &[Id], store: &Store) -> Vec<Entry> {
     found
 }
 
-fn read_tallies(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id, GroupState> {
-    let entries = stored(groups.tallies, keys, worker.store);
+fn read_states(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id, GroupState> {
+    let entries = stored(groups.states, keys, worker.store);
     let labels =
         fetch_texts(entries.iter().map(|entry| entry.value()).collect(), worker.store, worker.exchange);
     entries.iter().map(|entry| (entry.key(), GroupState::from_label(&labels[&entry.value()]))).collect()

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tessera_store::Flags;
 
-use super::State;
+use super::{State, changes::NetChange};
 use crate::{
     execution::Error,
     maintain::deletion::{Context, Earlier, Triples},
@@ -21,12 +21,9 @@ impl State {
     pub(super) fn join_all(&mut self, clauses: &[Clause], worker: &mut Context) -> Option<Candidates> {
         let (mut plain, mut found) = (Vec::new(), Vec::new());
         let join = |clauses: &[&Clause], worker: &mut Context| {
-            let joins = GivenJoins::of_clauses(
-                clauses.iter().copied(),
-                &[Start::Nothing],
-                &worker.replicated.cardinalities,
-            );
-            run(joins.tasks_for_all(&worker.replicated.cardinalities), None, &mut None, worker)
+            let counts = &worker.replicated.cardinalities;
+            let joins = GivenJoins::of_clauses(clauses.iter().copied(), &[Start::Nothing], counts);
+            run(joins.tasks_for_all(counts), None, &mut None, worker)
         };
         for clause in clauses {
             match clause.without_pair_tests() {
@@ -44,16 +41,23 @@ impl State {
         run(tasks, None, &mut self.sent, worker)
     }
 
-    pub(super) fn join_given(
+    /// The conclusions of the matches that the `changes` have brought about.
+    pub(super) fn gained(
         &mut self,
-        joins: &GivenJoins,
-        given: &Triples,
+        clauses: &[Clause],
+        changes: &NetChange,
         worker: &mut Context,
     ) -> Option<Candidates> {
-        run(joins.tasks(&worker.replicated.cardinalities, &given.counts), Some(given), &mut None, worker)
+        let found =
+            [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
+                let counts = &worker.replicated.cardinalities;
+                let joins = GivenJoins::of_clauses(clauses, &[start, Start::Replacements], counts);
+                run(joins.tasks(counts, &given.counts), Some(given), &mut None, worker)
+            });
+        found.into_iter().flatten().reduce(Candidates::with)
     }
 
-    /// Finds which of the `given` triples or groups still hold. Like the next, it is part of retiring, and so has a limit.
+    /// Finds which of the `given` triples or groups still hold. That is part of retiring, so it is paid from the allowance.
     pub(super) fn join_again(
         &mut self,
         joins: &GivenJoins,
@@ -64,7 +68,7 @@ impl State {
         (!plans.is_empty()).then(|| worker.join(&plans, given, None)).transpose()
     }
 
-    /// Joins in the closure as it was after `generation`. The candidates retire their triples.
+    /// Joins the `given` triples with the closure as it was after `generation`. The candidates are marked as retired.
     pub(super) fn join_earlier(
         &mut self,
         joins: &GivenJoins,
@@ -123,7 +127,6 @@ fn passing(mut candidates: Candidates, tests: &PairTests, worker: &mut Context) 
 fn run(
     tasks: Vec<Task>,
     given: Option<&Triples>,
-
     sent: &mut Option<SentFilter>,
     worker: &mut Context,
 ) -> Option<Candidates> {

@@ -39,6 +39,7 @@ pub(crate) struct Upper {
 }
 
 /// What the steps of a pass share.
+#[derive(Default)]
 struct State {
     /// As in the [`UpperProgress`].
     complete_in: Option<u64>,
@@ -61,9 +62,7 @@ impl Upper {
         let mut state = State {
             complete_in: progress.complete_in,
             touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
-            earlier_broadcasts: BTreeMap::new(),
-            repeated: None,
-            sent: None,
+            ..State::default()
         };
         if !progress.is_under_way() {
             if program.reads_ahead || aliases != progress.aliases {
@@ -118,11 +117,8 @@ impl State {
         worker: &mut Context,
     ) -> Result<Option<UpperPhase>, Error> {
         let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
-            GivenJoins::of_clauses(
-                clauses.iter().filter(keep),
-                &[Start::Atoms],
-                &worker.replicated.cardinalities,
-            )
+            let counts = &worker.replicated.cardinalities;
+            GivenJoins::of_clauses(clauses.iter().filter(keep), &[Start::Atoms], counts)
         };
         let (suspects, began) = match phase {
             UpperPhase::Starting if self.complete_in.is_none() => {
@@ -136,10 +132,8 @@ impl State {
             }
             UpperPhase::Starting => {
                 let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
-                (
-                    self.lost(clauses.iter().filter(|clause| clause.retracts), &changes, worker)?,
-                    worker.store.generation,
-                )
+                let retracting = clauses.iter().filter(|clause| clause.retracts);
+                (self.lost(retracting, &changes, worker)?, worker.store.generation)
             }
             // Join with the closure as it was when this component began, and not with the last complete one. A triple may
             // have been spared for a reason that has come since then.
@@ -209,25 +203,6 @@ impl State {
             found.extend(self.join_earlier(&joins, given, complete_in, worker)?);
         }
         Ok(found.into_iter().reduce(Candidates::with))
-    }
-
-    /// The conclusions of the matches that the `changes` have brought about.
-    fn gained(
-        &mut self,
-        clauses: &[Clause],
-        changes: &NetChange,
-        worker: &mut Context,
-    ) -> Option<Candidates> {
-        let found =
-            [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
-                let starts = [start, Start::Replacements];
-                self.join_given(
-                    &GivenJoins::of_clauses(clauses, &starts, &worker.replicated.cardinalities),
-                    given,
-                    worker,
-                )
-            });
-        found.into_iter().flatten().reduce(Candidates::with)
     }
 
     /// Makes a new delta of the `candidates`. Returns whether it has anything.

@@ -19,9 +19,9 @@ use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 
 use super::{
-    Input,
+    JoinInput,
     index::JoinIndex,
-    lookup::{Progress, Site},
+    lookup::{JoinProgress, Site},
     matcher::Matcher,
     sink::{Sink, StepId},
     texts::Texts,
@@ -87,7 +87,7 @@ impl RunAhead {
     pub fn run<'p>(
         &mut self,
         plans_for: impl Fn(Id) -> Vec<&'p Plan>,
-        input: Input,
+        input: JoinInput,
         neighbours: &Neighbours,
         derivations: &mut Derivations,
         exchange: &mut Exchange,
@@ -103,7 +103,7 @@ impl RunAhead {
         if delta.is_empty() {
             return;
         }
-        let (partitions, progress) = (shared().clone(), Progress::new(exchange, 1.0));
+        let (partitions, progress) = (shared().clone(), JoinProgress::new(exchange, 1.0));
         let site = |index| Some(Site::new(partitions.get(&index)?, None, input, &progress));
         let sites = Vec::from_iter((0..store.layout.partitions).map(site));
         let credit =

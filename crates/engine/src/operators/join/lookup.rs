@@ -8,7 +8,7 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::{Input, functions::Finder, values::Bucket};
+use super::{JoinInput, functions::Finder, values::Bucket};
 use crate::{
     algorithms::for_each_key,
     dataflow::{Address, Exchange, unwind_if},
@@ -22,11 +22,11 @@ pub(super) struct Site<'a> {
     pub given: Option<&'a Partition>,
     pub store: &'a Store<'a>,
     pub broadcast: &'a Broadcast,
-    pub progress: &'a Progress<'a>,
+    pub progress: &'a JoinProgress<'a>,
 }
 
 /// What the sites of one join share.
-pub(super) struct Progress<'a> {
+pub(super) struct JoinProgress<'a> {
     /// Entries read, look-ups made and rows taken up.
     pub work: Cell<u64>,
     pub bucket: Cell<Bucket>,
@@ -34,7 +34,7 @@ pub(super) struct Progress<'a> {
     abandoned: &'a AtomicBool,
 }
 
-impl<'a> Progress<'a> {
+impl<'a> JoinProgress<'a> {
     pub fn new(exchange: &Exchange<'a>, buckets: f64) -> Self {
         Self {
             work: Cell::new(0),
@@ -48,8 +48,8 @@ impl<'a> Site<'a> {
     pub fn new(
         partition: &'a Partition,
         given: Option<&'a Partition>,
-        input: Input<'a>,
-        progress: &'a Progress<'a>,
+        input: JoinInput<'a>,
+        progress: &'a JoinProgress<'a>,
     ) -> Self {
         Self { partition, given, store: input.store, broadcast: input.broadcast, progress }
     }

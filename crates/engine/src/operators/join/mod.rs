@@ -46,7 +46,7 @@ pub(crate) use self::{
 use self::{
     costs::Costs,
     index::{IndexRows, JoinIndex},
-    lookup::{Progress, Site},
+    lookup::{JoinProgress, Site},
     sink::{Sink, StepId},
     values::SetValues,
 };
@@ -69,7 +69,7 @@ const BUCKET_GROWTH_MAX: f64 = 8.0;
 
 /// What a join reads.
 #[derive(Clone, Copy)]
-pub(crate) struct Input<'a> {
+pub(crate) struct JoinInput<'a> {
     pub store: &'a Store<'a>,
     pub broadcast: &'a Broadcast,
     pub cardinalities: &'a Cardinalities,
@@ -83,17 +83,17 @@ pub(crate) struct Input<'a> {
 /// Returns the candidates for this worker's partitions, those already in `derivations` included, unless it was given up.
 pub(crate) fn join(
     plans: &[Rc<Plan>],
-    input: Input,
+    input: JoinInput,
     derivations: Derivations,
     doubling: &mut Doubling,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Option<Candidates> {
-    let Input { store, cardinalities, given, .. } = input;
+    let JoinInput { store, cardinalities, given, .. } = input;
     let (main, builders) = (plans.len(), plans.iter().filter_map(|plan| plan.index_builder.as_deref()));
     let plans = &Vec::from_iter(plans.iter().map(Rc::as_ref).chain(builders));
-    let progress @ Progress { work, bucket, .. } =
-        &Progress::new(exchange, plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max));
+    let progress @ JoinProgress { work, bucket, .. } =
+        &JoinProgress::new(exchange, plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max));
     let site = |(place, partition)| Site::new(partition, given.map(|all| &all[place]), input, progress);
     let sites = Vec::from_iter(store.stored().enumerate().map(site));
     let (execution, budget) = (exchange.execution, exchange.budget);
@@ -150,7 +150,7 @@ struct Join<'a, 'd, 'e> {
     plans: &'a [&'a Plan],
     sites: &'a [Site<'a>],
     store: &'a Store<'a>,
-    input: Input<'a>,
+    input: JoinInput<'a>,
     rows: RowOutbox<'a, StepId>,
     members: MemberOutbox,
     /// How many cells of rows a worker may send in one exchange.

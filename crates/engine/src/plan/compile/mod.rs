@@ -46,9 +46,6 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     compiler.consult_table(template.concluded().chain([rule]).chain(tested));
     compiler.take_from_tail(is_filter);
     compiler.take_from_tail(|_| true);
-    if !template.columns.is_empty() {
-        compiler.push(Operator::MakeTuple { columns: template.columns.clone(), rule }).row.may_repeat = true;
-    }
 
     let mut plan = compiler.into_plan(trigger, template.head.clone());
 

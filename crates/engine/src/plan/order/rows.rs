@@ -62,7 +62,6 @@ impl Search<'_> {
         let is_one_end = |head: &Atom| (head.subject == variable) != (head.object == variable);
         self.instance.sources[variable] == Source::Data
             && !self.is_needed_by_body(variable)
-            && self.instance.template.columns.iter().all(|column| column.object != variable)
             && self.instance.template.read_by_tail().all(|read| read != variable)
             && matches!(&self.instance.template.head[..], [head] if is_one_end(head) && head.predicate != variable)
     }

@@ -53,8 +53,7 @@ pub(super) struct Template {
     pub ranges: Vec<RangeAtoms>,
     /// Operators that need only what the atoms and earlier ones of them bind. Those of one list stay together.
     pub tail: Vec<Vec<Operator>>,
-    /// If the head's subject is a tuple, which the rule makes, the atoms that say what it stands for.
-    pub columns: Vec<Atom>,
+
     pub head: Vec<Atom>,
     pub shape: Shape,
 }
@@ -68,7 +67,7 @@ pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Cons
         template.separate_schema();
         template
             .recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
-        if template.shape != Shape::Plain || !template.schema.is_empty() || !template.columns.is_empty() {
+        if template.shape != Shape::Plain || !template.schema.is_empty() || !template.tail.is_empty() {
             templates.push(template);
             continue;
         }
@@ -148,7 +147,7 @@ impl Template {
             Atom { subject, predicate, object, kind }
         };
         let (data, head) = (body.into_iter().map(&mut atom).collect(), head.iter().map(&mut atom).collect());
-        let columns = columns.into_iter().map(atom).collect();
+        let columns: Vec<Atom> = columns.into_iter().map(atom).collect();
 
         let variable =
             |variable: &usize| variables.iter().position(|known| known == variable).expect("a safe rule");
@@ -178,7 +177,18 @@ impl Template {
         labels.splice(..0, variables.iter().map(|&variable| format!("?{}", rule.variables[variable])));
         let constants = rule.variables.iter().map(|_| None).chain(constants.into_iter().map(Some)).collect();
         let rules = vec![RuleConstants { position: number, constants }];
-        Some(Self { rules, labels, data, conditions, comparisons, columns, head, ..Self::default() })
+        let make_tuple =
+            (!columns.is_empty()).then(|| vec![Operator::MakeTuple { columns, rule: labels.len() }]);
+        Some(Self {
+            rules,
+            labels,
+            data,
+            conditions,
+            comparisons,
+            tail: make_tuple.into_iter().collect(),
+            head,
+            ..Self::default()
+        })
     }
 
     /// The register that holds the rule's position in the rule set. It is the last.
@@ -226,12 +236,16 @@ impl Template {
     /// The same rule, but for tuples that exist already. It finds them by their columns and not by their labels, since
     /// equality may have renamed the columns.
     pub fn without_making_tuples(&self) -> Self {
-        Self { data: [&self.data[..], &self.columns].concat(), columns: Vec::new(), ..self.clone() }
+        let mut template = self.clone();
+        if let Some([Operator::MakeTuple { columns, .. }]) = template.tail.pop().as_deref() {
+            template.data.extend(columns);
+        }
+        template
     }
 
-    /// The registers that the head and its tuple are made of, and those that the tail reads.
+    /// The registers that the head is made of, and those that the tail reads.
     pub fn concluded(&self) -> impl Iterator<Item = Register> {
-        self.head.iter().chain(&self.columns).flat_map(|atom| atom.registers()).chain(self.read_by_tail())
+        self.head.iter().flat_map(|atom| atom.registers()).chain(self.read_by_tail())
     }
 
     pub fn read_by_tail(&self) -> impl Iterator<Item = Register> {

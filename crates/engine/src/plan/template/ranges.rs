@@ -77,8 +77,8 @@ impl Template {
         bounds
     }
 
-    /// The subjects that the rule finds by a range of two values, or by a prefix of a text. One value between two bounds needs no
-    /// index of its own, since every partition lists its literals by value.
+    /// The subjects that the rule finds by a range of values, or by a prefix of a text. A single value without a group needs
+    /// no index of its own, since every partition lists its literals by value.
     pub(super) fn find_ranges(&self) -> Vec<RangeAtoms> {
         let range = |subject: Register| {
             let is_about = |atom: &&Atom| {
@@ -89,11 +89,6 @@ impl Template {
             let [start, end] =
                 self.bounds(0..self.comparisons.len(), &Vec::from_iter(atoms().map(|atom| atom.object)));
             let bounds @ [start, end] = [start?, end?];
-            match bounds.map(|bound| bound.operator == Operator::StartsWith) {
-                [true, true] if start.side == 0 && start.indexed == end.indexed => {}
-                [false, false] if start.indexed != end.indexed => {}
-                _ => return None,
-            }
             let ends =
                 bounds.map(|bound| atoms().find(|atom| atom.object == bound.indexed).expect("it was open"));
             let is_shared = |own: &Atom| {
@@ -101,11 +96,14 @@ impl Template {
                     .iter()
                     .any(|other| other.subject != subject && other.registers().contains(&own.object))
             };
-            Some(RangeAtoms {
-                ends,
-                bounds,
-                group: atoms().find(|atom| !ends.contains(atom) && is_shared(atom)),
-            })
+            let (group, is_one_value) =
+                (atoms().find(|atom| !ends.contains(atom) && is_shared(atom)), start.indexed == end.indexed);
+            let is_indexed = match bounds.map(|bound| bound.operator == Operator::StartsWith) {
+                [true, true] => is_one_value && start.side == 0,
+                [false, false] => !is_one_value || group.is_some(),
+                _ => false,
+            };
+            is_indexed.then_some(RangeAtoms { ends, bounds, group })
         };
         (0..self.rule_register()).filter(|&register| self.is_variable(register)).filter_map(range).collect()
     }

@@ -25,7 +25,7 @@ impl Template {
     pub(super) fn recognise_shape(&mut self, equates: bool) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
         if !self.comparisons.is_empty()
-            || !self.columns.is_empty()
+            || !self.tail.is_empty()
             || self.data.iter().chain(&self.head).any(is_ternary)
         {
             return;

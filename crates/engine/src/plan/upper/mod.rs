@@ -47,7 +47,7 @@ pub(crate) struct Groups {
     pub function: Aggregate,
     /// The relations from a key to the aggregate, and to what a large group needs to keep that up to date.
     pub results: Id,
-    pub tallies: Id,
+    pub states: Id,
     /// If there are no grouping variables: the key of the only group, which exists even without members.
     pub only_key: Option<Id>,
     /// Whether the groups are cliques, and the results their canonical members.

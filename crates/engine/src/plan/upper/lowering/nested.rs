@@ -129,12 +129,12 @@ impl Lowering {
         (key, columns): (Register, &[Atom]),
         function: Aggregate,
     ) -> Groups {
-        let [results, tallies] = [(); 2].map(|()| self.new_relation());
+        let [results, states] = [(); 2].map(|()| self.new_relation());
         let (atom, only_key) = (self.internal_atom(key, results, key), self.scope.constants[key]);
         // The clauses must know the register that was just added.
         let clauses =
             clauses.into_iter().map(|clause| Clause { scope: self.scope.clone(), ..clause }).collect();
         let key = Relation { atom, columns: columns.into() };
-        Groups { clauses, key, function, results, tallies, only_key, are_cliques: false }
+        Groups { clauses, key, function, results, states, only_key, are_cliques: false }
     }
 }
