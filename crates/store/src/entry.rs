@@ -26,8 +26,8 @@ impl Flags {
     pub const NONE: Self = Self(0);
     /// A batch holds the triple, in these very terms.
     pub const ASSERTED: Self = Self(1);
-    /// The triple has a reason other than being passed along a transitive predicate.
-    pub const DIRECT: Self = Self(2);
+    /// The caller's own flag. The store keeps it and can [filter](crate::Reader::requiring) by it, but gives it no meaning.
+    pub const MARKED: Self = Self(2);
     /// Both of the triple's entries lie in one partition, because its subject or its object is a hub.
     pub const KEPT: Self = Self(4);
     /// The triple has been deleted, or replaced by one in the terms that represent its cliques. It may come back.

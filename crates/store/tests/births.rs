@@ -28,7 +28,7 @@ fn segment(model: &mut Model, changes: BTreeMap<Entry, Flags>, generation: u32) 
 }
 
 fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
-    let flags = select(vec![Flags::NONE, Flags::NONE, Flags::DIRECT, Flags::ASSERTED, Flags::RETIRED]);
+    let flags = select(vec![Flags::NONE, Flags::NONE, Flags::MARKED, Flags::ASSERTED, Flags::RETIRED]);
     btree_map((0..9000_u64).prop_map(triple), flags, 0..6000)
 }
 

@@ -22,7 +22,7 @@ fn triple() -> impl Strategy<Value = Entry> {
 
 fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
     // Some steps have few kinds of flags, so that whole blocks lack the others.
-    let all = vec![Flags::NONE, Flags::ASSERTED, Flags::RETIRED, Flags::DIRECT];
+    let all = vec![Flags::NONE, Flags::ASSERTED, Flags::RETIRED, Flags::MARKED];
     let flags = proptest::sample::subsequence(all, 1..=4).prop_map(proptest::sample::select);
     flags.prop_flat_map(|flags| proptest::collection::btree_map(triple(), flags, 0..3000))
 }
@@ -69,7 +69,7 @@ proptest! {
 
         let partition = Partition::new(0, segments);
         let mut reader = partition.reader(Order::BySubject);
-        let mut direct_reader = partition.reader(Order::BySubject).requiring(Flags::DIRECT);
+        let mut marked_reader = partition.reader(Order::BySubject).requiring(Flags::MARKED);
         let plain = |entry: Entry| entry.bare().with(entry.flags().without(Flags::AMENDS));
         // From every triple to hardly any, and some twice.
         for stride in [1, 5, 100] {
@@ -89,8 +89,8 @@ proptest! {
             prop_assert_eq!(&found, &expected);
             prop_assert_eq!(reader.count(span), expected.iter().filter(|entry| entry.is_live()).count() as u64);
             let mut direct = Vec::new();
-            direct_reader.for_each(span, |entry| direct.extend(Some(plain(entry)).filter(matters)));
-            let is_yielded = |entry: &&Entry| entry.flags().has(Flags::DIRECT) || !entry.is_live();
+            marked_reader.for_each(span, |entry| direct.extend(Some(plain(entry)).filter(matters)));
+            let is_yielded = |entry: &&Entry| entry.flags().has(Flags::MARKED) || !entry.is_live();
             prop_assert!(direct.iter().eq(expected.iter().filter(is_yielded)));
             if let Some(&first) = expected.first() {
                 prop_assert_eq!(reader.get(first).map(plain), Some(first));

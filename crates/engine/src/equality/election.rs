@@ -1,7 +1,9 @@
-//! Finds the new cliques, and for each the member that is dearest to move. Only a term's owner can rank it.
+//! Finds the new cliques, and elects a representative for each: the member that would cost most to replace. Only a term's
+//! owner knows that cost, which is its *rank*.
 //!
-//! A few links are known to all workers, who each work out every replacement. Of many, nearly all are pairs and
-//! stars, which elect at their centres. The rest are usually few, and else need a search for their components.
+//! If the links are few, all workers have them, and each works out every replacement. If they are many, nearly all form
+//! pairs and stars, which elect at their centres. The rest are usually few. If not, their components have to be searched
+//! for.
 
 use std::cmp::Reverse;
 
@@ -55,7 +57,7 @@ fn cliques(ballots: &[Ballot]) -> impl Iterator<Item = &[Ballot]> {
     ballots.chunk_by(|a, b| a.root == b.root)
 }
 
-/// Of equals it is the older, which is likely to have more triples.
+/// The ballot with the highest rank. A tie goes to the older term, which is likely to have more triples.
 fn best(clique: &[Ballot]) -> Ballot {
     *clique.iter().max_by_key(|ballot| (ballot.rank, Reverse(ballot.member))).expect("a clique has members")
 }
@@ -117,7 +119,7 @@ impl Election<'_, '_> {
             let is_centre = heard.len() > links.len();
             let is_leaf = |term: &Id| heard.binary_search_by_key(term, |ballot| ballot.member).is_ok();
             match links {
-                // Of a pair, both are.
+                // In a pair, each term is a centre. The lesser one holds the election.
                 [(leaf, neighbour)] => stars.extend((is_centre && leaf < neighbour).then_some(heard)),
                 _ if is_centre => stars.push(heard),
                 _ => others.extend(links.iter().filter(|(a, b)| a < b || is_leaf(b))),

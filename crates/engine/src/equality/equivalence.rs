@@ -12,16 +12,16 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Flags, Id, Order, Span};
+use tessera_store::{Entry, Id, Order, Span};
 
 use crate::{
     dataflow::{Address, Channel, Exchange, Item, Outbox},
     operators::{Candidates, Derivations, Forest, Links, Vertex, components},
     plan::Equivalence,
-    state::{Age, Store},
+    state::{Age, DIRECT, Store},
 };
 
-/// A term under the equivalence at this position.
+/// A term, and the position of the equivalence in which it takes part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Member {
     equivalence: usize,
@@ -187,7 +187,7 @@ fn derive_pairs(
     let (all_objects, staying) = (objects_of(objects), members_of(largest));
     let (joining, gained) =
         (without(&members_of(objects), &staying), without(&all_objects, &objects_of(largest)));
-    let like = Entry::new(equivalence.predicate, Id::MIN, Id::MIN).with(Flags::DIRECT);
+    let like = Entry::new(equivalence.predicate, Id::MIN, Id::MIN).with(DIRECT);
     derivations.derive_all(exchange, equivalence.rule, like, &joining, &all_objects);
     derivations.derive_all(exchange, equivalence.rule, like, &staying, &gained);
 }

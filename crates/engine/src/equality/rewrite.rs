@@ -11,15 +11,15 @@ use crate::{
     dataflow::{Address, Channel, Exchange, Outbox},
     execution::Statistics,
     operators::{CandidateOutbox, Candidates},
-    state::Store,
+    state::{DIRECT, Store},
 };
 
 /// Stored entries, by object, whose object is no longer a representative.
 const RETIRED: Channel<Vec<Entry>> = Channel::new("retired by object");
-/// The same triples with the new object.
+/// The same triples, with the object's representative in its place.
 const MOVED: Channel<Vec<Entry>> = Channel::new("moved by object");
 
-/// Returns the candidates that do so. If `replacements` `are_all` there are, they are so on every worker.
+/// Returns the candidates that retire and propose. `are_all` says that every worker has all the `replacements`.
 pub(super) fn rewrite(
     (replacements, are_all): (&Replacements, bool),
     same_as: Id,
@@ -117,8 +117,9 @@ impl Rewriter<'_, '_> {
         for subject in replacements.in_partition(stored.index) {
             let winner = replacements.of(subject);
             self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, subject, winner));
-            // A link that was followed is no triple that could be rewritten to this.
-            self.candidates.push(self.exchange, Entry::new(self.same_as, winner, winner).with(Flags::DIRECT));
+            // Rewriting a `sameAs` triple gives this one too. But a link that was found along a functional predicate has no
+            // such triple.
+            self.candidates.push(self.exchange, Entry::new(self.same_as, winner, winner).with(DIRECT));
         }
     }
 
@@ -136,8 +137,9 @@ impl Rewriter<'_, '_> {
         let (predicate, subject) =
             (self.predicate.get_or_insert_with(replaced).1, self.replacements.of(entry.key()));
         // Under another predicate, the chain that the triple came from may not apply.
-        let flags = if predicate == entry.predicate() { directness(entry) } else { Flags::DIRECT };
-        // It insists, since it may meet a triple that was carried along a chain from this very one.
+        let flags = if predicate == entry.predicate() { directness(entry) } else { DIRECT };
+        // `AMENDS` has its flags taken over even if the triple is known. A chain may have derived the known one from this
+        // very triple, and it must then become direct.
         self.candidates
             .push(self.exchange, Entry::new(predicate, subject, entry.value()).with(flags | Flags::AMENDS));
     }
@@ -152,7 +154,7 @@ fn replace_predicate(predicate: Id, replacements: &Replacements) -> Id {
 }
 
 fn directness(entry: Entry) -> Flags {
-    if entry.flags().has(Flags::DIRECT) { Flags::DIRECT } else { Flags::NONE }
+    if entry.flags().has(DIRECT) { DIRECT } else { Flags::NONE }
 }
 
 /// Hands over the live entries that have one of the sorted representatives as their key.

@@ -24,7 +24,7 @@ use crate::{
     execution::{Changeset, Error, Statistics},
     operators::{CandidateOutbox, Candidates},
     plan::Constants,
-    state::Store,
+    state::{DIRECT, Store},
 };
 
 /// What a changeset comes to.
@@ -153,9 +153,9 @@ pub(crate) fn assert_triple(
     let as_written = Entry::new(predicate.0, subject.0, object.0);
     let canonical = Entry::new(predicate.1, subject.1, object.1);
     if as_written == canonical {
-        candidates.push(exchange, as_written.with(Flags::ASSERTED | Flags::DIRECT));
+        candidates.push(exchange, as_written.with(Flags::ASSERTED | DIRECT));
     } else {
         candidates.push(exchange, as_written.with(Flags::ASSERTED | Flags::RETIRED));
-        candidates.push(exchange, canonical.with(Flags::DIRECT));
+        candidates.push(exchange, canonical.with(DIRECT));
     }
 }

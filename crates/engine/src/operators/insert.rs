@@ -19,7 +19,7 @@ use crate::{
     algorithms::ObjectCounts,
     dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Statistics,
-    state::{Cardinalities, HUBS, Hub, OwnedPartition, Replicated, Store, Update, hubs},
+    state::{Cardinalities, DIRECT, HUBS, Hub, OwnedPartition, Replicated, Store, Update, hubs},
 };
 
 const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
@@ -65,8 +65,9 @@ pub(crate) fn insert(
     }
 }
 
-/// Adds to the delta what `change` makes of stored entries. There is a reader of them for each of the worker's partitions,
-/// which must be the one that decides on them. Returns whether any worker `is_exhausted`, and then stops early.
+/// Changes the flags of stored entries, by adding what `change` makes of them to the delta. `readers` has those entries for
+/// each of the worker's partitions, which must be the one that decides on them. Returns whether any worker `is_exhausted`,
+/// and then stops early.
 pub(crate) fn amend(
     (readers, mut change): (Vec<Reader>, impl FnMut(Entry) -> Entry),
     is_exhausted: bool,
@@ -315,8 +316,8 @@ fn drop_lower_facts(candidates: &mut Vec<Entry>, stored: &OwnedPartition, counts
 /// Turns sorted candidates into the entries that they add to a partition, and counts the facts that come and go. An entry is
 /// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
 ///
-/// Deriving a known triple again changes nothing. A candidate amends it only by being asserted or retired,
-/// or by carrying [`Flags::AMENDS`] itself, which insists on its other flags. A retired triple that is derived comes back.
+/// Deriving a live triple again changes nothing. A candidate changes its flags only if it is asserted or retired, or if it
+/// carries [`Flags::AMENDS`] to say that it must. A retired triple that is derived comes back.
 fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition, statistics: &mut Statistics) {
     let mut found = stored.find(candidates).into_iter();
     candidates.retain_mut(|candidate| {
@@ -328,10 +329,10 @@ fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition, statistics
             *candidate = candidate.bare().with(flags | kept);
             let is_fact = candidate.predicate().is_resource() || *candidate >= Span::UPPER_FACTS.start;
             statistics.new += u64::from(candidate.is_live() && is_fact);
-            // Only input is worth keeping as retired.
+            // A retired triple that was never stored is kept only as a record of the input, and the upper layer has none.
             return candidate.is_live() || *candidate < Span::UPPER_LAYER.start;
         };
-        let insists = candidate.flags().without(Flags::DIRECT) != Flags::NONE;
+        let insists = candidate.flags().without(DIRECT) != Flags::NONE;
         if !insists || known.flags().has(flags) {
             return false;
         }

@@ -7,14 +7,14 @@ use tessera_store::Id;
 
 use super::{
     instance::{Instance, Strategy},
-    joins::GivenJoins,
+    joins::Joins,
     program::Program,
     table::{self, Row},
     template::{Atom, Condition, Shape, Template},
 };
 use crate::state::Broadcast;
 
-impl GivenJoins {
+impl Joins {
     /// The joins that find what the rules have derived from the given triples.
     ///
     /// They leave out tests that two terms differ. Terms that differed when the rule fired may have been merged since.

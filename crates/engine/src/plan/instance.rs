@@ -32,7 +32,7 @@ pub(super) enum Source {
 pub(super) enum Strategy {
     /// Like any other triples.
     Plain,
-    /// It skips them: the first atom reads only [`DIRECT`](tessera_store::Flags::DIRECT) triples, and the output lacks that flag.
+    /// It skips them: the first atom reads only [`DIRECT`](crate::state::DIRECT) triples, and the output lacks that flag.
     Linear,
     /// The same for transitivity, which may also [double its paths](crate::operators::join::Doubling).
     Transitive,

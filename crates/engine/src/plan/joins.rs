@@ -11,7 +11,7 @@ use crate::state::{Age, Cardinalities, Count};
 /// Instances, each with the atoms that can trigger it. A round, a [deletion](super::deletion) and the [upper layer](super::upper)
 /// each have their own.
 #[derive(Default)]
-pub(crate) struct GivenJoins {
+pub(crate) struct Joins {
     instances: Vec<Rc<Instance>>,
     /// An instance's position and an atom of it, under each predicate that the atom can match. Under `None` if it can match any.
     triggers: HashMap<Option<Id>, Vec<(usize, usize)>>,
@@ -25,7 +25,7 @@ pub(crate) struct Task<'j> {
     pub(super) delta_rule: DeltaRule,
 }
 
-impl GivenJoins {
+impl Joins {
     pub(super) fn insert(&mut self, instance: Rc<Instance>, atoms: Range<usize>) {
         for atom in atoms {
             let listed = instance.predicates[atom].as_deref();

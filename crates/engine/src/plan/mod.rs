@@ -26,7 +26,7 @@ mod upper;
 
 pub(crate) use self::{
     constants::Constants,
-    joins::{GivenJoins, Task},
+    joins::{Joins, Task},
     planner::{Planner, questions_for},
     program::{Equivalence, Functional, Program},
     steps::{

@@ -9,7 +9,7 @@ use super::{
     describe::describe,
     estimate::{estimates, questions},
     instance::{DeltaRule, Strategy},
-    joins::{GivenJoins, Task},
+    joins::{Joins, Task},
     order::{JoinOrder, choose},
     steps::Plan,
 };
@@ -62,7 +62,7 @@ impl Planner<'_> {
 
     /// The plans that join one triple of `predicate` with all that is stored, for running ahead. Each worker makes its own.
     /// Linear chains are left out, since they go by flags that a triple has only once it is stored.
-    pub fn plans_ahead(self, joins: &GivenJoins, predicate: Id) -> Vec<&Plan> {
+    pub fn plans_ahead(self, joins: &Joins, predicate: Id) -> Vec<&Plan> {
         let plan = |(instance, atom)| {
             let mut task = Task::semi_naive(instance, None, self.cardinalities)?;
             let new = || {

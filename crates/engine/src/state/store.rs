@@ -42,7 +42,7 @@ pub(crate) enum Age {
     /// Those from before.
     Old,
     All,
-    /// Some that the join is [given](crate::operators::join::Input::given). Only a trigger can read them.
+    /// Some that the join is [given](crate::operators::JoinInput::given). Only a trigger can read them.
     Given,
 }
 

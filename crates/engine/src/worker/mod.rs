@@ -19,7 +19,7 @@ use crate::{
     dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
-    maintain::{Allowance, Context, Deletion, Input, Retirements, Upper},
+    maintain::{Allowance, Context, Deletion, InputSize, Retirements, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
     state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
@@ -96,7 +96,7 @@ impl<'a> Worker<'a> {
             Cardinalities::of(store.stored(), store.generation, &mut exchange)
         };
         let first_triples = cardinalities.total.all();
-        let allowance = Allowance::new(Input::default(), &store, &cardinalities);
+        let allowance = Allowance::new(InputSize::default(), &store, &cardinalities);
         let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
         let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
 
@@ -237,7 +237,7 @@ impl<'a> Worker<'a> {
 
     fn load(&mut self, changeset: Option<Changeset>) -> Result<Loaded, Error> {
         (self.doubling, self.run_ahead) = Default::default();
-        self.allowance = Allowance::new(Input::default(), &self.store, &self.replicated.cardinalities);
+        self.allowance = Allowance::new(InputSize::default(), &self.store, &self.replicated.cardinalities);
         let has_input = changeset.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
         let Self { program, store, exchange, statistics, .. } = self;

@@ -93,7 +93,8 @@ fn a_night_of_one_period_or_prefix_reads_only_what_is_near_it() {
         (
             within,
             |n| format!(":v{n} :on :w{} ; :at {n} . :g{0} :of :w{0} ; :from 0 ; :to 1", n % 20),
-            ":new :of :w0 ; :from 5000 ; :to 5080", 4,
+            ":new :of :w0 ; :from 5000 ; :to 5080",
+            4,
         ),
         // The first period overlaps all.
         (

@@ -43,7 +43,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Yields only the triples that have `flags`, which must be some that a live triple never loses. Retired triples are
-    /// yielded whether they are [direct](Flags::DIRECT) or not.
+    /// yielded whether they are [marked](Flags::MARKED) or not.
     #[must_use]
     pub fn requiring(mut self, flags: Flags) -> Self {
         self.cursors.iter_mut().for_each(|cursor| cursor.needed = cursor.needed | flags);

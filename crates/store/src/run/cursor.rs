@@ -169,8 +169,9 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Whether `flags` have all that are `needed`. A retirement need not be direct, since it may have to hide an older entry that is.
+/// Whether `flags` have all that are `needed`. A retired entry need not be marked, since it may have to hide an older one
+/// that is.
 #[inline(always)]
 fn passes(flags: Flags, needed: Flags) -> bool {
-    flags.has(if flags.is_live() { needed } else { needed.without(Flags::DIRECT) })
+    flags.has(if flags.is_live() { needed } else { needed.without(Flags::MARKED) })
 }

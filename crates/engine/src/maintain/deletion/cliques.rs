@@ -1,23 +1,22 @@
 //! What a deletion does to cliques. A retired `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are retired.
 //!
-//! A stored triple with a clique among its terms stands for many, and may have been the reason for that clique in other terms:
-//! with an inverse-functional `p`, `a p v` and `b p v` are stored as one. Nor does its birth say much if it was rewritten. So it is
-//! spared only if it was born after the clique's last merge. Only the terms' owners can tell, so the spared triples are kept until
-//! they have been asked.
+//! A stored triple that mentions a clique stands for many triples, and those may be the very reason for the clique. With an
+//! inverse functional `p`, for example, `a p v` and `b p v` are stored as one. Its birth also says little if it was
+//! rewritten. So it is spared only if it was born after the clique's last merge. Only the owners of its terms know when that
+//! was, so spared triples are kept until they have been asked.
 
 use hashbrown::HashSet;
 use tessera_failpoints::planted;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use super::{
-    context::Context,
     retirements::{Retirements, UNSPARED},
     terms,
-    triples::Triples,
 };
 use crate::{
     dataflow::{Any, Outbox},
     equality::{for_each_live, for_each_value},
+    maintain::{Context, Triples},
     state::Store,
 };
 
@@ -27,7 +26,7 @@ const FOLLOWED_STEPS_MAX: usize = 512;
 /// The cliques that a deletion has dissolved.
 #[derive(Default)]
 pub(super) struct Dissolved {
-    /// Those that this worker owns.
+    /// The representatives that this worker owns.
     representatives: HashSet<Id>,
     followed_steps: usize,
 }

@@ -1,20 +1,20 @@
 //! What a deletion does to the input: it starts from the triples that were lost, and ends by loading some again.
 //!
-//! An asserted triple is stored as it was written, and stands behind the same triple in the terms that represent its cliques.
-//! When that one is retired, the written one is found under the same subject and predicate, or under their aliases.
+//! If an asserted triple mentions an alias, it is stored twice: as it was written, marked as retired, and live in the terms
+//! that represent its cliques. When a deletion retires the live one, the written one has to be loaded again. It is found
+//! under the same subject and predicate, or under their aliases.
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
-    context::Context,
     retirements::{LOST, Retirements, UNSPARED},
     terms,
-    triples::Triples,
 };
 use crate::{
     algorithms::for_each_key,
     dataflow::{Address, Arrivals, Channel, Delivery, Exchange, Outbox},
     load::{Numbered, assert_triple, for_each_numbered},
+    maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates},
     state::{SPILLED_BYTES_MIN, Store},
 };
@@ -43,7 +43,8 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
     retirements
 }
 
-/// Adds to the `candidates` the input that stood behind the `retired` triples in the closure `before`, and what the changeset adds.
+/// Adds to the `candidates` the asserted triples that the `retired` ones stood for in the closure `before`, and what the
+/// changeset adds.
 pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candidates, worker: &mut Context) {
     let mut arrivals = worker.has_aliases().then(|| find_written_terms(retired, before, worker.exchange));
     let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
@@ -137,7 +138,8 @@ fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, 
     });
 }
 
-/// Those for one partition and those for all, in sorted portions that fit the memory. A pair may be in several.
+/// Takes out the pairs for one partition and those for all, in sorted portions that fit the memory. A pair may be in
+/// several.
 fn take_pairs(
     arrivals: &mut Arrivals<Vec<(Id, Id)>>,
     stored: &Partition,

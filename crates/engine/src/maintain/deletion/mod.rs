@@ -6,43 +6,41 @@
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
 //!
-//! If all this takes more than its [`allowance`], it fails, and the closure is rebuilt instead.
+//! If all this takes more than its [`Allowance`](super::Allowance), it fails, and the closure is rebuilt instead.
 //!
 //! A retirement is an entry in an ordinary segment, and the old closure is the segments before those. So a checkpoint needs
 //! only the generation between the two: [`Header::deleting_from`](crate::Header::deleting_from).
 //! An execution that resumes there finds the suspects of all the earlier rounds again.
 
-mod allowance;
 mod cliques;
-mod context;
 mod input;
 mod retirements;
 mod support;
 mod terms;
-mod triples;
 
 use std::mem;
 
 use tessera_failpoints::planted;
 use tessera_store::SortedRun;
 
-pub(crate) use self::{
-    allowance::{Allowance, Input},
-    context::{Context, Earlier},
-    retirements::Retirements,
-    support::unsupported,
-    triples::Triples,
-};
 use self::{
     cliques::Dissolved,
     support::{Support, Suspects},
 };
-use crate::{dataflow::Sum, execution::Error, operators::Candidates, plan::GivenJoins, state::Broadcast};
+pub(crate) use self::{retirements::Retirements, support::unsupported};
+use crate::{
+    dataflow::Sum,
+    execution::Error,
+    maintain::{Allowance, Context, Earlier, InputSize, Triples},
+    operators::Candidates,
+    plan::Joins,
+    state::Broadcast,
+};
 
 /// A deletion that is still retiring triples.
 pub(crate) struct Deletion<'a> {
     before: Earlier<'a>,
-    overdeleting: GivenJoins,
+    overdeleting: Joins,
     support: Support,
     /// The suspects that stay unless they turn out to have a clique among their terms.
     spared: Triples,
@@ -50,10 +48,11 @@ pub(crate) struct Deletion<'a> {
 }
 
 impl<'a> Deletion<'a> {
-    /// Of the closure as it was after generation `from`, which the worker's program and broadcast tables must reflect.
+    /// Begins to delete from the closure as it was after generation `from`. The worker's program and broadcast tables must
+    /// be those of that closure.
     pub fn begin(from: u64, lost_triples: u64, worker: &mut Context<'_, 'a>) -> Self {
         let quads = worker.store.stored().flat_map(|it| &it.segments).map(|it| it.quads.len_at_most()).sum();
-        let input = Input { quads: worker.exchange.complete(Sum(quads)), lost_triples };
+        let input = InputSize { quads: worker.exchange.complete(Sum(quads)), lost_triples };
         *worker.allowance = Allowance::new(input, worker.store, &worker.replicated.cardinalities);
         worker.store.keep_apart(from);
         worker.store.deleting_from = Some(from);
@@ -61,7 +60,7 @@ impl<'a> Deletion<'a> {
         let broadcast = mem::replace(&mut worker.replicated.broadcast, with_births);
         Self {
             before: Earlier { store: worker.store.as_of(from), broadcast },
-            overdeleting: GivenJoins::overdeleting(worker.program),
+            overdeleting: Joins::overdeleting(worker.program),
             support: Support::default(),
             spared: Triples::none(worker.store),
             dissolved: Dissolved::default(),
@@ -105,7 +104,7 @@ impl<'a> Deletion<'a> {
     /// Makes the round's delta of the `retirements`, and returns it.
     pub fn retire(&mut self, retirements: Retirements, worker: &mut Context) -> Result<Triples, Error> {
         retirements.file(worker)?;
-        // This takes up to three exchanges, so it is done ever more seldom, and at the end.
+        // This takes up to three exchanges. So it is done only in rounds 1, 2, 4, 8 and so on, and in the last.
         let is_last = worker.replicated.cardinalities.total.delta == 0;
         if is_last || (worker.store.generation - self.before.store.generation).is_power_of_two() {
             let spared = mem::replace(&mut self.spared, Triples::none(worker.store));
@@ -119,7 +118,7 @@ impl<'a> Deletion<'a> {
     /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of
     /// what is left.
     pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
-        let (retired, joins) = (self.retired(worker), GivenJoins::rederiving(worker.program));
+        let (retired, joins) = (self.retired(worker), Joins::rederiving(worker.program));
         worker.allowance.top_up();
         let plans = worker.plan(&joins, &retired, None);
         let mut candidates = worker.join(&plans, &retired, None)?;

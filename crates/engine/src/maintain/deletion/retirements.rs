@@ -2,15 +2,15 @@
 
 use tessera_store::{Entry, Flags};
 
-use super::{context::Context, triples::Triples};
 use crate::{
     dataflow::{Arrivals, Channel},
     execution::Error,
+    maintain::{Context, Triples},
     operators::amend,
     state::Store,
 };
 
-/// Triples that are retired whatever else speaks for them, for the partitions that decide on them.
+/// Triples that must be retired even if they have another reason. They go to the partitions that decide on them.
 pub(super) const UNSPARED: Channel<Vec<Entry>> = Channel::new("triples to retire");
 /// The same for triples that are no longer asserted, as they were written.
 pub(super) const LOST: Channel<Vec<Entry>> = Channel::new("lost triples");

@@ -9,26 +9,23 @@ use std::{mem, rc::Rc};
 use tessera_failpoints::planted;
 use tessera_store::{Births, Flags, Order, Reader, SortedRun, SortedRunWriter, Span};
 
-use super::{
-    context::Context,
-    triples::{Triples, find, for_each_portion},
-};
 use crate::{
     execution::Error,
+    maintain::{Context, Triples, find, for_each_portion},
     operators::Candidates,
-    plan::GivenJoins,
-    state::{Broadcast, Purpose, Replicated, Store},
+    plan::Joins,
+    state::{Broadcast, DIRECT, Purpose, Replicated, Store},
 };
 
 /// Finding all reasons for a suspect takes about as long as deriving this many triples, since each reads another block.
 const SEARCH_COST: u64 = 128;
 
-/// The live triples that were derived from retired ones, by what can spare them.
+/// The live triples that were derived from retired ones, in three kinds.
 pub(super) struct Suspects {
     pub asserted: Triples,
-    /// Those that an older reason would, with their births. They are counted.
+    /// Those that stay if they have an older reason, with their births. They are counted.
     pub derived: Triples,
-    /// Those that nothing can.
+    /// Those that are retired in any case.
     pub hopeless: Triples,
 }
 
@@ -49,13 +46,13 @@ impl Suspects {
                     false => births[1].get(entry.flipped()),
                 };
                 match () {
-                    () if planted("deleted-fact-survives") && !flags.has(Flags::DIRECT) => {}
+                    () if planted("deleted-fact-survives") && !flags.has(DIRECT) => {}
                     // A clique or a closed component goes as a whole, so that those that stay have all their pairs.
                     () if program.constants.same_as() == Some(predicate) => to_hopeless.push(entry),
                     () if program.closed().contains(&predicate) => to_hopeless.push(entry),
                     () if flags.has(Flags::ASSERTED) => to_asserted.push(entry),
                     // A chain relies on there being a direct triple beneath each that it has passed along.
-                    () if !flags.has(Flags::DIRECT) => to_hopeless.push(entry),
+                    () if !flags.has(DIRECT) => to_hopeless.push(entry),
                     // Paths that were doubled may be older than their parts.
                     () if program.is_transitive(predicate) => to_hopeless.push(entry),
                     () => to_derived.push_born(entry, birth().expect("a derived triple has a birth")),
@@ -72,7 +69,7 @@ impl Suspects {
 #[derive(Default)]
 pub(super) struct Support {
     /// Made when they are first needed, and again when the schema has lost an asserted triple.
-    joins: Option<GivenJoins>,
+    joins: Option<Joins>,
 }
 
 impl Support {
@@ -86,7 +83,7 @@ impl Support {
         broadcast.fetch(schema.clone(), Purpose::Schema, worker.store, cardinalities, worker.exchange);
         let changed = mem::take(&mut broadcast.changed);
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
-        let joins = self.joins.get_or_insert_with(|| GivenJoins::supporting(worker.program, broadcast));
+        let joins = self.joins.get_or_insert_with(|| Joins::supporting(worker.program, broadcast));
 
         divide(suspects, joins, worker)
     }
@@ -95,7 +92,7 @@ impl Support {
 /// Those of the stored triples among the `candidates` for which the upper layer's `joins` find no older reason.
 pub(crate) fn unsupported(
     candidates: Candidates,
-    joins: &GivenJoins,
+    joins: &Joins,
     worker: &mut Context,
 ) -> Result<Triples, Error> {
     let suspects = Suspects::among(candidates, worker).derived;
@@ -105,9 +102,10 @@ pub(crate) fn unsupported(
     Ok(unsupported)
 }
 
-fn divide(mut suspects: Triples, joins: &GivenJoins, worker: &mut Context) -> Result<[Triples; 2], Error> {
-    // Most suspects have many reasons, and those that lie elsewhere cannot be tried one after the other. So if that is worth
-    // the further exchanges, one is tried for each, and then all for those that are left.
+fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<[Triples; 2], Error> {
+    // Most suspects have many reasons, and one is enough. But reasons in other partitions are all tried at once. So if the
+    // suspects are worth further exchanges, a first join tries one reason for each, and a second tries all for those that
+    // are left.
     let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
     let round_cost = worker.store.execution.tuning.round_cost_triples;
     if suspects.len() * SEARCH_COST > round_cost * worker.store.execution.owning_workers() as u64 {

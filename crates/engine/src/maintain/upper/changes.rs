@@ -9,7 +9,7 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, Segment, SortedRunWriter
 
 use super::State;
 use crate::{
-    maintain::deletion::{Context, Triples},
+    maintain::{Context, Triples},
     plan::Clause,
     state::keep_briefly,
 };

@@ -21,9 +21,9 @@ use crate::{
     dataflow::{Any, Item},
     execution::Error,
     load::number_made_terms,
-    maintain::deletion::{Context, Triples},
+    maintain::{Context, Triples},
     operators::{Candidates, MemberCount, Members, fetch_texts},
-    plan::{GivenJoins, Groups},
+    plan::{Groups, Joins},
     state::Store,
 };
 
@@ -111,7 +111,7 @@ impl State {
         }
 
         let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !states.contains_key(key)));
-        let joins = GivenJoins::of_keys(groups, &worker.replicated.cardinalities);
+        let joins = Joins::of_keys(groups, &worker.replicated.cardinalities);
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
         let members = self.join_again(&joins, &given, worker)?;
         states.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
@@ -239,7 +239,7 @@ fn read_states(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id
     entries.iter().map(|entry| (entry.key(), GroupState::from_label(&labels[&entry.value()]))).collect()
 }
 
-/// The `keys` as [`GivenJoins::of_keys`] wants them.
+/// The `keys` as [`Joins::of_keys`] wants them.
 fn as_triples(keys: &[Id], groups: &Groups, store: &Store) -> Triples {
     let mut triples = Triples::none(store);
     for partition in &mut triples.partitions {

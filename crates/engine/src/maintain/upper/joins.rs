@@ -7,9 +7,9 @@ use tessera_store::Flags;
 use super::{State, changes::NetChange};
 use crate::{
     execution::Error,
-    maintain::deletion::{Context, Earlier, Triples},
+    maintain::{Context, Earlier, Triples},
     operators::{Candidates, Portion, SentFilter},
-    plan::{Clause, GivenJoins, PairTests, Plan, Start, Task},
+    plan::{Clause, Joins, PairTests, Plan, Start, Task},
     state::Broadcast,
 };
 
@@ -22,7 +22,7 @@ impl State {
         let (mut plain, mut found) = (Vec::new(), Vec::new());
         let join = |clauses: &[&Clause], worker: &mut Context| {
             let counts = &worker.replicated.cardinalities;
-            let joins = GivenJoins::of_clauses(clauses.iter().copied(), &[Start::Nothing], counts);
+            let joins = Joins::of_clauses(clauses.iter().copied(), &[Start::Nothing], counts);
             run(joins.tasks_for_all(counts), None, &mut None, worker)
         };
         for clause in clauses {
@@ -51,7 +51,7 @@ impl State {
         let found =
             [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
                 let counts = &worker.replicated.cardinalities;
-                let joins = GivenJoins::of_clauses(clauses, &[start, Start::Replacements], counts);
+                let joins = Joins::of_clauses(clauses, &[start, Start::Replacements], counts);
                 run(joins.tasks(counts, &given.counts), Some(given), &mut None, worker)
             });
         found.into_iter().flatten().reduce(Candidates::with)
@@ -60,7 +60,7 @@ impl State {
     /// Finds which of the `given` triples or groups still hold. That is part of retiring, so it is paid from the allowance.
     pub(super) fn join_again(
         &mut self,
-        joins: &GivenJoins,
+        joins: &Joins,
         given: &Triples,
         worker: &mut Context,
     ) -> Result<Option<Candidates>, Error> {
@@ -71,7 +71,7 @@ impl State {
     /// Joins the `given` triples with the closure as it was after `generation`. The candidates are marked as retired.
     pub(super) fn join_earlier(
         &mut self,
-        joins: &GivenJoins,
+        joins: &Joins,
         given: &Triples,
         generation: u64,
         worker: &mut Context,

@@ -24,11 +24,12 @@ use tessera_failpoints::planted;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use self::changes::NetChange;
-use super::deletion::{Context, Triples, unsupported};
+use super::deletion::unsupported;
 use crate::{
     execution::{Error, UpperPhase, UpperPosition, UpperProgress},
+    maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates, SentFilter, insert},
-    plan::{Clause, Component, GivenJoins, Start, UpperProgram},
+    plan::{Clause, Component, Joins, Start, UpperProgram},
     state::{Broadcast, OwnedPartition},
 };
 
@@ -48,7 +49,7 @@ struct State {
     /// The broadcast tables of the closure as it was after some generations.
     earlier_broadcasts: BTreeMap<u64, Broadcast>,
     /// The joins that the present phase repeats for each delta, and a filter of what they have derived.
-    repeated: Option<GivenJoins>,
+    repeated: Option<Joins>,
     sent: Option<SentFilter>,
 }
 
@@ -118,7 +119,7 @@ impl State {
     ) -> Result<Option<UpperPhase>, Error> {
         let joins = |worker: &Context, keep: fn(&&Clause) -> bool| {
             let counts = &worker.replicated.cardinalities;
-            GivenJoins::of_clauses(clauses.iter().filter(keep), &[Start::Atoms], counts)
+            Joins::of_clauses(clauses.iter().filter(keep), &[Start::Atoms], counts)
         };
         let (suspects, began) = match phase {
             UpperPhase::Starting if self.complete_in.is_none() => {
@@ -153,7 +154,7 @@ impl State {
 
         let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
         let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
-        let heads = GivenJoins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
+        let heads = Joins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
         let rederived = self.join_again(&heads, &changes.removed, worker)?;
         let candidates = self.gained(clauses, &changes, worker).into_iter().chain(rederived);
         Ok(self.derive(candidates.reduce(Candidates::with), worker))
@@ -176,7 +177,7 @@ impl State {
         worker.store.keep_apart(began);
         let any = if clauses.iter().any(Clause::reads_own_component) {
             worker.allowance.spend_on_round();
-            let reasons = GivenJoins::of_reasons(clauses, &worker.replicated.cardinalities);
+            let reasons = Joins::of_reasons(clauses, &worker.replicated.cardinalities);
             let unspared = unsupported(suspects, &reasons, worker)?;
             self.file_each(worker, |_, propose| {
                 unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
@@ -199,7 +200,7 @@ impl State {
         let (complete_in, mut found) = (self.complete_in.expect("there are changes"), Vec::new());
         for (start, given) in [(Start::Atoms, &changes.removed), (negations, &changes.added)] {
             let starts = [start, Start::Replacements];
-            let joins = GivenJoins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
+            let joins = Joins::of_clauses(clauses.clone(), &starts, &worker.replicated.cardinalities);
             found.extend(self.join_earlier(&joins, given, complete_in, worker)?);
         }
         Ok(found.into_iter().reduce(Candidates::with))

@@ -9,7 +9,7 @@ use crate::{
     state::Store,
 };
 
-/// Small enough to stay in a core's own cache.
+/// With this many bits for a slot's number, the filter stays in a core's own cache.
 const FILTER_BITS: u32 = 16;
 /// Candidates meet the filter this many at a time, so that its cache misses overlap.
 const UNFILTERED_MAX: usize = 512;
@@ -17,8 +17,8 @@ const UNFILTERED_MAX: usize = 512;
 /// [`Host::derived`] hears of a rule's triples in multiples of this.
 const TOLD_TRIPLES: u64 = 1 << 14;
 
-/// Remembers some of the triples that this worker has sent. It forgets, but it never errs: it holds whole
-/// triples, and what was sent once is known until the next deletion.
+/// Remembers some of the triples that this worker has sent, so that they need not be sent again. It holds whole triples, so
+/// it has no false positives. A deletion starts a new one, since a triple that was retired may have to be sent again.
 #[derive(Debug)]
 pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
 
@@ -46,9 +46,9 @@ pub(crate) struct Derivations<'a> {
     triples_shipped: u64,
     products: ProductOutbox,
     set_members_min: usize,
-    /// By rule.
+    /// How many triples each rule has derived.
     derived: Vec<u64>,
-    /// Of all rules.
+    /// Their sum.
     pub total: u64,
 }
 
@@ -67,7 +67,7 @@ impl<'a> Derivations<'a> {
         }
     }
 
-    /// For when no hubs are going to be declared.
+    /// Has every candidate sent at once. Withholding only helps if `insert` comes next and can declare hubs.
     pub fn withhold_nothing(&mut self) {
         self.triples.withhold_nothing();
     }
@@ -120,7 +120,7 @@ impl<'a> Derivations<'a> {
 
     #[inline(never)]
     fn filter(&mut self, exchange: &mut Exchange) {
-        // Free of branches, which would each wait for their miss.
+        // This loop has no branch, since each would have to wait for a cache miss.
         let mut admitted = 0;
         for position in 0..self.unfiltered.len() {
             let candidate = self.unfiltered[position];

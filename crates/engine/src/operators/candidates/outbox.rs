@@ -1,8 +1,8 @@
 //! Sends candidates one by one to the partitions that decide on them.
 //!
-//! A subject's first flood comes before anyone knows that it is a hub. So a sender gives no partition much more than
-//! the others, and withholds the rest until `insert` has made one pass. By then the subject's owner has seen
-//! enough to declare it. None of this bears on exactness: an owner passes on whatever it should not have got.
+//! When a subject first gets a great many triples, nobody knows yet that it is a hub, and its owner would get them all. So a
+//! sender gives no partition much more than the others, and withholds the rest until `insert` has made one pass. By then the
+//! owner has seen enough to declare the hub. This only affects speed: an owner passes on whatever it should not have got.
 
 use std::mem;
 
@@ -80,8 +80,9 @@ impl<'a> CandidateOutbox<'a> {
         }
     }
 
-    /// Whether giving `subjects` these `objects` may flood an owner, so that the triples should go one by one.
-    /// It may if a subject is a hub, or if the objects are this partition's part of a hub's and will make it one.
+    /// Whether a set of `objects` for these `subjects` could overload an owner, so that the triples should go one by one. It
+    /// could if a subject is a hub. It also could if all the objects lie in one partition, since they are then likely to be
+    /// one part of a hub's.
     pub(super) fn may_flood(&self, subjects: &[Id], objects: &[Id]) -> bool {
         let is_hub =
             |&subject: &Id| self.owns_hub[subject.partition()] && self.layout.is_hub_subject(subject);

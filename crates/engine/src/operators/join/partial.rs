@@ -1,6 +1,6 @@
 //! Extends one partial match through the steps of a plan, depth first.
 
-use tessera_store::{Entry, Flags, Id};
+use tessera_store::{Entry, Id};
 
 use super::{
     functions::{self, Outcome},
@@ -14,6 +14,7 @@ use super::{
 use crate::{
     dataflow::Address,
     plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step, Take},
+    state::DIRECT,
 };
 
 /// Fills in the atom's variables from `entry`, if it agrees with those that are set.
@@ -243,7 +244,7 @@ impl<'a> PartialMatch<'a> {
     ) -> Reached {
         let Some(wanted) = wanted(probe, &self.registers) else { return at.step };
         if matches!(take, Take::DoubledPaths(_)) && *sink.doubling_credit() <= 0 {
-            lookup.require(Flags::DIRECT);
+            lookup.require(DIRECT);
         }
         if !lookup.is_for(wanted) {
             if sink.is_exhausted() {
@@ -289,7 +290,7 @@ impl<'a> PartialMatch<'a> {
             Take::Each => until_enough(step, position, matches.filter_map(try_match)),
             Take::Older(_) => until_enough(step, position, matches.filter(is_older).filter_map(try_match)),
             &Take::AsSet(side) | &Take::DoubledPaths(side) => {
-                if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(Flags::DIRECT) {
+                if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(DIRECT) {
                     let ends = self.head.sets[1 - side as usize].members().len().max(1);
                     *sink.doubling_credit() -= (matches.len() * ends) as i64;
                 }

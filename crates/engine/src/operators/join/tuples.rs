@@ -11,7 +11,7 @@ use crate::{
     dataflow::Address,
     operators::rows,
     plan::{Atom, RowLayout},
-    state::Store,
+    state::{DIRECT, Store},
 };
 
 /// It has spaces, which no label in the input does.
@@ -34,7 +34,7 @@ pub(super) fn owner(columns: &[Atom], registers: &[Id], store: &Store) -> Addres
 pub(super) fn assert_columns(columns: &[Atom], rule: usize, registers: &[Id], sink: &mut impl Sink) {
     for column in columns {
         let [tuple, relation, term] = column.registers().map(|register| registers[register]);
-        let asserted = Entry::new(relation, tuple, term).with(Flags::ASSERTED | Flags::DIRECT);
+        let asserted = Entry::new(relation, tuple, term).with(Flags::ASSERTED | DIRECT);
         sink.derive(registers[rule].bits() as usize, asserted);
     }
 }

@@ -22,7 +22,7 @@ use super::{
     },
     template::{Atom, Condition, Register, Shape},
 };
-use crate::state::Age;
+use crate::state::{Age, DIRECT};
 
 /// If the table gives a row more predicates than this, it is cheaper to read a key's triples under any predicate.
 const PREDICATES_TRIED_MAX: f64 = 8.0;
@@ -131,7 +131,7 @@ impl<'a> Compiler<'a> {
             trigger,
             steps: self.steps,
             head: Head::Triples(head),
-            head_flags: if instance.strategy == Strategy::Plain { Flags::DIRECT } else { Flags::NONE },
+            head_flags: if instance.strategy == Strategy::Plain { DIRECT } else { Flags::NONE },
             index_builder: None,
             carried_set: None,
             buckets: 0.0,
@@ -303,7 +303,7 @@ impl<'a> Compiler<'a> {
         let checked = registers.map(|register| !self.bound.insert(register));
         let (age, flags) = match atom {
             0 if self.delta_rule.doubles => (Age::All, Flags::NONE),
-            0 if self.instance.strategy != Strategy::Plain => (self.delta_rule.ages[0], Flags::DIRECT),
+            0 if self.instance.strategy != Strategy::Plain => (self.delta_rule.ages[0], DIRECT),
             _ => (self.delta_rule.ages[atom], Flags::NONE),
         };
         Probe { order, age, kind: data.kind, registers, given, checked, flags, one_is_enough: None }

@@ -17,7 +17,7 @@ pub(crate) use self::shapes::{Equivalence, Functional};
 use super::{
     constants::Constants,
     instance::Instance,
-    joins::{GivenJoins, Task},
+    joins::{Joins, Task},
     table::{self, Row, Table},
     template::{RangeIndex, Shape, Template, templates},
 };
@@ -70,7 +70,7 @@ pub(crate) struct Program {
     with_stale_instances: BTreeSet<usize>,
     shapes: Shapes,
     /// The instances of all settled rows, and of all fresh ones.
-    joins: [GivenJoins; 2],
+    joins: [Joins; 2],
 }
 
 impl Program {
@@ -219,7 +219,7 @@ impl Program {
     }
 
     /// The joins of settled rows.
-    pub fn settled(&self) -> &GivenJoins {
+    pub fn settled(&self) -> &Joins {
         &self.joins[0]
     }
 

@@ -7,7 +7,7 @@ use tessera_store::{Id, Span};
 use super::{Clause, Groups, Relation};
 use crate::{
     plan::{
-        Computation, Evaluation, GivenJoins, Operator,
+        Computation, Evaluation, Joins, Operator,
         instance::{Instance, Strategy},
         template::{Atom, Constant, Predicate, RuleConstants, Template},
     },
@@ -175,7 +175,7 @@ impl Clause {
     }
 }
 
-impl GivenJoins {
+impl Joins {
     /// The joins of `clauses` from each of the `starts`.
     pub fn of_clauses<'c>(
         clauses: impl IntoIterator<Item = &'c Clause>,

@@ -1,12 +1,14 @@
-//! When taking triples back gives way to a rebuild.
+//! Decides when a deletion should stop, and the closure be rebuilt instead.
 //!
-//! Nothing tells a dying tail from a wave that goes on for 40 rounds. So a changeset may spend a fixed share of a rebuild's work on
-//! retiring, in both layers together, which is all that is lost if it does not finish. What it adds is not counted, since a rebuild
-//! would have to add that too. One worker that has used up its part is enough, since all wait for it.
+//! There is no telling in advance whether a deletion is nearly over or will go on for 40 rounds. So a changeset may spend a
+//! fixed share of a rebuild's work on retiring, in both layers together. That share is all that is lost if it does not
+//! finish. What it adds is not counted, since a rebuild would have to add that too. One worker that has used up its part
+//! stops all, since they would wait for it.
 
 use crate::state::{Cardinalities, Store};
 
-/// So many rounds are not held against a changeset, since a rebuild would take its own. It may also do a share of their work.
+/// The first so many rounds cost nothing, since a rebuild would take rounds too. A share of their work is added to the
+/// allowance.
 const FREE_ROUNDS: u64 = 64;
 /// An empty round takes as long as this much work for each of [`Tuning::round_cost_triples`](crate::Tuning::round_cost_triples).
 const ROUND_WORK: u64 = 4;
@@ -14,7 +16,7 @@ const ROUND_WORK: u64 = 4;
 const TRIPLE_WORK: u64 = 6;
 /// What a plan takes before it has read anything.
 const PLAN_WORK: u64 = 64;
-/// A rebuild that takes over has no terms to number and no quads to net. That makes up for so much work for each quad.
+/// A rebuild that takes over the stored terms and quads saves about this much work for each quad.
 const QUAD_WORK: u64 = 16;
 /// If one in so many triples of the input goes, the old closure no longer tells what a rebuild would derive.
 const INPUT_PER_LOST_MIN: u64 = 12;
@@ -27,15 +29,15 @@ pub(crate) struct Allowance {
     round_work: u64,
 }
 
-/// The input of all workers.
+/// The size of the input, on all workers together.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Input {
+pub(crate) struct InputSize {
     pub quads: u64,
     pub lost_triples: u64,
 }
 
 impl Allowance {
-    pub fn new(input: Input, store: &Store, cardinalities: &Cardinalities) -> Self {
+    pub fn new(input: InputSize, store: &Store, cardinalities: &Cardinalities) -> Self {
         let (tuning, workers) = (&store.execution.tuning, store.execution.owning_workers() as u64);
         let round_work = ROUND_WORK * tuning.round_cost_triples;
         let doubt = (input.lost_triples * INPUT_PER_LOST_MIN) as f64 / input.quads.max(1) as f64;
@@ -57,7 +59,7 @@ impl Allowance {
         if given * TRIPLE_WORK > left { 0 } else { left }
     }
 
-    /// For a deletion's last join. By then giving way saves little, so it gets half of the whole at least.
+    /// Raises what is left to half of the whole, for a deletion's last join. By then a rebuild would save little.
     pub fn top_up(&mut self) {
         self.work = self.work.max(self.work_at_first / 2);
     }

@@ -13,9 +13,9 @@ use crate::{
 
 /// Some of the store's entries, in sorted runs that may overlap, and that go to scratch files if they are large.
 pub(crate) struct Triples {
-    /// One for each of the worker's.
+    /// One for each of the worker's partitions.
     pub partitions: Vec<Partition>,
-    /// Of all workers. Empty unless they have been counted.
+    /// The counts over all workers. Empty unless the triples have been [counted](Self::counted).
     pub counts: Cardinalities,
 }
 
@@ -61,7 +61,7 @@ impl Triples {
         }
     }
 
-    /// Of two entries for one triple, the later counts.
+    /// Adds the `others`. Of two entries for one triple, the later counts.
     pub(super) fn extend(&mut self, others: impl IntoIterator<Item = Self>) {
         for other in others {
             let both = self.partitions.iter_mut().zip(other.partitions);
@@ -74,12 +74,12 @@ impl Triples {
         Self { counts: Cardinalities::of(&self.partitions, 0, exchange), ..self }
     }
 
-    /// On all workers.
+    /// How many there are on all workers.
     pub(super) fn len(&self) -> u64 {
         self.counts.total.all()
     }
 
-    /// On this worker. A triple that is in several runs counts for each.
+    /// How many there are on this worker. A triple that is in several runs counts for each.
     pub fn own_len(&self) -> u64 {
         self.partitions.iter().flat_map(|it| &it.segments).map(|it| it.by_subject.len()).sum()
     }
@@ -92,7 +92,7 @@ impl Triples {
         self.readers().for_each(|mut reader| reader.for_each(span, &mut take));
     }
 
-    /// By subject, for each partition.
+    /// A reader by subject for each partition.
     pub(super) fn readers(&self) -> impl Iterator<Item = Reader<'_>> {
         self.partitions.iter().map(|partition| partition.stored_reader(Order::BySubject))
     }

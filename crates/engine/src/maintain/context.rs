@@ -9,7 +9,7 @@ use crate::{
     dataflow::{Any, Exchange},
     execution::{Error, Host, Statistics},
     operators::{Candidates, Derivations, Doubling, JoinInput, SentFilter, join},
-    plan::{GivenJoins, Plan, Planner, Program, Task, questions_for},
+    plan::{Joins, Plan, Planner, Program, Task, questions_for},
     state::{Broadcast, Degrees, Purpose, Replicated, Store},
 };
 
@@ -19,7 +19,7 @@ pub(crate) struct Earlier<'a> {
     pub broadcast: Broadcast,
 }
 
-/// The parts of a worker that it lends to such a step.
+/// The parts of a worker that a step needs in order to plan and to join.
 pub(crate) struct Context<'c, 'a> {
     pub host: &'a dyn Host,
     pub store: &'c mut Store<'a>,
@@ -44,12 +44,7 @@ impl Context<'_, '_> {
     }
 
     /// Plans `joins` that start from the `given` triples.
-    pub fn plan(
-        &mut self,
-        joins: &GivenJoins,
-        given: &Triples,
-        earlier: Option<&mut Earlier>,
-    ) -> Vec<Rc<Plan>> {
+    pub fn plan(&mut self, joins: &Joins, given: &Triples, earlier: Option<&mut Earlier>) -> Vec<Rc<Plan>> {
         self.plan_tasks(joins.tasks(&self.replicated.cardinalities, &given.counts), earlier)
     }
 
