@@ -21,6 +21,7 @@ use crate::most_derived;
 use crate::pipe::{Event, Measurement};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
+const UNTOLD_BYTES_MAX: u64 = 64 << 10;
 /// Finding the scratch files takes a call for each open file. So it waits until the disk's room has changed by one part in so many.
 const ROOM_PARTS: u64 = 256;
 
@@ -67,10 +68,16 @@ impl Meter {
             .insert(predicate, String::from_utf8_lossy(text).chars().take(NAME_CHARS_MAX).collect());
     }
 
-    /// The node hears of these partitions' new sizes at once, before a write can fail for lack of room.
+    /// The node hears of much growth at once, before a write can fail for lack of room.
     pub fn set_segment_bytes(&self, partitions: impl Iterator<Item = (usize, u64)>) {
-        self.segment_bytes.lock().extend(partitions);
-        self.measure();
+        let mut known = self.segment_bytes.lock();
+        let grown =
+            |(index, bytes): (usize, u64)| bytes.saturating_sub(known.insert(index, bytes).unwrap_or(0));
+        let grown_bytes: u64 = partitions.map(grown).sum();
+        drop(known);
+        if grown_bytes > UNTOLD_BYTES_MAX {
+            self.measure();
+        }
     }
 
     fn measure(&self) {

@@ -4,6 +4,7 @@
 //! lack a checkpoint. So no crash makes the run redo more than that many.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 use std::thread::ScopedJoinHandle;
 use std::time::Instant;
@@ -29,7 +30,10 @@ const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
 pub struct ClusterHost {
     parent: Parent,
     start: Vec<Vec<Arc<Segment>>>,
+    is_rebuild: bool,
     input: Mutex<Input>,
+    /// The latest round that the node knows to have begun.
+    reached: AtomicU32,
     meter: Arc<Meter>,
     /// For each worker of this process.
     workers: Vec<Mutex<Worker>>,
@@ -59,7 +63,8 @@ impl ClusterHost {
         };
         let workers = (0..spec.workers).map(worker).collect();
         let meter = Meter::start(spec.member(), parent.clone(), store.clone());
-        Ok(Self { parent: parent.clone(), start, input: Mutex::default(), meter, workers })
+        let (is_rebuild, (input, reached)) = (spec.start.generation == 0, Default::default());
+        Ok(Self { parent: parent.clone(), start, is_rebuild, input, reached, meter, workers })
     }
 
     /// A worker has so many bytes to deal with at once.
@@ -112,9 +117,11 @@ fn open_segments(
 }
 
 impl Host for ClusterHost {
-    /// The threads that carry messages keep their priority, since all workers everywhere may be waiting for them.
+    /// A rebuild takes every core for long, and so yields them. A night's workers mostly wait for each other, and must wake at once.
     fn worker_started(&self) {
-        tessera_node::priority::lower();
+        if self.is_rebuild {
+            tessera_node::priority::lower();
+        }
     }
 
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {
@@ -166,7 +173,7 @@ impl Host for ClusterHost {
         let held_since = Instant::now();
         self.parent.wait_for_checkpoints_before((next_round + 1).saturating_sub(UNSAVED_ROUNDS_MAX));
         worker.held_seconds = held_since.elapsed().as_secs_f64();
-        if !fixpoint {
+        if !fixpoint && self.reached.fetch_max(next_round, Relaxed) < next_round {
             self.parent.tell(&Event::Reached(next_round));
         }
         Ok(())
