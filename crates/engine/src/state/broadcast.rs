@@ -223,7 +223,11 @@ impl Broadcast {
     fn send_hubs(&mut self, table: usize, mut hubs: Vec<Id>, store: &Store, updates: &mut Vec<Update>) {
         let Selection { predicate, order, .. } = self.tables[table].selection;
         hubs.sort_unstable();
+        let all = Vec::from_iter(hubs.into_iter().map(|hub| (hub, store.is_spread(order, hub))));
         for stored in store.stored() {
+            // A large cluster has thousands of hubs, and most are hubs in the other order only.
+            let here = all.iter().filter(|&&(hub, is_spread)| is_spread || hub.partition() == stored.index);
+            let hubs = Vec::from_iter(here.map(|&(hub, _)| hub));
             let (mut reader, mut births) =
                 (stored.stored_reader(order), self.births.is_some().then(|| Births::new(stored, order)));
             for_each_key(&mut reader, Span::predicate(predicate), &hubs, |reader, position, span| {
