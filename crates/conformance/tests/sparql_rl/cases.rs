@@ -1,6 +1,10 @@
 //! What the upper layer means where the W3C is silent: with equality, with a lower layer, and at the edges of numbers.
 
-use tessera_conformance::{agreed_closure, turtle, turtle_lines};
+use tessera_conformance::{
+    agreed_closure,
+    engine::{Checkpoint, Setting},
+    turtle, turtle_lines,
+};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::{RuleFile, RuleSet, UpperLayer};
 
@@ -98,5 +102,23 @@ fn the_rules_add_exactly_these_facts() {
         expected.extend(turtle_lines(added));
         expected.sort_unstable();
         assert_eq!(agreed_closure(&rules, &data), expected, "{case}");
+    }
+}
+
+#[test]
+fn a_value_of_over_16_mib_fails_the_run() {
+    let run = |rest: &str| {
+        let long = "?s :t ?t SET(?k := REPLACE(REPLACE(?t, '.', ?t), '.', ?t))";
+        let text = format!("PREFIX : <x:> RULE {{ ?s :fits 1 }} WHERE {{ {long} {rest} }}");
+        let rules = RuleSet::parse(&[RuleFile { name: "case.srl".into(), text }]).unwrap();
+        let input = [vec![turtle(":a :t 'twenty letters long.'")]];
+        Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &input).map(drop)
+    };
+    run("FILTER(STRLEN(?k) = 8000)").unwrap();
+    for too_long in
+        ["FILTER(REPLACE(?k, '.', ?k) != '')", "SET(?l := REPLACE(?k, '.{4}', ?k)) SET(?m := CONCAT(?l, ?l))"]
+    {
+        let error = run(too_long).unwrap_err().to_string();
+        assert!(error.contains("over 16 MiB"), "{too_long}: {error}");
     }
 }
