@@ -9,6 +9,7 @@ mod avoided;
 mod reports;
 mod runaway;
 mod shares;
+mod step;
 mod tracker;
 
 use std::collections::BTreeSet;
@@ -17,11 +18,10 @@ use std::time::{Duration, Instant};
 use self::avoided::AvoidedNodes;
 pub use self::reports::{Fault, Saved, Share};
 pub use self::runaway::DiskUse;
+use self::step::LOOK_EVERY;
+pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
 use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
-
-/// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// How long to wait for the only holders of a segment, as while a whole cluster starts, before
 /// recomputing the closure without them.
@@ -44,30 +44,6 @@ const PAUSE_AFTER_STOP: Duration = Duration::from_secs(15);
 /// A withdrawal may be meant to end a run that has got out of hand, so a guard lasts only this long.
 /// The time doubles with each further setback, so any run that can end is given long enough at last.
 const GUARD_TIME: Duration = Duration::from_secs(600);
-
-/// What the driver knows beside the catalog.
-pub struct Observation {
-    /// The time.
-    pub now: Instant,
-    /// The same in Unix time, for reports only.
-    pub at_ms: u64,
-    /// The nodes that keep being stopped, or have a very slow link.
-    pub slow: BTreeSet<NodeId>,
-    /// A member of the attempt whose rounds have taken much longer than the others'.
-    pub straggler: Option<NodeId>,
-}
-
-/// What the driver is to do before it asks again.
-#[derive(Debug)]
-pub enum Step {
-    /// Propose this, and tell [`AttemptTracker::refused`] if it is about an attempt and is refused.
-    Propose(Command),
-    /// Tell [`Coordinator::answering`] which nodes answer just now. A killed node breaks an attempt at once,
-    /// long before the catalog calls it down, and the next attempt need not wait for that.
-    PingNodes,
-    /// Nothing until then, unless the catalog changes or a member reports.
-    Wait(Instant),
-}
 
 /// The coordinator of one term.
 pub struct Coordinator {

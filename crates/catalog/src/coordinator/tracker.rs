@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::avoided::AvoidedNodes;
-use super::runaway::{self, DiskUse};
+use super::runaway::DiskUse;
 use super::shares::{ChunkShares, share_out};
-use super::{Fault, LOOK_EVERY, Observation, Saved, Share, Step};
+use super::step::LOOK_EVERY;
+use super::{Fault, Observation, Saved, Share, Step, runaway};
 use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.

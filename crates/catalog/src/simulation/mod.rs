@@ -10,25 +10,19 @@ mod attempt;
 mod leader;
 mod node;
 mod outside;
+mod planted;
 mod promises;
 mod purge;
 mod world;
 
-use std::cell::Cell;
 use std::ops::Range;
 
+use planted::PLANTED;
+pub use planted::planted;
 use world::{Broken, Sim};
 
 const STEPS_WITH_FAULTS: usize = 12_000;
 const STEPS_TO_SETTLE_MAX: usize = 200_000;
-
-thread_local! {
-    static PLANTED: Cell<&'static str> = const { Cell::new("") };
-}
-
-pub fn planted(bug: &str) -> bool {
-    PLANTED.get() == bug
-}
 
 /// Faults; then only a steady stream of batches, which must not keep runs from ending; then quiet.
 fn simulate(mut sim: Sim) -> Result<u64, Broken> {

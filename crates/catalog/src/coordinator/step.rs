@@ -1,0 +1,33 @@
+//! What the coordinator is told, and what it decides.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use crate::{Command, NodeId};
+
+/// How often to look again at what nothing announces: whether a run is due, partitions should move, or a node is slow.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// What the driver knows beside the catalog.
+pub struct Observation {
+    /// The time.
+    pub now: Instant,
+    /// The same in Unix time, for reports only.
+    pub at_ms: u64,
+    /// The nodes that keep being stopped, or have a very slow link.
+    pub slow: BTreeSet<NodeId>,
+    /// A member of the attempt whose rounds have taken much longer than the others'.
+    pub straggler: Option<NodeId>,
+}
+
+/// What the driver is to do before it asks again.
+#[derive(Debug)]
+pub enum Step {
+    /// Propose this, and tell [`AttemptTracker::refused`] if it is about an attempt and is refused.
+    Propose(Command),
+    /// Tell [`Coordinator::answering`] which nodes answer just now. A killed node breaks an attempt at once,
+    /// long before the catalog calls it down, and the next attempt need not wait for that.
+    PingNodes,
+    /// Nothing until then, unless the catalog changes or a member reports.
+    Wait(Instant),
+}
