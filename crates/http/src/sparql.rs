@@ -19,7 +19,7 @@ use tessera_api::{BatchKind, RunningQueries, RunningQuery};
 use tessera_node::Node;
 use tessera_query::sparql::Outline;
 use tessera_rdf::Scope;
-use tessera_read::{QueryOutput, QueryRequest, Reading, Reads, UpdateRequest};
+use tessera_read::{QueryOutput, QueryRequest, Reads, UpdateRequest, VersionReader};
 
 use crate::{
     Caller, Problem,
@@ -79,7 +79,7 @@ async fn answer_when_confirmed(
     text: &str,
     parameters: &Parameters,
 ) -> Result<Response, Problem> {
-    let answer = |reading| answer(node, reads, reading, head, text.to_owned(), parameters);
+    let answer = |reader| answer(node, reads, reader, head, text.to_owned(), parameters);
     let mut confirmed = pin!(reads.versions.open(parameters.version));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
     let local = node.consensus.is_ready().then(|| node.consensus.local());
@@ -88,26 +88,26 @@ async fn answer_when_confirmed(
         return answer(confirmed.await?).await;
     };
     let guessed = guess.version;
-    let (reading, early) = match select(&mut confirmed, Box::pin(answer(guess))).await {
-        Either::Left((reading, under_way)) => (reading?, Either::Left(under_way)),
+    let (reader, early) = match select(&mut confirmed, Box::pin(answer(guess))).await {
+        Either::Left((reader, under_way)) => (reader?, Either::Left(under_way)),
         Either::Right((early, confirmed)) => (confirmed.await?, Either::Right(async { early })),
     };
-    if reading.version == guessed {
+    if reader.version == guessed {
         return early.await;
     }
     drop(early);
-    answer(reading).await
+    answer(reader).await
 }
 
 pub(crate) async fn answer(
     node: &Node,
     reads: &Reads,
-    reading: Reading,
+    reader: VersionReader,
     head: &Parts,
     text: String,
     &Parameters { view, ref dataset, plan, time_limit, .. }: &Parameters,
 ) -> Result<Response, Problem> {
-    let headers = version_headers(reading.version);
+    let headers = version_headers(reader.version);
     let [_, (_, tag), ..] = &headers;
     let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
     if is_known && head.method != Method::POST && !reads.queries.may_use_services(&text) {
@@ -116,7 +116,7 @@ pub(crate) async fn answer(
     let (base_iri, dataset, accept) = (base_iri(node), dataset.clone(), header(head, ACCEPT).to_owned());
     let request = QueryRequest { text, base_iri, view, dataset, plan, accept, time_limit };
     let QueryOutput { media_type, output } =
-        reads.queries.answer(reading, request, Caller::of(head).principal()).await?;
+        reads.queries.answer(reader, request, Caller::of(head).principal()).await?;
     let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
     Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body(output, head.version)?)
         .into_response())
@@ -143,27 +143,27 @@ async fn update(
         deletes_only_unnamed,
         time_limit,
     });
-    let reading = Arc::new(reads.versions.open(None).await?);
-    let _stop = reading.stop_on_drop();
+    let reader = Arc::new(reads.versions.open(None).await?);
+    let _stop = reader.stop_on_drop();
     let Outline { kind, graph, reads: has_where } =
-        reads.queries.outline(reading.clone(), request.clone()).await?;
+        reads.queries.outline(reader.clone(), request.clone()).await?;
     let first_outcome = async || {
         let catalog = node.catalog().await?;
         Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
     };
     // A retry may find other solutions than the first try did, so their contents cannot be compared.
     if has_where && let Some(batch) = first_outcome().await? {
-        drop(reading);
+        drop(reader);
         return write.respond(reads, batch, StatusCode::OK).await;
     }
 
     let new = write.batch(kind, graph);
     let saved = if kind == BatchKind::Replace {
-        drop(reading);
+        drop(reader);
         write.uploads.save_chunks(new, std::iter::empty()).await
     } else {
         let (sender, scope) = (Caller::of(head).principal(), Scope::of_batch(&write.id));
-        write.uploads.save_chunks(new, reads.queries.changes(reading, request, sender, scope).await?).await
+        write.uploads.save_chunks(new, reads.queries.changes(reader, request, sender, scope).await?).await
     };
     let batch = match saved {
         Ok((_, batch)) => batch,

@@ -56,13 +56,13 @@ pub(crate) async fn read(
     let (graph, mut parameters) =
         (target.graph()?, Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() });
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
-    let reading = reads.versions.open(target.version).await?;
-    let version = reading.version;
+    let reader = reads.versions.open(target.version).await?;
+    let version = reader.version;
     if !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await? {
         let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
         return Ok((version_headers(version), absent).into_response());
     }
-    sparql::answer(&node, &reads, reading, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
+    sparql::answer(&node, &reads, reader, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
 }
 
 pub(crate) async fn write(
@@ -106,9 +106,9 @@ async fn version_without(node: Arc<Node>, reads: Arc<Reads>, graph: Option<Strin
             "whether the graph exists depends on batches that no run has published",
         ));
     }
-    let reading = reads.versions.open(None).await?;
-    let version = reading.version;
-    match reading.has_graph(graph).await? {
+    let reader = reads.versions.open(None).await?;
+    let version = reader.version;
+    match reader.has_graph(graph).await? {
         true => Err(Error::Unmet(format!("the graph exists in version {version}"))),
         false => Ok(version),
     }

@@ -138,9 +138,9 @@ async fn explain(
 ) -> Result<Response, Problem> {
     let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let line = fact.join(" ");
-    let reading = reads.versions.open(question.version).await?;
-    let version = reading.version;
-    let Some(Explanation { proof, origins }) = reads.queries.explain(reading, fact, TIME_LIMIT_MAX).await?
+    let reader = reads.versions.open(question.version).await?;
+    let version = reader.version;
+    let Some(Explanation { proof, origins }) = reads.queries.explain(reader, fact, TIME_LIMIT_MAX).await?
     else {
         let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
         return Ok((version_headers(version), absent).into_response());

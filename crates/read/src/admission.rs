@@ -1,20 +1,19 @@
 //! Keeps heavy reads from starving look-ups and the run.
 //!
 //! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
-//! not to be gives its place back and waits for one of a few heavy ones. Its requests then also queue apart at
+//! not to be gives its permit back and waits for one of a few heavy ones. Its requests then also queue apart at
 //! the owners, where they get at most half of the cores, and those at the priority of a run. Its tasks may have
 //! every core, at that priority too.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_node::Node;
 use tessera_query::Error;
 use tessera_sandbox::Pool;
-use tokio::{
-    sync::{OwnedSemaphorePermit as Permit, Semaphore},
-    time::timeout,
-};
+use tokio::sync::{OwnedSemaphorePermit as Permit, Semaphore};
+use tokio::time::timeout;
 
 /// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
 const LOOK_UPS_MAX: usize = 128;
@@ -50,7 +49,7 @@ pub(crate) struct Admission {
     export_threads: Arc<Semaphore>,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
-    turns: [Arc<Semaphore>; 5],
+    owner_permits: [Arc<Semaphore>; 5],
     /// Together, the heavy queries get their share of the node's memory.
     pub query_memory_bytes: usize,
     /// For queries and updates. They hold all of these to that share, whatever they do.
@@ -59,30 +58,31 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(Node { config, audits, .. }: &Node) -> Self {
-        let places = |count| Arc::new(Semaphore::new(count));
+        let semaphore = |count| Arc::new(Semaphore::new(count));
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
         Self {
-            look_ups: places((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
-            heavy_queries: places(heavy),
-            heavy_queue: places(HEAVY_QUERIES_WAITING_MAX),
-            tasks: places((share_bytes / TASK_BYTES).min(task_turns(config.workers))),
-            exports: places(EXPORTS_MAX),
-            export_threads: places(config.memory().export_threads() as usize),
+            look_ups: semaphore((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
+            heavy_queries: semaphore(heavy),
+            heavy_queue: semaphore(HEAVY_QUERIES_WAITING_MAX),
+            tasks: semaphore((share_bytes / TASK_BYTES).min(task_permits(config.workers))),
+            exports: semaphore(EXPORTS_MAX),
+            export_threads: semaphore(config.memory().export_threads() as usize),
             audits: audits.clone(),
-            turns: [light, light, heavy_turns(config.workers), config.workers, config.workers].map(places),
+            owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
+                .map(semaphore),
             query_memory_bytes,
             // A query counts only its rows, and not what growing tables and the allocator add.
             sandboxes: Pool::new(share_bytes, (2 * query_memory_bytes).min(share_bytes / 4 * 3)),
         }
     }
 
-    pub async fn owner_turn(&self, weight: Weight) -> Permit {
-        acquire(&self.turns[weight as usize]).await
+    pub async fn owner_permit(&self, weight: Weight) -> Permit {
+        acquire(&self.owner_permits[weight as usize]).await
     }
 
-    pub async fn task_turn(&self) -> Option<Permit> {
+    pub async fn task_permit(&self) -> Option<Permit> {
         timeout(TASK_QUEUE_TIME_MAX, acquire(&self.tasks)).await.ok()
     }
 
@@ -109,21 +109,21 @@ impl Admission {
     }
 }
 
-async fn queue_for(places: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {
-    let permit = timeout(QUEUE_TIME_MAX, places.clone().acquire_many_owned(count)).await;
+async fn queue_for(permits: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {
+    let permit = timeout(QUEUE_TIME_MAX, permits.clone().acquire_many_owned(count)).await;
     Ok(permit.map_err(|_| Error::Unavailable(format!("too many {what} at once")))?.expect("nobody closes it"))
 }
 
 /// How many heavy requests an owner works on at once.
-pub(crate) fn heavy_turns(workers: usize) -> usize {
+pub(crate) fn heavy_permits(workers: usize) -> usize {
     workers.div_ceil(2)
 }
 
 /// How many tasks a node works on at once, if it has the memory. In a large cluster, each waits for other nodes half of the time.
-pub(crate) fn task_turns(workers: usize) -> usize {
+pub(crate) fn task_permits(workers: usize) -> usize {
     2 * workers
 }
 
-pub(crate) async fn acquire(places: &Arc<Semaphore>) -> Permit {
-    places.clone().acquire_owned().await.expect("nobody closes the semaphore")
+pub(crate) async fn acquire(permits: &Arc<Semaphore>) -> Permit {
+    permits.clone().acquire_owned().await.expect("nobody closes the semaphore")
 }

@@ -2,22 +2,19 @@
 //!
 //! What is due is read off the catalog, which keeps the closures until then. So a new leader carries on, and no run waits.
 
-use std::{
-    collections::HashMap,
-    io::{self, Write},
-    sync::Arc,
-    time::Duration,
-};
+use std::collections::HashMap;
+use std::io;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows};
 use tessera_node::{Error, now_ms};
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::{
-    admission::Weight,
-    versions::{Reading, Versions},
-};
+use crate::admission::Weight;
+use crate::versions::{VersionReader, Versions};
 
 /// A step is large if it has more rows or text in one form, or takes more in the catalog.
 const ROWS_MAX: u64 = 20_000;
@@ -53,8 +50,8 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
         None
     } else {
         let [earlier, later] = [since, version].map(|it| versions.open_in(catalog, Some(it)));
-        let [earlier, later] = [earlier?, later?].map(Reading::without_hold);
-        [&earlier, &later].into_iter().for_each(|reading| reading.replicas.weigh(Weight::Heavy));
+        let [earlier, later] = [earlier?, later?].map(VersionReader::without_hold);
+        [&earlier, &later].into_iter().for_each(|reader| reader.replicas.weigh(Weight::Heavy));
         let compare = move |later: &Closure| {
             let [earlier, later] = [&earlier.closure, later].map(|it| it.naming_within(NAMES_BYTES_MAX));
             pack(VersionPair { from: (since, &earlier), to: (version, &later), same_ids })
@@ -66,11 +63,11 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
 }
 
 /// The patches in both forms, unless they are large.
-fn pack(comparison: VersionPair) -> Result<Option<PackedRows>, QueryError> {
+fn pack(versions: VersionPair) -> Result<Option<PackedRows>, QueryError> {
     let (mut count, mut patches) = (0, Vec::new());
     for form in [Form::Expanded, Form::Canonical] {
-        let mut text = Bounded(Some(Vec::new()));
-        match (comparison.patch(form, THREADS, &mut text), text.0) {
+        let mut text = BoundedBuffer(Some(Vec::new()));
+        match (versions.patch(form, THREADS, &mut text), text.0) {
             (_, None) | (Err(QueryError::OverLimit(_)), _) => return Ok(None),
             (Ok(rows), _) if rows > ROWS_MAX => return Ok(None),
             (rows, Some(text)) => {
@@ -85,9 +82,9 @@ fn pack(comparison: VersionPair) -> Result<Option<PackedRows>, QueryError> {
 }
 
 /// Gives up its text, and fails, once that is too long.
-struct Bounded(Option<Vec<u8>>);
+struct BoundedBuffer(Option<Vec<u8>>);
 
-impl Write for Bounded {
+impl Write for BoundedBuffer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.0.take_if(|text| text.len() + bytes.len() > TEXT_BYTES_MAX);
         self.0.as_mut().ok_or(io::ErrorKind::FileTooLarge)?.write(bytes)
@@ -99,7 +96,7 @@ impl Write for Bounded {
 }
 
 /// Adds up some small steps and a patch of any size that is written to it, leaving out the rows that cancel.
-pub(crate) struct Sum<'a, W> {
+pub(crate) struct NetChanges<'a, W> {
     steps: &'a [Arc<ChangeStep>],
     form: Form,
     seed: u64,
@@ -110,24 +107,24 @@ pub(crate) struct Sum<'a, W> {
     out: W,
 }
 
-impl<'a, W: Write> Sum<'a, W> {
+impl<'a, W: Write> NetChanges<'a, W> {
     /// With `is_reversed`, the steps are taken backwards.
     pub fn new(steps: &'a [Arc<ChangeStep>], form: Form, is_reversed: bool, out: W) -> io::Result<Self> {
         let (net, row, seed) = (HashMap::new(), Vec::new(), fastrand::u64(..));
-        let mut sum = Self { steps, form, seed, net, row, out };
-        sum.for_each_row(|sum, row| {
-            let net = sum.net.entry(hash(row, seed)).or_default();
+        let mut changes = Self { steps, form, seed, net, row, out };
+        changes.for_each_row(|changes, row| {
+            let net = changes.net.entry(hash(row, seed)).or_default();
             *net += if is_reversed { -sign(row) } else { sign(row) };
             Ok(())
         })?;
-        Ok(sum)
+        Ok(changes)
     }
 
     /// Writes what is left of the steps' rows.
     pub fn finish(mut self) -> io::Result<()> {
-        self.for_each_row(|sum, row| match sum.net.remove(&hash(row, sum.seed)) {
+        self.for_each_row(|changes, row| match changes.net.remove(&hash(row, changes.seed)) {
             None | Some(0) => Ok(()),
-            Some(net) => sum.out.write_all(&[if net > 0 { b"A" } else { b"D" }, &row[1..]].concat()),
+            Some(net) => changes.out.write_all(&[if net > 0 { b"A" } else { b"D" }, &row[1..]].concat()),
         })
     }
 
@@ -142,7 +139,7 @@ impl<'a, W: Write> Sum<'a, W> {
     }
 }
 
-impl<W: Write> Write for Sum<'_, W> {
+impl<W: Write> Write for NetChanges<'_, W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.net.is_empty() {
             return self.out.write(bytes);

@@ -14,8 +14,8 @@ use tessera_sandbox::{Parent, Task};
 use tokio::task::spawn_blocking;
 
 use crate::batches::earliest_batches;
-use crate::queries::{Access, Call, Queries, Supervisor};
-use crate::versions::{Reading, Versions};
+use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
+use crate::versions::{VersionReader, Versions};
 
 /// Why a fact holds.
 pub struct Explanation {
@@ -26,22 +26,22 @@ pub struct Explanation {
 }
 
 impl Queries {
-    /// `None` if `fact` does not hold in the version of `reading`.
+    /// `None` if `fact` does not hold in the version of `reader`.
     pub async fn explain(
         self: &Arc<Self>,
-        reading: Reading,
+        reader: VersionReader,
         fact: Fact,
         time_limit: Duration,
     ) -> Result<Option<Explanation>, Error> {
-        let (version, catalog) = (reading.version, self.versions.node.consensus.local());
-        let _until_answered = reading.closure.clone();
+        let (version, catalog) = (reader.version, self.versions.node.consensus.local());
+        let _until_answered = reader.closure.clone();
         let _permit = self.versions.admission.export().await?;
-        let _stop = reading.stop_on_drop();
+        let _stop = reader.stop_on_drop();
         let rules = catalog.rules_of(&catalog.versions[&version]).clone();
-        let (queries, place) = (self.clone(), self.versions.admission.look_up().await?);
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
         let prove = spawn_blocking(move || {
-            let supervisor = Supervisor::new(&queries, &reading, place, time_limit)?;
-            supervisor.run(&Proving { access: supervisor.access(), rules, fact }, Ok)
+            let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;
+            supervisor.run(&ProofSearch { grant: supervisor.grant(), rules, fact }, Ok)
         });
         match prove.await.map_err(Error::internal)?? {
             Verdict::Proved(proof) => {
@@ -58,20 +58,20 @@ impl Queries {
 
 /// The task of finding a proof, which may be of any size.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Proving {
-    access: Access,
+pub(crate) struct ProofSearch {
+    grant: ReadGrant,
     rules: Rules,
     fact: Fact,
 }
 
-impl Task for Proving {
+impl Task for ProofSearch {
     const NAME: &'static str = "proof";
-    type Call = Call;
+    type Call = SandboxCall;
     type Outcome = Result<Verdict, QueryError>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
         let rules = RuleSet::parse(&self.rules).expect("the rules of a version");
-        self.access.read(parent, |closure, _| explain(closure, &rules, &self.fact))
+        self.grant.read(parent, |closure, _| explain(closure, &rules, &self.fact))
     }
 }
 

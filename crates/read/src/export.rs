@@ -1,22 +1,19 @@
 //! A whole version as N-Triples, and the difference between two as an RDF Patch.
 
-use std::{
-    io::{self, Write},
-    sync::Arc,
-    thread,
-};
+use std::io::Write;
+use std::sync::Arc;
+use std::{io, thread};
 
 use tessera_catalog::{ChangeRoute, Refusal};
 use tessera_failpoints::failpoint;
-use tessera_node::{Error, now_ms, priority::in_background};
+use tessera_node::priority::in_background;
+use tessera_node::{Error, now_ms};
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
-use crate::{
-    change_log::Sum,
-    stream::{Output, output},
-    versions::{Reading, Versions, find_version},
-};
+use crate::change_log::NetChanges;
+use crate::stream::{Output, output};
+use crate::versions::{VersionReader, Versions, find_version};
 
 /// Each mostly waits for the owners.
 const EXPORT_THREADS: usize = 4;
@@ -27,9 +24,9 @@ const TURN_BYTES_MAX: usize = 32 << 10;
 impl Versions {
     /// The triples of `version` or the latest, and the number of that.
     pub async fn export(self: &Arc<Self>, version: Option<u64>, form: Form) -> Result<(u64, Output), Error> {
-        let reading = self.open(version).await?;
-        let version = reading.version;
-        let output = self.stream(vec![reading], move |closures, threads, mut out| {
+        let reader = self.open(version).await?;
+        let version = reader.version;
+        let output = self.stream(vec![reader], move |closures, threads, mut out| {
             closures[0].export(form, threads, &mut out).map(drop)
         });
         Ok((version, output.await?))
@@ -54,18 +51,21 @@ impl Versions {
         let is_reversed = since > version;
         let ends =
             compared.map(|(earlier, later)| if is_reversed { [later, earlier] } else { [earlier, later] });
-        let readings = ends.into_iter().flatten().map(|end| self.open_in(&catalog, Some(end)));
-        let readings = readings.collect::<Result<_, _>>()?;
+        let readers = ends.into_iter().flatten().map(|end| self.open_in(&catalog, Some(end)));
+        let readers = readers.collect::<Result<_, _>>()?;
         let same_ids = ends.is_some_and(|[from, to]| catalog.have_same_ids(from, to));
         // Adding up many steps takes as much memory as a heavy query.
-        let place = if steps.is_empty() { None } else { Some(self.admission.heavy_query().await?) };
-        let output = self.stream(readings, move |closures, threads, out| {
-            let (mut sum, _until_done) = (Sum::new(&steps, form, is_reversed, out)?, place);
+        let permit = if steps.is_empty() { None } else { Some(self.admission.heavy_query().await?) };
+        let output = self.stream(readers, move |closures, threads, out| {
+            let (mut changes, _until_done) = (NetChanges::new(&steps, form, is_reversed, out)?, permit);
             if let Some([from, to]) = ends {
-                VersionPair { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }
-                    .patch(form, threads, &mut sum)?;
+                VersionPair { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }.patch(
+                    form,
+                    threads,
+                    &mut changes,
+                )?;
             }
-            Ok(sum.finish()?)
+            Ok(changes.finish()?)
         });
         output.await.map(|output| (version, output)).map_err(|error| match error {
             // A version may have been dropped since the route was chosen, and its changes still be kept.
@@ -74,26 +74,26 @@ impl Versions {
         })
     }
 
-    /// What `write` makes of `readings` on so many threads.
+    /// What `write` makes of `readers` on so many threads.
     async fn stream(
         &self,
-        readings: Vec<Reading>,
+        readers: Vec<VersionReader>,
         write: impl FnOnce(&[Closure], usize, &mut (dyn Write + Send)) -> Result<(), QueryError> + Send + 'static,
     ) -> Result<Output, Error> {
         let node = self.node.clone();
         let permit = self.admission.export().await?;
         let threads = self.admission.export_threads(EXPORT_THREADS).await?;
         let mut keep_versions = Vec::new();
-        for reading in &readings {
-            keep_versions.push(reading.hold_now().await?);
-            reading.mark_heavy();
+        for reader in &readers {
+            keep_versions.push(reader.hold_now().await?);
+            reader.mark_heavy();
         }
         let cancelled =
-            readings.last().map_or_else(|| node.stopped.child_token(), |it| it.replicas.cancelled.clone());
+            readers.last().map_or_else(|| node.stopped.child_token(), |it| it.replicas.cancelled.clone());
         output(cancelled, move |out| {
             let _until_done = (permit, keep_versions);
             let names_bytes = node.config.memory().export_names() as usize;
-            let closures = Vec::from_iter(readings.iter().map(|it| it.closure.naming_within(names_bytes)));
+            let closures = Vec::from_iter(readers.iter().map(|it| it.closure.naming_within(names_bytes)));
             Ok(in_background(|| {
                 write(&closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
             })?)

@@ -8,7 +8,7 @@ use tessera_catalog::Command;
 use tessera_node::Error;
 
 use crate::batches::batches_in;
-use crate::versions::{Reading, Versions};
+use crate::versions::{VersionReader, Versions};
 
 const LISTED_MAX: usize = 10_000;
 
@@ -20,11 +20,11 @@ impl Versions {
         from: u64,
         limit: Option<usize>,
     ) -> Result<Graphs, Error> {
-        let reading = self.open(version).await?;
+        let reader = self.open(version).await?;
         let _permit = self.admission.export().await?;
-        reading.mark_heavy();
-        let (version, limit) = (reading.version, limit.unwrap_or(LISTED_MAX).clamp(1, LISTED_MAX));
-        let page = reading.run(move |closure| closure.graph_page(from, limit)).await?;
+        reader.mark_heavy();
+        let (version, limit) = (reader.version, limit.unwrap_or(LISTED_MAX).clamp(1, LISTED_MAX));
+        let page = reader.run(move |closure| closure.graph_page(from, limit)).await?;
 
         let catalog = self.node.consensus.local();
         let named = batches_in(&catalog, version).into_iter();
@@ -49,8 +49,8 @@ impl Versions {
         }
         // A purge leaves no trace of what was deleted.
         catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
-        let reading = self.open_in(&catalog, Some(version)).ok()?;
-        let counted = reading.run(move |closure| closure.effect_of(sequence)).await;
+        let reader = self.open_in(&catalog, Some(version)).ok()?;
+        let counted = reader.run(move |closure| closure.effect_of(sequence)).await;
         let effect =
             counted.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()?;
         let (proposer, command) =
@@ -60,7 +60,7 @@ impl Versions {
     }
 }
 
-impl Reading {
+impl VersionReader {
     /// A named graph exists for as long as it holds something, and the unnamed one always.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
         let Some(iri) = graph else { return Ok(true) };

@@ -13,12 +13,15 @@ mod export;
 mod graphs;
 mod queries;
 mod reports;
+mod scatter;
 mod stream;
 mod versions;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
-use tessera_node::{Node, files::Readers};
+use tessera_node::Node;
+use tessera_node::files::Readers;
 use tessera_sandbox::{Entry, entry};
 
 pub use self::{
@@ -26,7 +29,7 @@ pub use self::{
     explain::Explanation,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest},
     stream::Output,
-    versions::{Reading, Versions, find_version},
+    versions::{VersionReader, Versions, find_version},
 };
 
 const RELEASE_EVERY: Duration = Duration::from_secs(1);
@@ -81,5 +84,5 @@ impl Readers for Reads {
 
 /// What sandboxes do for reads.
 pub fn sandbox_entries() -> impl Iterator<Item = Entry> {
-    queries::sandbox_entries().into_iter().chain([entry::<explain::Proving>()])
+    queries::sandbox_entries().into_iter().chain([entry::<explain::ProofSearch>()])
 }

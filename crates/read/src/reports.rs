@@ -4,11 +4,10 @@
 //! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
 //! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tessera_api::{Changes, Contradictions};
 use tessera_catalog::{Catalog, Command};
@@ -16,7 +15,7 @@ use tessera_node::Error;
 use tessera_query::{Closure, VersionPair};
 use tessera_rules::RuleSet;
 
-use crate::versions::{Reading, Versions};
+use crate::versions::{VersionReader, Versions};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Also limits how many changed cliques are followed up before what was removed is estimated instead.
@@ -48,11 +47,11 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
 async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let node = &versions.node;
     let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
-    let open = |version| versions.open_in(catalog, Some(version)).map(Reading::without_hold);
+    let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
-    for reading in [&earlier, &later] {
-        reading.mark_heavy();
-        reading.replicas.yields_to_runs.store(true, Relaxed);
+    for reader in [&earlier, &later] {
+        reader.mark_heavy();
+        reader.replicas.yields_to_runs.store(true, Relaxed);
     }
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.stop_on_drop();

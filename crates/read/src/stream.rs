@@ -3,18 +3,17 @@
 //! The first piece is held back, so a short answer, or an early failure, is known as such before anything is sent. After that,
 //! the stream ends cleanly only when the writer has said that it is done; a failure or a panic breaks it off.
 
-use std::{
-    io::{self, Write},
-    time::Duration,
-};
+use std::io;
+use std::io::Write;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{
-    StreamExt,
-    stream::{self, BoxStream},
-};
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
 use tessera_node::{Error, shortened};
-use tokio::{runtime::Handle, sync::mpsc, time::timeout};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) const PIECE_BYTES: usize = 1 << 18;
@@ -23,8 +22,8 @@ pub(crate) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// The answer is broken off if its client reads nothing for this long.
 pub(crate) const STALL_TIME_MAX: Duration = Duration::from_secs(60);
 
-enum Message {
-    Piece(Bytes),
+enum OutputPiece {
+    More(Bytes),
     Last(Bytes),
     Failed(Error),
 }
@@ -38,20 +37,20 @@ pub enum Output {
 }
 
 /// The writing end of an [`Output`].
-pub(crate) struct Writer {
+pub(crate) struct OutputWriter {
     buffer: Vec<u8>,
-    messages: mpsc::Sender<Message>,
+    messages: mpsc::Sender<OutputPiece>,
     runtime: Handle,
 }
 
-impl Writer {
+impl OutputWriter {
     /// Once this has succeeded, the next write does not wait.
     pub async fn room(&self, patience: Duration) -> io::Result<()> {
         let room = timeout(patience, self.messages.reserve()).await;
         room.ok().and_then(Result::ok).map(drop).ok_or_else(stopped_reading)
     }
 
-    fn send(&self, message: Message) -> io::Result<()> {
+    fn send(&self, message: OutputPiece) -> io::Result<()> {
         self.runtime.block_on(self.room(STALL_TIME_MAX))?;
         self.messages.try_send(message).map_err(|_| stopped_reading())
     }
@@ -61,12 +60,12 @@ fn stopped_reading() -> io::Error {
     io::Error::new(io::ErrorKind::BrokenPipe, "the client has stopped reading")
 }
 
-impl Write for Writer {
+impl Write for OutputWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= PIECE_BYTES {
             let piece = std::mem::take(&mut self.buffer);
-            self.send(Message::Piece(piece.into()))?;
+            self.send(OutputPiece::More(piece.into()))?;
         }
         Ok(bytes.len())
     }
@@ -79,30 +78,30 @@ impl Write for Writer {
 /// What `produce` writes. `cancelled` fires when nobody wants it any more.
 pub(crate) async fn output(
     cancelled: CancellationToken,
-    produce: impl FnOnce(&mut Writer) -> Result<(), Error> + Send + 'static,
+    produce: impl FnOnce(&mut OutputWriter) -> Result<(), Error> + Send + 'static,
 ) -> Result<Output, Error> {
     let (messages, mut received) = mpsc::channel(QUEUED_BYTES_MAX / PIECE_BYTES);
     let wanted = cancelled.drop_guard();
     tokio::task::spawn_blocking(move || {
-        let mut writer = Writer { buffer: Vec::new(), messages, runtime: Handle::current() };
+        let mut writer = OutputWriter { buffer: Vec::new(), messages, runtime: Handle::current() };
         let last = match produce(&mut writer) {
-            Ok(()) => Message::Last(std::mem::take(&mut writer.buffer).into()),
-            Err(error) => Message::Failed(error),
+            Ok(()) => OutputPiece::Last(std::mem::take(&mut writer.buffer).into()),
+            Err(error) => OutputPiece::Failed(error),
         };
         drop(writer.send(last));
     });
     let first = match received.recv().await {
-        Some(Message::Last(whole)) => return Ok(Output::Whole(whole)),
-        Some(Message::Failed(error)) => return Err(error),
+        Some(OutputPiece::Last(whole)) => return Ok(Output::Whole(whole)),
+        Some(OutputPiece::Failed(error)) => return Err(error),
         None => return Err(Error::internal("the read stopped without a reason")),
-        Some(Message::Piece(first)) => first,
+        Some(OutputPiece::More(first)) => first,
     };
     let rest = stream::try_unfold(Some((received, wanted)), async |state| {
         let Some((mut received, wanted)) = state else { return Ok(None) };
         match received.recv().await {
-            Some(Message::Piece(piece)) => Ok(Some((piece, Some((received, wanted))))),
-            Some(Message::Last(piece)) => Ok(Some((piece, None))),
-            Some(Message::Failed(error)) => {
+            Some(OutputPiece::More(piece)) => Ok(Some((piece, Some((received, wanted))))),
+            Some(OutputPiece::Last(piece)) => Ok(Some((piece, None))),
+            Some(OutputPiece::Failed(error)) => {
                 tracing::warn!(problem = shortened(&error), "breaking off an answer");
                 Err(error)
             }

@@ -142,7 +142,7 @@ impl Merger {
         if !self.next.bind(self.pattern, triple) {
             return false;
         }
-        matcher.sizes.fold(&self.aggregated, &mut self.next);
+        matcher.sizes.aggregate(&self.aggregated, &mut self.next);
         if self.held.count > 0 && self.held.ids == self.next.ids {
             self.held.count = self.held.count.saturating_add(self.next.count);
         } else {
@@ -172,7 +172,7 @@ struct CliqueWeights<'a> {
 impl CliqueWeights<'_> {
     /// Unbinds those of `variables` for which it is known here how many terms their values stand for.
     #[inline]
-    fn fold(&mut self, variables: &[usize], binding: &mut Binding) {
+    fn aggregate(&mut self, variables: &[usize], binding: &mut Binding) {
         for &variable in variables {
             let Some(id) = binding.ids[variable] else { continue };
             if let Some(sizes) = self.cliques.as_mut().filter(|_| id.is_resource()) {
@@ -324,7 +324,7 @@ impl<'a> Matcher<'a> {
         // A variable is still bound if its last pattern was matched elsewhere, or is in a clause that added nothing.
         whole.ids.clone_from(&binding.ids);
         (whole.seed, whole.count) = (binding.seed, binding.count);
-        self.sizes.fold(&request.search.aggregated, whole);
+        self.sizes.aggregate(&request.search.aggregated, whole);
         let hash = self.hasher.hash_one((whole.seed, &whole.ids));
         let is_same = |&(its_hash, at): &(u64, usize)| {
             its_hash == hash && found[at].binding.seed == whole.seed && found[at].binding.ids == whole.ids

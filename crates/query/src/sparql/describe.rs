@@ -109,8 +109,8 @@ impl CompiledQuery {
         let line = match step {
             Step::Scan(_) => unreachable!("a plan is shown before it is cut into stages"),
             Step::Match(Match { aggregated, .. }) => {
-                let folding = if aggregated.is_empty() { "" } else { ", counting " };
-                format!("match at the owners{folding}{}", list(aggregated))
+                let counting = if aggregated.is_empty() { "" } else { ", counting " };
+                format!("match at the owners{counting}{}", list(aggregated))
             }
             Step::Measure { .. } => unreachable!("it is shown beside the step before it"),
             Step::MatchQuad(triple, graph) => {

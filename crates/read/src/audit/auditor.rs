@@ -1,12 +1,11 @@
 //! One node's part in an audit. It makes the checks that come down a channel, and lets the other auditors ask its
 //! tables. All of that goes when the channel closes. The tables have no copies, so losing a node ends the audit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,7 +21,8 @@ use tokio::runtime::Handle;
 
 use crate::admission::Weight;
 use crate::batches::{chunks, with_chunk};
-use crate::versions::{Reading, Versions};
+use crate::scatter::scatter;
+use crate::versions::{VersionReader, Versions};
 
 pub(super) const SERVICE: &str = "read.audit";
 const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
@@ -65,7 +65,7 @@ struct Audits {
 struct Auditor {
     node: Arc<Node>,
     spec: AuditSpec,
-    reading: Reading,
+    reader: VersionReader,
     rules: RuleSet,
     tables: AuditTables,
     /// Where each chunk of the version comes among all.
@@ -73,7 +73,7 @@ struct Auditor {
     /// The chunks that may delete or clear, with their positions.
     removing: Vec<(usize, FileId)>,
     runtime: Handle,
-    _place: tokio::sync::OwnedSemaphorePermit,
+    _permit: tokio::sync::OwnedSemaphorePermit,
 }
 
 pub(crate) fn start(versions: &Arc<Versions>) {
@@ -89,7 +89,7 @@ pub(crate) fn start(versions: &Arc<Versions>) {
 async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -> Result<(), PeerError> {
     let node = &audits.versions.node;
     let auditor = Auditor::new(audits, receiver.receive().await?).await.map_err(|error| error.to_string());
-    let _stop = auditor.as_ref().map(|auditor| auditor.reading.stop_on_drop());
+    let _stop = auditor.as_ref().map(|auditor| auditor.reader.stop_on_drop());
     let mut checks: Vec<Check> = receiver.receive().await?;
     loop {
         let work = async {
@@ -121,7 +121,7 @@ fn is_reasoning(node: &Node) -> bool {
 
 async fn consult(audits: Arc<Audits>, Consult { audit, questions }: Consult) -> <Consult as Call>::Reply {
     let auditor = audits.by_id.lock().get(&audit).and_then(Weak::upgrade).ok_or("it has left the audit")?;
-    let _turn = audits.versions.admission.owner_turn(Weight::Audit).await;
+    let _permit = audits.versions.admission.owner_permit(Weight::Audit).await;
     let work = spawn_in_background(move || auditor.tables.ask(questions));
     let answers = work.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
     Ok(answers.into_iter().map(Bytes::from).collect())
@@ -132,9 +132,9 @@ impl Auditor {
         Audits { versions, by_id }: &Audits,
         spec: AuditSpec,
     ) -> Result<Arc<Self>, tessera_node::Error> {
-        let (node, _place) = (&versions.node, versions.admission.audit().await?);
-        let reading = versions.open(Some(spec.version)).await?.without_hold();
-        reading.replicas.weigh(Weight::Audit);
+        let (node, _permit) = (&versions.node, versions.admission.audit().await?);
+        let reader = versions.open(Some(spec.version)).await?.without_hold();
+        reader.replicas.weigh(Weight::Audit);
         let catalog = node.consensus.local();
         let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
             .map_err(tessera_node::Error::internal)?;
@@ -149,11 +149,11 @@ impl Auditor {
             removing: removing.map(|(position, (_, file))| (position, *file)).collect(),
             node: node.clone(),
             spec,
-            reading,
+            reader,
             rules,
             tables,
             runtime: Handle::current(),
-            _place,
+            _permit,
         });
         let mut audits = by_id.lock();
         audits.retain(|_, earlier| earlier.strong_count() > 0);
@@ -170,9 +170,8 @@ impl Auditor {
 
     async fn check(self: Arc<Self>, check: Check) -> Result<Findings, tessera_node::Error> {
         let work = move || {
-            let Self { reading, rules, tables, spec, .. } = &*self;
-            let audit =
-                Audit { closure: &reading.closure, rules, sample: spec.sample, tables, peers: &*self };
+            let Self { reader, rules, tables, spec, .. } = &*self;
+            let audit = Audit { closure: &reader.closure, rules, sample: spec.sample, tables, peers: &*self };
             Ok(match check {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partitions) => audit.check_partitions(&partitions)?,
@@ -190,28 +189,14 @@ impl Auditor {
 
 impl AllTables for Auditor {
     fn ask(&self, questions: Vec<(usize, TableQuestion)>) -> Result<Vec<Vec<u8>>, Error> {
-        let mut answers = vec![Vec::new(); questions.len()];
-        let mut shares = BTreeMap::<&str, (Vec<usize>, Vec<_>)>::new();
-        for (position, question) in questions.into_iter().enumerate() {
-            let (positions, share) = shares.entry(&self.spec.owners[question.0]).or_default();
-            positions.push(position);
-            share.push(question);
-        }
-        let calls = shares.into_iter().map(async |(address, (positions, questions))| {
+        let call = async |address: &String, questions| {
             let consult = Consult { audit: self.spec.id, questions };
             let reply = self.node.network.call(address, &consult, CONSULT_TIME_MAX).await;
             let reply = reply.unwrap_or_else(|error| Err(error.to_string()));
-            Ok::<_, Error>(
-                positions
-                    .into_iter()
-                    .zip(reply.map_err(|why| Error::Unavailable(format!("{address}: {why}")))?),
-            )
-        });
-        let replies =
-            self.runtime.block_on(self.reading.replicas.cancelled.run_until_cancelled(try_join_all(calls)));
-        for (position, answer) in replies.ok_or(Error::Cancelled)??.into_iter().flatten() {
-            answers[position] = answer.into();
-        }
-        Ok(answers)
+            reply.map_err(|why| Error::Unavailable(format!("{address}: {why}")))
+        };
+        let answers = scatter(questions.into_iter().map(|it| (&self.spec.owners[it.0], it)), call);
+        let answers = self.runtime.block_on(self.reader.replicas.cancelled.run_until_cancelled(answers));
+        Ok(answers.ok_or(Error::Cancelled)??.into_iter().map(Vec::from).collect())
     }
 }

@@ -51,9 +51,9 @@ impl AuditCoordinator {
         let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
         let mut contradictions = Vec::new();
         if sample.is_some() && problems.is_empty() {
-            let reading = versions.open(Some(version)).await?;
+            let reader = versions.open(Some(version)).await?;
             contradictions =
-                reading.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
+                reader.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
         }
         Ok(Verification {
             version,

@@ -28,9 +28,9 @@ impl Versions {
         sample: Option<usize>,
         progress: watch::Sender<Verifying>,
     ) -> Result<impl Future<Output = Result<Verification, Error>>, Error> {
-        let reading = self.open(Some(version)).await?;
+        let reader = self.open(Some(version)).await?;
         let permit = self.admission.export().await?;
-        let keeps_version = reading.hold_now().await?;
+        let keeps_version = reader.hold_now().await?;
         let catalog = self.node.catalog().await?;
         // A cluster that has just restarted has yet to note who is up. That is no loss of copies.
         if !catalog.nodes.keys().any(|&node| catalog.is_up(node)) {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tessera_catalog::{Batch, Catalog, FileId, NodeId, Refusal};
-use tessera_node::{Node, files::FileError, priority::spawn_in_background};
+use tessera_node::Node;
+use tessera_node::files::FileError;
+use tessera_node::priority::spawn_in_background;
 use tessera_query::Error;
 use tessera_rdf::Chunk;
 

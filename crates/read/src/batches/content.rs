@@ -2,13 +2,15 @@
 //!
 //! That format has no row for clearing a graph or for deleting from every graph, so comments say so.
 
-use std::io::{self, Write};
+use std::io;
+use std::io::Write;
 
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk};
 use tokio::runtime::Handle;
 
-use super::{chunks::with_chunk, origins::Batches};
+use super::chunks::with_chunk;
+use super::origins::Batches;
 use crate::stream::{Output, output};
 
 impl Batches {

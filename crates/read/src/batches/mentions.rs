@@ -11,14 +11,14 @@ use super::origins::{Batches, all_batches};
 impl Batches {
     /// What the latest version asserts about `terms`, which are in canonical text.
     pub async fn mentions(&self, terms: Vec<String>) -> Result<Mentions, Error> {
-        let (node, reading) = (&self.versions.node, self.versions.open(None).await?);
-        let (version, _permit) = (reading.version, self.versions.admission.export().await?);
-        reading.mark_heavy();
+        let (node, reader) = (&self.versions.node, self.versions.open(None).await?);
+        let (version, _permit) = (reader.version, self.versions.admission.export().await?);
+        reader.mark_heavy();
         let find = move |closure: &Closure| {
             let terms = closure.with_aliases(&Vec::from_iter(terms.iter().map(String::as_bytes)))?;
             Ok((closure.mentions(&terms)?, terms))
         };
-        let (quads, terms) = reading.run(find).await?;
+        let (quads, terms) = reader.run(find).await?;
 
         let triples =
             BTreeSet::from_iter(quads.iter().map(|quad| [0, 1, 2].map(|place| quad[place].clone())));

@@ -4,12 +4,11 @@
 //! each chunk has one *finder* among its holders, which summarises it when no run is under way, and reads it again
 //! only for a fact that the summary has. Summaries are scratch: without one, the chunk is simply read.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::{check_kept, chunks, holders_up, with_chunk};
 use crate::admission::Weight;
+use crate::scatter::scatter;
 use crate::versions::{Versions, held_by};
 
 const TIME_MAX: Duration = Duration::from_secs(3600);
@@ -33,7 +33,7 @@ const TIME_MAX: Duration = Duration::from_secs(3600);
 const ROOM_BYTES_MIN: u64 = 1 << 30;
 const SUMMARISE_EVERY: Duration = Duration::from_secs(2);
 
-/// A node's way to what the batches contain.
+/// Reads the batches on one node.
 pub struct Batches {
     pub(super) versions: Arc<Versions>,
     summaries: Mutex<HashMap<FileId, Arc<ChunkSummary>>>,
@@ -101,30 +101,21 @@ async fn mentions<'c>(
         return Ok(Vec::new());
     }
     check_kept(catalog, version)?;
-    let mut shares = BTreeMap::<NodeId, (Vec<usize>, Vec<FileId>)>::new();
     let chunks = chunks(catalog, version);
     let only_adds = first_will_do
         && chunks.iter().all(|(batch, _)| catalog.batches[*batch].source.kind == BatchKind::Add);
-    for (position, &(batch, file)) in chunks.iter().enumerate() {
-        let holder = finder(catalog, file)
-            .ok_or_else(|| Error::Unavailable(format!("no node that is up has all of batch {batch}")))?;
-        let (positions, files) = shares.entry(holder).or_default();
-        positions.push(position);
-        files.push(file);
-    }
-    let searches = shares.into_iter().map(async |(holder, (positions, files))| {
+    let with_finder = |&(batch, file): &(&String, FileId)| {
+        let lost = || Error::Unavailable(format!("no node that is up has all of batch {batch}"));
+        Ok((finder(catalog, file).ok_or_else(lost)?, file))
+    };
+    let files = chunks.iter().map(with_finder).collect::<Result<Vec<_>, Error>>()?;
+    let search = |holder, files| async move {
         let request = Find { facts: facts.clone(), files, only_adds };
         let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
-        Ok::<_, FileError>(positions.into_iter().zip(node.while_up(holder, call).await???))
-    });
-    let mut found: Vec<_> = try_join_all(searches)
-        .await
-        .map_err(|it| Error::Unavailable(it.to_string()))?
-        .into_iter()
-        .flatten()
-        .collect();
-    found.sort_by_key(|&(position, _)| position);
-    Ok(found.into_iter().flat_map(|(position, mentions)| repeat(chunks[position].0).zip(mentions)).collect())
+        node.while_up(holder, call).await??
+    };
+    let found = scatter(files, search).await.map_err(|it: FileError| Error::Unavailable(it.to_string()))?;
+    Ok(chunks.iter().zip(found).flat_map(|(&(batch, _), mentions)| repeat(batch).zip(mentions)).collect())
 }
 
 /// Spread evenly, and the same for as long as that holder is up.
@@ -145,7 +136,7 @@ async fn find(batches: Arc<Batches>, Find { facts, files, only_adds }: Find) -> 
         if candidates.is_some_and(|candidates| candidates.iter().all(|fact| located.lock().contains(fact))) {
             return Ok(Vec::new());
         }
-        let _turn = admission.owner_turn(Weight::Wide).await;
+        let _permit = admission.owner_permit(Weight::Wide).await;
         let wanted = wanted.clone();
         with_chunk(node, file, move |chunk| wanted.within(&chunk)).await
     };

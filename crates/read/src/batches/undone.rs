@@ -3,14 +3,16 @@
 //! A later batch undoes it by removing something that it adds, or by adding something that it removes. That is read from
 //! the chunks, so batches count that are only saved. Where that cannot be done, all that might undo it are listed.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Chunk};
 use tessera_node::{Error, Node};
 use tessera_rdf::Removals;
 
-use super::{chunks::with_chunk, origins::Batches};
+use super::chunks::with_chunk;
+use super::origins::Batches;
 
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;

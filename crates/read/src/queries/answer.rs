@@ -1,31 +1,25 @@
 //! Answers a query. Its sandbox writes the answer, and the node passes that on.
 
-use std::{
-    cell::Cell,
-    io::{self, Write},
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::cell::Cell;
+use std::io;
+use std::io::Write;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_query::{
-    Error, View,
-    sparql::{Dataset, PlanDetail, Query, ResultKind},
-};
+use tessera_query::sparql::{Dataset, PlanDetail, Query, ResultKind};
+use tessera_query::{Error, View};
 use tessera_sandbox::{Parent, Task};
 
-use super::{
-    negotiate::negotiate,
-    running::Principal,
-    sandboxed::{Access, Call},
-    shared::Queries,
-    supervisor::Supervisor,
-};
-use crate::{
-    stream::{self, Output},
-    versions::Reading,
-};
+use super::negotiate::negotiate;
+use super::running::Principal;
+use super::sandboxed::{ReadGrant, SandboxCall};
+use super::shared::Queries;
+use super::supervisor::Supervisor;
+use crate::stream;
+use crate::stream::Output;
+use crate::versions::VersionReader;
 
 /// A query, and how it is to be answered.
 #[derive(Serialize, Deserialize)]
@@ -51,26 +45,26 @@ pub struct QueryOutput {
 }
 
 impl Queries {
-    /// Answers a query from the version of `reading`.
+    /// Answers a query from the version of `reader`.
     pub async fn answer(
         self: &Arc<Self>,
-        reading: Reading,
+        reader: VersionReader,
         request: QueryRequest,
         sender: Principal,
     ) -> Result<QueryOutput, tessera_node::Error> {
         self.versions.node.network.throttle.note_query();
         let permit = self.versions.admission.look_up().await?;
         let (listed, media_type) =
-            (self.running.add(sender, &reading, &request.text), Arc::new(OnceLock::new()));
+            (self.running.add(sender, &reader, &request.text), Arc::new(OnceLock::new()));
         let (queries, chosen) = (self.clone(), media_type.clone());
-        let output = stream::output(reading.replicas.cancelled.clone(), move |out| {
-            let supervisor = Supervisor::new(&queries, &reading, permit, request.time_limit)?;
+        let output = stream::output(reader.replicas.cancelled.clone(), move |out| {
+            let supervisor = Supervisor::new(&queries, &reader, permit, request.time_limit)?;
             let mut out = supervisor.watch(out);
             let mut write = |AnswerPart { media_type, bytes }| {
                 chosen.get_or_init(|| media_type);
                 Ok(out.write_all(&bytes)?)
             };
-            let last = supervisor.run(&Evaluation(request, supervisor.access()), &mut write);
+            let last = supervisor.run(&QueryEvaluation(request, supervisor.grant()), &mut write);
             Ok(write(last.map_err(|error| listed.explain(error))?)?)
         });
         let output = output.await?;
@@ -81,7 +75,7 @@ impl Queries {
 
 /// The task of answering a query.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Evaluation(QueryRequest, Access);
+pub(super) struct QueryEvaluation(QueryRequest, ReadGrant);
 
 /// Some of an answer.
 #[derive(Serialize, Deserialize)]
@@ -90,14 +84,14 @@ pub(super) struct AnswerPart {
     bytes: Bytes,
 }
 
-impl Task for Evaluation {
+impl Task for QueryEvaluation {
     const NAME: &'static str = "query";
-    type Call = Call<AnswerPart>;
+    type Call = SandboxCall<AnswerPart>;
     /// The last piece.
     type Outcome = Result<AnswerPart, Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let Self(QueryRequest { text, base_iri, view, dataset, plan, accept, .. }, access) = self;
+        let Self(QueryRequest { text, base_iri, view, dataset, plan, accept, .. }, grant) = self;
         let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
         let media_type = Cell::new("text/plain");
         let choose = |shape: ResultKind| {
@@ -112,7 +106,7 @@ impl Task for Evaluation {
             Ok(format)
         };
         let mut out = AnswerWriter { parent, media_type: &media_type, unsent: Vec::new() };
-        access.read(parent, |closure, limits| match plan {
+        grant.read(parent, |closure, limits| match plan {
             Some(detail) => Ok(out.write_all(query.plan(closure, limits, detail)?.as_bytes())?),
             None => query.answer(closure, limits, choose, &mut out),
         })?;
@@ -140,7 +134,7 @@ impl Write for AnswerWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.unsent.len() == stream::PIECE_BYTES {
             let piece = self.cut();
-            self.parent.call::<()>(&Call::Part(piece));
+            self.parent.call::<()>(&SandboxCall::Part(piece));
         }
         self.unsent.write(&bytes[..bytes.len().min(stream::PIECE_BYTES - self.unsent.len())])
     }

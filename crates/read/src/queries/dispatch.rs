@@ -1,37 +1,33 @@
 //! Deals out the tasks of a query's stages, from the node that was asked.
 //!
 //! A task is in one place at a time, either waiting or awaited from one node, so its output is taken once however often it is run.
-//! Nodes take tasks as they have turns: first those of their own partitions, then those whose copy they hold. So a slow node gets
-//! fewer. The query also has one turn of its own, for what other nodes have been too busy for.
+//! Nodes take tasks as they have slots: first those of their own partitions, then those whose copy they hold. So a slow node gets
+//! fewer. The query also has one slot of its own, for what other nodes have been too busy for.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    pin::pin,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_bytes::ByteBuf;
 use tessera_catalog::{Health, NodeId};
 use tessera_query::{Cluster, Error, SpillExtent, Stage};
-use tokio::{
-    runtime::Handle,
-    sync::{Notify, mpsc},
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{
-    leases::{Leases, QueryInfo, Renew},
-    shared::Queries,
-    spill::{self, SpillError},
-    tasks::{RunTask, TaskFailure, run},
-};
-use crate::{admission::task_turns, versions::Replicas};
+use super::leases::{Leases, QueryInfo, Renew};
+use super::shared::Queries;
+use super::spill;
+use super::spill::SpillError;
+use super::tasks::{RunTask, TaskFailure, run};
+use crate::admission::task_permits;
+use crate::versions::Replicas;
 
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// A node that takes longer to renew a lease loses its tasks.
@@ -41,7 +37,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// With so many outputs untaken, no more tasks are begun.
 const OUTPUTS_QUEUED_MAX: usize = 16;
 
-/// One query's way to the cluster, or that of one of its tasks.
+/// How one query, or one of its tasks, reaches the cluster.
 pub(super) struct Dispatch<'a> {
     queries: &'a Arc<Queries>,
     replicas: &'a Replicas,
@@ -70,7 +66,7 @@ struct LeasedNode {
 
 struct RunningStage {
     outputs: mpsc::Receiver<Result<Bytes, Error>>,
-    _turns: JoinSet<()>,
+    _slots: JoinSet<()>,
 }
 
 impl<'a> Dispatch<'a> {
@@ -118,15 +114,15 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Keeps up a lease on `worker` from now on. Returns [`LeasedNode::lost`].
-    fn engage(&self, worker: NodeId, address: &str) -> CancellationToken {
-        let engage = || {
+    fn lease(&self, worker: NodeId, address: &str) -> CancellationToken {
+        let lease = || {
             let (lost, over) = (CancellationToken::new(), self.replicas.cancelled.child_token());
             let (leases, query) = (self.queries.leases.clone(), self.clock.0.id);
             tokio::spawn(keep_lease(leases, address.to_owned(), query, lost.clone(), over.clone()));
             LeasedNode { lost, _ends_lease: over.drop_guard() }
         };
         let workers = self.workers.as_ref().expect("a task starts no stage");
-        workers.borrow_mut().entry(worker).or_insert_with(engage).lost.clone()
+        workers.borrow_mut().entry(worker).or_insert_with(lease).lost.clone()
     }
 
     fn me(&self) -> Result<NodeId, Error> {
@@ -156,18 +152,19 @@ impl Cluster for Dispatch<'_> {
         });
 
         let workers = BTreeSet::from_iter((0..routes.partitions()).flat_map(holders).chain([me]));
-        let mut turns = Vec::new();
+        let mut slots = Vec::new();
         for worker in workers {
             let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
-            let (address, lost) = (profile.address.clone(), self.engage(worker, &profile.address));
+            let (address, lost) = (profile.address.clone(), self.lease(worker, &profile.address));
             let slot = TaskSlot { worker, address, lost, is_own: false };
-            turns.extend((0..task_turns(profile.workers as usize)).map(|position| (position, slot.clone())));
-            turns.extend((worker == me).then_some((0, TaskSlot { is_own: true, ..slot })));
+            slots
+                .extend((0..task_permits(profile.workers as usize)).map(|position| (position, slot.clone())));
+            slots.extend((worker == me).then_some((0, TaskSlot { is_own: true, ..slot })));
         }
         // So that a few tasks go to as many nodes.
-        turns.sort_by_key(|(position, _)| *position);
-        let turns = JoinSet::from_iter(turns.into_iter().map(|(_, slot)| queue.clone().serve(slot)));
-        self.stage.replace(Some(RunningStage { outputs, _turns: turns }));
+        slots.sort_by_key(|(position, _)| *position);
+        let slots = JoinSet::from_iter(slots.into_iter().map(|(_, slot)| queue.clone().serve(slot)));
+        self.stage.replace(Some(RunningStage { outputs, _slots: slots }));
         Ok(())
     }
 
@@ -181,7 +178,7 @@ impl Cluster for Dispatch<'_> {
     fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
         let (node, leases) = (&self.queries.versions.node, &self.queries.leases);
         if self.workers.is_some() {
-            self.engage(self.me()?, &node.config.advertise);
+            self.lease(self.me()?, &node.config.advertise);
             leases.begin(self.clock.0);
         }
         let refusal = match spill::write(leases, self.clock.0.id, &bytes) {
@@ -198,9 +195,9 @@ impl Cluster for Dispatch<'_> {
         fastrand::shuffle(&mut others);
         let down = routes.catalog.nodes.iter().filter(|(_, other)| other.health == Health::Down);
         let mut absent = Vec::from_iter(down.map(|(&other, _)| other));
-        // The query of a task has engaged them already.
+        // The query of a task has leases on them already.
         if self.workers.is_some() {
-            let lost = others.extract_if(.., |(other, address)| self.engage(*other, address).is_cancelled());
+            let lost = others.extract_if(.., |(other, address)| self.lease(*other, address).is_cancelled());
             absent.extend(lost.map(|(other, _)| other));
         }
         // A node that cannot be asked may have room when it is back, so the query is not to blame.

@@ -1,21 +1,19 @@
 //! A node works for a query, and keeps what its tasks have spilled, only under a *lease*. That ends when the query
 //! says so, falls silent, runs out of time or loses its version.
 
-use std::{
-    collections::HashMap,
-    fs::File,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
-};
+use std::collections::HashMap;
+use std::fs::File;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Catalog;
 use tessera_node::Node;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 const LEASE_TIME: Duration = Duration::from_secs(5);
@@ -42,12 +40,12 @@ pub(super) struct SpillFile {
 
 pub(crate) struct Leases {
     pub(super) node: Arc<Node>,
-    pub(super) by_query: Mutex<HashMap<u64, Lease>>,
+    pub(super) by_query: Mutex<HashMap<u64, QueryLease>>,
     /// Those that are open, by number. One may outlast its lease while it is being read.
     pub(super) files: Mutex<HashMap<u64, Weak<SpillFile>>>,
 }
 
-pub(super) struct Lease {
+pub(super) struct QueryLease {
     pub version: u64,
     renewed_at: Instant,
     ended: CancellationToken,
@@ -92,7 +90,7 @@ impl Leases {
         let begin = || {
             let ended = CancellationToken::new();
             let _ends_when_dropped = ended.clone().drop_guard();
-            Lease {
+            QueryLease {
                 version: query.version,
                 renewed_at: Instant::now(),
                 ended,
@@ -115,7 +113,7 @@ impl Leases {
     }
 
     fn expire(&self, catalog: &Catalog) {
-        let has_expired = |_: &u64, lease: &mut Lease| {
+        let has_expired = |_: &u64, lease: &mut QueryLease| {
             lease.renewed_at.elapsed() > LEASE_TIME || catalog.closure(lease.version).is_none()
         };
         let expired = Vec::from_iter(self.by_query.lock().extract_if(has_expired));

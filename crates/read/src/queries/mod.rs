@@ -24,7 +24,7 @@ pub use self::{
     update::UpdateRequest,
 };
 pub(crate) use self::{
-    sandboxed::{Access, Call},
+    sandboxed::{ReadGrant, SandboxCall},
     supervisor::Supervisor,
 };
 use crate::versions::Versions;
@@ -40,9 +40,9 @@ pub(crate) fn start(versions: &Arc<Versions>) -> Arc<Queries> {
 /// What sandboxes do for them.
 pub(crate) fn sandbox_entries() -> [Entry; 4] {
     [
-        entry::<answer::Evaluation>(),
+        entry::<answer::QueryEvaluation>(),
         entry::<tasks::TaskEvaluation>(),
-        entry::<update::Outlining>(),
-        entry::<update::Changing>(),
+        entry::<update::OutlineEvaluation>(),
+        entry::<update::UpdateEvaluation>(),
     ]
 }

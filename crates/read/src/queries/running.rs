@@ -3,11 +3,9 @@
 //! An administrator sees them all, and anybody else those sent with a token of the same name. A text may quote data. So it is
 //! kept only in memory and only while its query runs, and is no longer shown once a purge has dropped the version that it reads.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, OnceLock},
-    time::{Duration, Instant},
-};
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -17,7 +15,7 @@ use tessera_node::{Error, Node, shortened};
 use tessera_peer::Call;
 use tokio_util::sync::CancellationToken;
 
-use crate::versions::Reading;
+use crate::versions::VersionReader;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -77,13 +75,13 @@ impl Running {
         running
     }
 
-    pub(super) fn add(self: &Arc<Self>, sender: Principal, reading: &Reading, text: &str) -> Listed {
+    pub(super) fn add(self: &Arc<Self>, sender: Principal, reader: &VersionReader, text: &str) -> Listed {
         let entry = Arc::new(Registration {
             text: shortened(text),
             sender,
-            version: reading.version,
+            version: reader.version,
             started: Instant::now(),
-            stop: reading.replicas.cancelled.clone(),
+            stop: reader.replicas.cancelled.clone(),
             cancelled_by: OnceLock::new(),
         });
         let id = fastrand::u64(..);

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_query::sparql::Limits;
 use tessera_query::{
-    CliqueCache, Closure, Cluster, Error, Estimate, Reply, Request, ServiceCall, Shards, SpillExtent, Stage,
-    Thresholds, Upstream, View,
+    CliqueCache, Closure, Cluster, Error, Estimate, Pattern, Reply, Request, ServiceCall, Shards,
+    SpillExtent, Stage, Thresholds, Upstream, View,
 };
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
@@ -21,11 +21,11 @@ const VERSIONS_KEPT: usize = 3;
 
 /// What a sandbox says to the node. `P` is a part of its result.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Call<P = ()> {
+pub(crate) enum SandboxCall<P = ()> {
     Layout,
     HubSizes,
     NamedGraphs,
-    Estimates(View, Vec<[Option<Id>; 3]>),
+    Estimates(View, Vec<Pattern>),
     Ask(Vec<(usize, Request)>),
     Start(Stage),
     Next,
@@ -35,10 +35,10 @@ pub(crate) enum Call<P = ()> {
     Part(P),
 }
 
-/// The reply to the [`Call`] of the same name, which is sent without its name.
+/// The reply to the [`SandboxCall`] of the same name, which is sent without its name.
 #[derive(Serialize)]
 #[serde(untagged)]
-pub(crate) enum Answer<'a> {
+pub(crate) enum SandboxReply<'a> {
     Layout(&'a Layout),
     HubSizes(&'a BTreeMap<Id, u64>),
     NamedGraphs(&'a [Id]),
@@ -52,39 +52,43 @@ pub(crate) enum Answer<'a> {
     Part(()),
 }
 
-impl<P> Call<P> {
+impl<P> SandboxCall<P> {
     /// In the node.
     pub fn answer<'a>(
         self,
         closure: &'a Closure,
         cluster: &dyn Cluster,
         take: impl FnOnce(P) -> Result<(), Error>,
-    ) -> Result<Answer<'a>, Error> {
+    ) -> Result<SandboxReply<'a>, Error> {
         Ok(match self {
-            Self::Layout => Answer::Layout(closure.layout()),
-            Self::HubSizes => Answer::HubSizes(closure.hub_sizes()?),
-            Self::NamedGraphs => Answer::NamedGraphs(closure.named_graphs()?),
-            Self::Estimates(view, patterns) => Answer::Estimates(closure.fetch_estimates(view, &patterns)?),
-            Self::Ask(requests) => Answer::Ask(closure.ask(requests)?),
-            Self::Start(stage) => Answer::Start(cluster.start(stage)?),
-            Self::Next => Answer::Next(cluster.next()?),
-            Self::Spill(bytes) => Answer::Spill(cluster.spill(bytes)?),
-            Self::Fetch(extents) => Answer::Fetch(cluster.fetch(extents)?),
-            Self::Service(_) => Answer::Service(Err(Error::BadQuery("SERVICE cannot be used here".into()))),
-            Self::Part(part) => Answer::Part(take(part)?),
+            Self::Layout => SandboxReply::Layout(closure.layout()),
+            Self::HubSizes => SandboxReply::HubSizes(closure.hub_sizes()?),
+            Self::NamedGraphs => SandboxReply::NamedGraphs(closure.named_graphs()?),
+            Self::Estimates(view, patterns) => {
+                SandboxReply::Estimates(closure.fetch_estimates(view, &patterns)?)
+            }
+            Self::Ask(requests) => SandboxReply::Ask(closure.ask(requests)?),
+            Self::Start(stage) => SandboxReply::Start(cluster.start(stage)?),
+            Self::Next => SandboxReply::Next(cluster.next()?),
+            Self::Spill(bytes) => SandboxReply::Spill(cluster.spill(bytes)?),
+            Self::Fetch(extents) => SandboxReply::Fetch(cluster.fetch(extents)?),
+            Self::Service(_) => {
+                SandboxReply::Service(Err(Error::BadQuery("SERVICE cannot be used here".into())))
+            }
+            Self::Part(part) => SandboxReply::Part(take(part)?),
         })
     }
 }
 
 /// What a sandbox is to read, and with how much memory for its rows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Access {
+pub(crate) struct ReadGrant {
     /// The version's serial number.
     pub version: u64,
     pub memory_bytes: usize,
 }
 
-impl Access {
+impl ReadGrant {
     /// In the sandbox. `work` need not ask whether to proceed, since the node can stop it at any time.
     pub fn read<T>(
         self,
@@ -106,7 +110,8 @@ impl Access {
                 return closure.clone();
             }
             let cliques = CLIQUES.get_or_init(|| CliqueCache::new(self.memory_bytes as u64 / 4));
-            let closure = Closure::sharing(parent.call(&<Call>::Layout), Arc::new(Through(parent)), cliques);
+            let closure =
+                Closure::sharing(parent.call(&<SandboxCall>::Layout), Arc::new(ParentNode(parent)), cliques);
             kept.truncate(VERSIONS_KEPT - 1);
             kept.push_front((self.version, closure.clone()));
             closure
@@ -115,11 +120,11 @@ impl Access {
 }
 
 /// If the node cannot answer, it ends the sandbox.
-struct Through(Parent);
+struct ParentNode(Parent);
 
-impl Shards for Through {
+impl Shards for ParentNode {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        Ok(self.0.call(&<Call>::Ask(requests)))
+        Ok(self.0.call(&<SandboxCall>::Ask(requests)))
     }
 
     fn upstream(&self) -> Option<&dyn Upstream> {
@@ -131,22 +136,22 @@ impl Shards for Through {
     }
 }
 
-impl Cluster for Through {
+impl Cluster for ParentNode {
     fn start(&self, stage: Stage) -> Result<(), Error> {
-        self.0.call::<()>(&<Call>::Start(stage));
+        self.0.call::<()>(&<SandboxCall>::Start(stage));
         Ok(())
     }
 
     fn next(&self) -> Result<ByteBuf, Error> {
-        Ok(self.0.call(&<Call>::Next))
+        Ok(self.0.call(&<SandboxCall>::Next))
     }
 
     fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
-        Ok(self.0.call(&<Call>::Spill(bytes)))
+        Ok(self.0.call(&<SandboxCall>::Spill(bytes)))
     }
 
     fn fetch(&self, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
-        Ok(self.0.call(&<Call>::Fetch(extents)))
+        Ok(self.0.call(&<SandboxCall>::Fetch(extents)))
     }
 
     fn thresholds(&self) -> Thresholds {
@@ -158,20 +163,20 @@ impl Cluster for Through {
     }
 }
 
-impl Upstream for Through {
+impl Upstream for ParentNode {
     fn hub_sizes(&self) -> BTreeMap<Id, u64> {
-        self.0.call(&<Call>::HubSizes)
+        self.0.call(&<SandboxCall>::HubSizes)
     }
 
     fn named_graphs(&self) -> Vec<Id> {
-        self.0.call(&<Call>::NamedGraphs)
+        self.0.call(&<SandboxCall>::NamedGraphs)
     }
 
-    fn fetch_estimates(&self, view: View, patterns: Vec<[Option<Id>; 3]>) -> Vec<Estimate> {
-        self.0.call(&<Call>::Estimates(view, patterns))
+    fn fetch_estimates(&self, view: View, patterns: Vec<Pattern>) -> Vec<Estimate> {
+        self.0.call(&<SandboxCall>::Estimates(view, patterns))
     }
 
     fn service(&self, call: ServiceCall) -> Result<Vec<u8>, Error> {
-        self.0.call(&<Call>::Service(call))
+        self.0.call(&<SandboxCall>::Service(call))
     }
 }

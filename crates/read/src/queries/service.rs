@@ -3,16 +3,17 @@
 //! Every URL is checked before it is used, those of redirects included. A request is made from nothing but the endpoint and
 //! the query, so it cannot carry a client's token. The node holds one piece of the answer at a time, and only the sandbox parses it.
 
-use std::{pin::pin, sync::OnceLock, time::Duration};
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::time::Duration;
 
-use reqwest::{
-    Client, Response, StatusCode, Url,
-    header::{ACCEPT, CONTENT_TYPE, HeaderName, LOCATION},
-    redirect::Policy,
-};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderName, LOCATION};
+use reqwest::redirect::Policy;
+use reqwest::{Client, Response, StatusCode, Url};
 use tessera_node::AllowedService;
 use tessera_query::{Error, ServiceCall};
-use tokio::{runtime::Handle, time::timeout};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 const REDIRECTS_MAX: usize = 5;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use super::{leases::Leases, running::Running, service::Services};
+use super::leases::Leases;
+use super::running::Running;
+use super::service::Services;
 use crate::versions::Versions;
 
 /// The queries and updates on one node.

@@ -3,15 +3,12 @@
 //! The file has no name, so it is gone once it is closed or the node has died. It is never synced, and its reader checks it.
 //! Rows go to the disk of the node that made them. If that cannot take them, they go to another.
 
-use std::{
-    collections::BTreeMap,
-    os::unix::fs::FileExt,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_catalog::NodeId;
@@ -20,6 +17,7 @@ use tessera_node::Node;
 use tessera_query::{Error, SpillExtent};
 
 use super::leases::{Leases, QueryInfo, SpillFile};
+use crate::scatter::scatter;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -149,7 +147,7 @@ fn create(leases: &Leases, version: u64) -> std::io::Result<Arc<SpillFile>> {
     Ok(spill)
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Fetch(Vec<SpillExtent>);
 
 impl tessera_peer::Call for Fetch {
@@ -180,11 +178,9 @@ async fn read(leases: Arc<Leases>, Fetch(extents): Fetch) -> Result<Vec<ByteBuf>
 
 /// The bytes of each of `extents`, with one call to each node. There is no other copy to turn to.
 pub(super) async fn fetch(leases: &Arc<Leases>, extents: Vec<SpillExtent>) -> Result<Vec<ByteBuf>, Error> {
-    let node = &leases.node;
-    let (holders, catalog) = (Vec::from_iter(extents.iter().map(|it| it.node)), node.consensus.local());
-    let mut calls = BTreeMap::<_, Fetch>::new();
-    extents.into_iter().for_each(|extent| calls.entry(extent.node).or_default().0.push(extent));
-    let call = async |(holder, fetch): (_, Fetch)| {
+    let (node, catalog) = (&leases.node, &leases.node.consensus.local());
+    let call = |holder, extents| async move {
+        let fetch = Fetch(extents);
         let reply = match catalog.nodes.get(&NodeId(holder)).map(|it| &it.profile.address) {
             None => Err("it has left".to_owned()),
             Some(address) if *address == node.config.advertise => read(leases.clone(), fetch).await,
@@ -194,12 +190,9 @@ pub(super) async fn fetch(leases: &Arc<Leases>, extents: Vec<SpillExtent>) -> Re
             }
         };
         let name = || catalog.name(NodeId(holder));
-        let lost = |why| Error::Unavailable(format!("cannot read the query's rows on {}: {why}", name()));
-        Ok::<_, Error>((holder, reply.map_err(lost)?.into_iter()))
+        reply.map_err(|why| Error::Unavailable(format!("cannot read the query's rows on {}: {why}", name())))
     };
-    let mut replies = BTreeMap::from_iter(try_join_all(calls.into_iter().map(call)).await?);
-    let next = |holder| replies.get_mut(holder).and_then(Iterator::next).expect("a reply for each extent");
-    Ok(holders.iter().map(next).collect())
+    scatter(extents.into_iter().map(|extent| (extent.node, extent)), call).await
 }
 
 #[cfg(test)]

@@ -1,31 +1,29 @@
 //! Watches over one query or task in its sandbox, answers its calls, and moves it among the heavy ones if it turns out to be.
 
-use std::{
-    cell::Cell,
-    io::{self, Write},
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::cell::Cell;
+use std::io;
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tessera_node::Error as NodeError;
 use tessera_query::Error;
 use tessera_sandbox::{Lease, Task, Usage};
-use tokio::{runtime::Handle, sync::OwnedSemaphorePermit as Permit, time::timeout};
+use tokio::runtime::Handle;
+use tokio::sync::OwnedSemaphorePermit as Permit;
+use tokio::time::timeout;
 
-use super::{
-    dispatch::Dispatch,
-    leases::QueryInfo,
-    sandboxed::{Access, Answer, Call},
-    shared::Queries,
-};
-use crate::{
-    admission::acquire,
-    stream::{QUEUED_BYTES_MAX, STALL_TIME_MAX, Writer},
-    versions::Reading,
-};
+use super::dispatch::Dispatch;
+use super::leases::QueryInfo;
+use super::sandboxed::{ReadGrant, SandboxCall, SandboxReply};
+use super::shared::Queries;
+use crate::admission::acquire;
+use crate::stream::{OutputWriter, QUEUED_BYTES_MAX, STALL_TIME_MAX};
+use crate::versions::VersionReader;
 
-/// A query whose client reads nothing for this long lends its place to others.
-const STALL_TIME_IN_PLACE_MAX: Duration = Duration::from_secs(1);
+/// A query whose client reads nothing for this long lends its permit to others.
+const STALL_TIME_WITH_PERMIT_MAX: Duration = Duration::from_secs(1);
 /// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
@@ -34,62 +32,62 @@ const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
 /// It lives on a thread of its own.
 pub(crate) struct Supervisor<'a> {
     queries: &'a Queries,
-    reading: &'a Reading,
+    reader: &'a VersionReader,
     dispatch: Dispatch<'a>,
     sandbox: Lease<'a>,
     cpu_time: Cell<Duration>,
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
-    place: Cell<Option<Permit>>,
+    permit: Cell<Option<Permit>>,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(
         queries: &'a Arc<Queries>,
-        reading: &'a Reading,
+        reader: &'a VersionReader,
         permit: Permit,
         time_limit: Duration,
     ) -> Result<Self, NodeError> {
-        Self::with(queries, reading, Dispatch::of_query(queries, &reading.replicas, time_limit), Some(permit))
+        Self::with(queries, reader, Dispatch::of_query(queries, &reader.replicas, time_limit), Some(permit))
     }
 
-    /// For a task of a query that has its place on some node.
+    /// For a task of a query that has its permit on some node.
     pub fn of_task(
         queries: &'a Arc<Queries>,
-        reading: &'a Reading,
+        reader: &'a VersionReader,
         query: QueryInfo,
     ) -> Result<Self, NodeError> {
-        Self::with(queries, reading, Dispatch::of_task(queries, &reading.replicas, query), None)
+        Self::with(queries, reader, Dispatch::of_task(queries, &reader.replicas, query), None)
     }
 
     fn with(
         queries: &'a Queries,
-        reading: &'a Reading,
+        reader: &'a VersionReader,
         dispatch: Dispatch<'a>,
-        place: Option<Permit>,
+        permit: Option<Permit>,
     ) -> Result<Self, NodeError> {
-        let (sandbox, heavy) = (queries.versions.admission.sandboxes.lease()?, Cell::new(place.is_none()));
+        let (sandbox, heavy) = (queries.versions.admission.sandboxes.lease()?, Cell::new(permit.is_none()));
         Ok(Self {
             queries,
-            reading,
+            reader,
             dispatch,
             sandbox,
             cpu_time: Cell::default(),
             heavy,
-            place: Cell::new(place),
+            permit: Cell::new(permit),
         })
     }
 
     /// What the query's task needs in order to read.
-    pub fn access(&self) -> Access {
+    pub fn grant(&self) -> ReadGrant {
         let memory_bytes = self.queries.versions.admission.query_memory_bytes;
-        Access { version: self.reading.replicas.version.serial, memory_bytes }
+        ReadGrant { version: self.reader.replicas.version.serial, memory_bytes }
     }
 
     /// Does the query's task, and hands `take` the parts of its result as they come.
     pub fn run<P, O>(
         &self,
-        task: &impl Task<Call = Call<P>, Outcome = Result<O, Error>>,
+        task: &impl Task<Call = SandboxCall<P>, Outcome = Result<O, Error>>,
         mut take: impl FnMut(P) -> Result<(), Error>,
     ) -> Result<O, NodeError> {
         let watch = |usage: Usage| {
@@ -97,16 +95,16 @@ impl<'a> Supervisor<'a> {
             Ok::<_, NodeError>(self.proceed()?)
         };
         let mut open = None;
-        let answer = |call: Call<P>| {
+        let answer = |call: SandboxCall<P>| {
             self.proceed()?;
-            if matches!(call, Call::Start(_) | Call::Spill(_)) && !self.heavy.get() {
+            if matches!(call, SandboxCall::Start(_) | SandboxCall::Spill(_)) && !self.heavy.get() {
                 self.make_heavy()?;
             }
             Ok(match call {
-                Call::Service(call) => {
-                    Answer::Service(self.queries.services.answer(call, &mut open, || self.proceed())?)
+                SandboxCall::Service(call) => {
+                    SandboxReply::Service(self.queries.services.answer(call, &mut open, || self.proceed())?)
                 }
-                other => other.answer(&self.reading.closure, &self.dispatch, &mut take)?,
+                other => other.answer(&self.reader.closure, &self.dispatch, &mut take)?,
             })
         };
         Ok(self.sandbox.run(task, watch, answer)??)
@@ -114,7 +112,7 @@ impl<'a> Supervisor<'a> {
 
     /// Returns when the query may go on.
     fn proceed(&self) -> Result<(), Error> {
-        if self.reading.replicas.cancelled.is_cancelled() {
+        if self.reader.replicas.cancelled.is_cancelled() {
             return Err(Error::Cancelled);
         }
         self.dispatch.check_time()?;
@@ -122,21 +120,21 @@ impl<'a> Supervisor<'a> {
     }
 
     /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
-    pub fn watch<'w>(&'w self, out: &'w mut Writer) -> impl Write {
-        Watched { supervisor: self, out, bytes: 0 }
+    pub fn watch<'w>(&'w self, out: &'w mut OutputWriter) -> impl Write {
+        SupervisedWriter { supervisor: self, out, bytes: 0 }
     }
 
     fn make_heavy(&self) -> Result<(), Error> {
-        let promotion = self.reading.replicas.cancelled.run_until_cancelled(self.promote());
+        let promotion = self.reader.replicas.cancelled.run_until_cancelled(self.promote());
         self.sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)?
     }
 
-    /// Returns when the client has read on, and the query has a place again.
-    fn wait_for_client(&self, out: &Writer) -> io::Result<()> {
-        self.place.set(None);
-        let resume = self.reading.replicas.cancelled.run_until_cancelled(async {
+    /// Returns when the client has read on, and the query has a permit again.
+    fn wait_for_client(&self, out: &OutputWriter) -> io::Result<()> {
+        self.permit.set(None);
+        let resume = self.reader.replicas.cancelled.run_until_cancelled(async {
             out.room(STALL_TIME_MAX).await?;
-            self.place.set(Some(acquire(&self.queries.versions.admission.heavy_queries).await));
+            self.permit.set(Some(acquire(&self.queries.versions.admission.heavy_queries).await));
             io::Result::Ok(())
         });
         self.sandbox.while_waiting(|| Handle::current().block_on(resume)).transpose()?;
@@ -145,7 +143,7 @@ impl<'a> Supervisor<'a> {
 
     fn has_become_heavy(&self) -> bool {
         self.dispatch.elapsed() > LOOK_UP_TIME_MAX
-            || self.reading.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
+            || self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
             || self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX
     }
 
@@ -153,29 +151,29 @@ impl<'a> Supervisor<'a> {
         let busy = || Error::Unavailable("too many heavy queries at once".to_owned());
         let admission = &self.queries.versions.admission;
         self.heavy.set(true);
-        self.place.set(None);
+        self.permit.set(None);
         let _queueing = admission.heavy_queue.try_acquire().map_err(|_| busy())?;
         let patience = (self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed());
         let permit = timeout(patience, acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
-        self.place.set(Some(permit));
-        self.reading.mark_heavy();
+        self.permit.set(Some(permit));
+        self.reader.mark_heavy();
         Ok(())
     }
 }
 
-struct Watched<'a> {
+struct SupervisedWriter<'a> {
     supervisor: &'a Supervisor<'a>,
-    out: &'a mut Writer,
+    out: &'a mut OutputWriter,
     bytes: usize,
 }
 
-impl Write for Watched<'_> {
+impl Write for SupervisedWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.bytes += bytes.len();
         if self.bytes > QUEUED_BYTES_MAX && !self.supervisor.heavy.get() {
             self.supervisor.make_heavy().map_err(io::Error::other)?;
         }
-        if Handle::current().block_on(self.out.room(STALL_TIME_IN_PLACE_MAX)).is_err() {
+        if Handle::current().block_on(self.out.room(STALL_TIME_WITH_PERMIT_MAX)).is_err() {
             self.supervisor.wait_for_client(self.out)?;
         }
         self.out.write(bytes)

@@ -1,22 +1,23 @@
 //! Runs the tasks that heavy queries send to this node, each in a sandbox and at the priority of a run.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_failpoints::failpoint;
 use tessera_node::priority;
-use tessera_query::{Error, sparql::Limits};
+use tessera_query::Error;
+use tessera_query::sparql::Limits;
 use tessera_sandbox::{Parent, STACK_BYTES, Task};
 use tokio::task::spawn_blocking;
 
-use super::{
-    leases::QueryInfo,
-    sandboxed::{Access, Call},
-    shared::Queries,
-    supervisor::Supervisor,
-};
-use crate::{admission::Weight, versions::catch_up};
+use super::leases::QueryInfo;
+use super::sandboxed::{ReadGrant, SandboxCall};
+use super::shared::Queries;
+use super::supervisor::Supervisor;
+use crate::admission::Weight;
+use crate::versions::catch_up;
 
 /// Only a sandbox may decode the plan, since that compiles a client's expressions.
 #[derive(Serialize, Deserialize)]
@@ -45,27 +46,27 @@ pub(super) enum TaskFailure {
 pub(super) async fn run(
     queries: Arc<Queries>,
     RunTask { query, plan, share }: RunTask,
-    needs_turn: bool,
+    needs_permit: bool,
 ) -> Result<Bytes, TaskFailure> {
     let arrived = Instant::now();
     let interrupted = |why: &dyn ToString| TaskFailure::Interrupted(why.to_string());
     let versions = queries.versions.clone();
     catch_up(&versions.node, query.version).await.map_err(TaskFailure::Interrupted)?;
     let lease_ended = queries.leases.begin(query);
-    let turn = match needs_turn {
-        true => Some(versions.admission.task_turn().await.ok_or(TaskFailure::Busy)?),
+    let permit = match needs_permit {
+        true => Some(versions.admission.task_permit().await.ok_or(TaskFailure::Busy)?),
         false => None,
     };
-    let reading = versions.open_in(&versions.node.consensus.local(), Some(query.version));
-    let reading = reading.map_err(|error| interrupted(&error))?.without_hold();
-    reading.replicas.weigh(Weight::Task);
-    let _stop = reading.stop_on_drop();
+    let reader = versions.open_in(&versions.node.consensus.local(), Some(query.version));
+    let reader = reader.map_err(|error| interrupted(&error))?.without_hold();
+    reader.replicas.weigh(Weight::Task);
+    let _stop = reader.stop_on_drop();
     let work = spawn_blocking(move || {
-        let _turn = turn;
+        let _permit = permit;
         failpoint("query-before-task");
         let query = QueryInfo { elapsed: query.elapsed + arrived.elapsed(), ..query };
-        let supervisor = Supervisor::of_task(&queries, &reading, query)?;
-        let output = supervisor.run(&TaskEvaluation { access: supervisor.access(), plan, share }, Ok)?;
+        let supervisor = Supervisor::of_task(&queries, &reader, query)?;
+        let output = supervisor.run(&TaskEvaluation { grant: supervisor.grant(), plan, share }, Ok)?;
         versions.node.counters.query_tasks.add(1);
         Ok(output)
     });
@@ -82,18 +83,18 @@ pub(super) async fn run(
 /// A task, as its sandbox gets it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct TaskEvaluation {
-    access: Access,
+    grant: ReadGrant,
     plan: Bytes,
     share: Bytes,
 }
 
 impl Task for TaskEvaluation {
     const NAME: &'static str = "task";
-    type Call = Call;
+    type Call = SandboxCall;
     type Outcome = Result<Bytes, Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        self.access.read(parent, |closure, Limits { memory_bytes, .. }| {
+        self.grant.read(parent, |closure, Limits { memory_bytes, .. }| {
             let work = || {
                 priority::lower();
                 let limits = Limits { memory_bytes, proceed: &|| Ok(()) };

@@ -1,26 +1,24 @@
 //! Evaluates an update. A `WHERE` is a query like any other, and its changes are passed on as it finds them.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_node::Error as NodeError;
-use tessera_query::{
-    Error, View,
-    sparql::{Dataset, Outline, Update},
-};
+use tessera_query::sparql::{Dataset, Outline, Update};
+use tessera_query::{Error, View};
 use tessera_rdf::{Chunk, Scope};
 use tessera_sandbox::{Parent, Task};
-use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 
-use super::{
-    running::Principal,
-    sandboxed::{Access, Call},
-    shared::Queries,
-    supervisor::Supervisor,
-};
-use crate::versions::Reading;
+use super::running::Principal;
+use super::sandboxed::{ReadGrant, SandboxCall};
+use super::shared::Queries;
+use super::supervisor::Supervisor;
+use crate::versions::VersionReader;
 
-/// Room for a small update and its end, so that it does not keep a query's place while it waits to be saved.
+/// Room for a small update and its end, so that it does not keep a query's permit while it waits to be saved.
 const CHUNKS_QUEUED_MAX: usize = 2;
 
 /// An update, and how it is to be evaluated.
@@ -44,11 +42,11 @@ impl UpdateRequest {
 
 /// The task of finding an update's [`Outline`].
 #[derive(Serialize, Deserialize)]
-pub(super) struct Outlining(Arc<UpdateRequest>);
+pub(super) struct OutlineEvaluation(Arc<UpdateRequest>);
 
-impl Task for Outlining {
+impl Task for OutlineEvaluation {
     const NAME: &'static str = "outline";
-    type Call = Call;
+    type Call = SandboxCall;
     type Outcome = Result<Outline, Error>;
 
     fn run(self, _: Parent) -> Self::Outcome {
@@ -58,20 +56,20 @@ impl Task for Outlining {
 
 /// The task of finding its changes.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Changing(Arc<UpdateRequest>, Access, Scope);
+pub(super) struct UpdateEvaluation(Arc<UpdateRequest>, ReadGrant, Scope);
 
-impl Task for Changing {
+impl Task for UpdateEvaluation {
     const NAME: &'static str = "update";
-    type Call = Call<Chunk>;
+    type Call = SandboxCall<Chunk>;
     type Outcome = Result<(), Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let Self(request, access, scope) = self;
+        let Self(request, grant, scope) = self;
         let send = &mut |chunk| {
-            parent.call::<()>(&Call::Part(chunk));
+            parent.call::<()>(&SandboxCall::Part(chunk));
             Ok(())
         };
-        access.read(parent, |closure, limits| request.update().changes(closure, limits, &scope, send))
+        grant.read(parent, |closure, limits| request.update().changes(closure, limits, &scope, send))
     }
 }
 
@@ -79,12 +77,13 @@ impl Queries {
     /// What can be told of an update without any data.
     pub async fn outline(
         self: &Arc<Self>,
-        reading: Arc<Reading>,
+        reader: Arc<VersionReader>,
         request: Arc<UpdateRequest>,
     ) -> Result<Outline, NodeError> {
         let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
         let outline = spawn_blocking(move || {
-            Supervisor::new(&queries, &reading, permit, request.time_limit)?.run(&Outlining(request), Ok)
+            Supervisor::new(&queries, &reader, permit, request.time_limit)?
+                .run(&OutlineEvaluation(request), Ok)
         });
         outline.await.map_err(NodeError::internal)?
     }
@@ -93,18 +92,20 @@ impl Queries {
     /// if they are all.
     pub async fn changes(
         self: &Arc<Self>,
-        reading: Arc<Reading>,
+        reader: Arc<VersionReader>,
         request: Arc<UpdateRequest>,
         sender: Principal,
         scope: Scope,
     ) -> Result<impl Iterator<Item = Result<Chunk, NodeError>> + use<>, NodeError> {
-        let listed = self.running.add(sender, &reading, &request.text);
+        let listed = self.running.add(sender, &reader, &request.text);
         let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
         spawn_blocking(move || {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
-            let outcome = Supervisor::new(&queries, &reading, permit, request.time_limit)
-                .and_then(|supervisor| supervisor.run(&Changing(request, supervisor.access(), scope), send));
+            let outcome =
+                Supervisor::new(&queries, &reader, permit, request.time_limit).and_then(|supervisor| {
+                    supervisor.run(&UpdateEvaluation(request, supervisor.grant(), scope), send)
+                });
             drop(chunks.blocking_send(outcome.err().map(|error| Err(listed.explain(error)))));
         });
         let stopped = || Some(Err(NodeError::internal("the update stopped without a reason")));

@@ -1,12 +1,9 @@
 //! What all the reads on one node share: what it has learnt of the versions, and of the nodes that hold them.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::{
-        Arc, OnceLock, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
@@ -18,11 +15,11 @@ use tokio::time::Instant;
 
 use crate::admission::Admission;
 
-/// A node's way to the published versions.
+/// Opens the published versions on one node.
 pub struct Versions {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Admission,
-    known: Mutex<BTreeMap<u64, Arc<Version>>>,
+    known: Mutex<BTreeMap<u64, Arc<CachedVersion>>>,
     cliques: CliqueCache,
     /// Those that are open.
     pub(super) segments: RwLock<HashMap<FileId, Arc<Segment>>>,
@@ -40,13 +37,13 @@ impl Versions {
     }
 
     /// `None` unless `catalog` still keeps it.
-    pub(super) fn get(&self, catalog: &Catalog, number: u64) -> Option<Arc<Version>> {
+    pub(super) fn get(&self, catalog: &Catalog, number: u64) -> Option<Arc<CachedVersion>> {
         let files = catalog.closure(number)?;
         Some(
             self.known
                 .lock()
                 .entry(number)
-                .or_insert_with(|| Version::new(number, &files, &self.cliques))
+                .or_insert_with(|| CachedVersion::new(number, &files, &self.cliques))
                 .clone(),
         )
     }
@@ -66,7 +63,7 @@ pub(crate) fn held_by<T>(node: &Node) -> impl Fn(&FileId, &mut T) -> bool {
 }
 
 /// What a node has learnt of one version.
-pub(crate) struct Version {
+pub(crate) struct CachedVersion {
     pub number: u64,
     /// Unlike its number, which a restore may give again, this never names other contents in this process.
     pub serial: u64,
@@ -80,7 +77,7 @@ pub(crate) struct Version {
     pub alias_counts: Vec<AliasCounts>,
 }
 
-impl Version {
+impl CachedVersion {
     fn new(number: u64, files: &ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
         let layout = match number {

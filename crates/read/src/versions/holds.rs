@@ -4,7 +4,9 @@
 //! at least one publication before its own would be dropped, or once it has lasted a second. A node's reads of one version
 //! share their job. A purge closes all such jobs, and so does a node whose disk needs the room.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_catalog::{Catalog, Command, FileId, NodeId, Purpose};
 use tessera_consensus::OpenJob;
@@ -12,7 +14,7 @@ use tessera_node::{Error, Node};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::cache::Version;
+use super::cache::CachedVersion;
 
 /// A look-up is over by then.
 const WATCH_AFTER: Duration = Duration::from_millis(10);
@@ -22,7 +24,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 
 /// Holds `version` from now on, for as long as the result lives.
-pub(super) async fn hold_now(node: &Node, version: &Version) -> Result<Arc<OpenJob>, Error> {
+pub(super) async fn hold_now(node: &Node, version: &CachedVersion) -> Result<Arc<OpenJob>, Error> {
     let mut shared = version.job.lock().await;
     if let Some(job) = shared.upgrade().filter(|job| !node.consensus.local().is_closed(job.id())) {
         return Ok(job);
@@ -33,7 +35,7 @@ pub(super) async fn hold_now(node: &Node, version: &Version) -> Result<Arc<OpenJ
 }
 
 /// The same, from when it is needed.
-pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<Version>) -> AbortOnDropHandle<()> {
+pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> AbortOnDropHandle<()> {
     AbortOnDropHandle::new(tokio::spawn(async move {
         sleep(WATCH_AFTER).await;
         let mut catalogs = node.consensus.watch();

@@ -3,18 +3,19 @@
 mod cache;
 mod holds;
 mod owner;
-mod reading;
+mod reader;
 mod replicas;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_node::Node;
 
 pub use self::{
     cache::Versions,
-    reading::{Reading, find_version},
+    reader::{VersionReader, find_version},
 };
-pub(crate) use self::{cache::held_by, owner::catch_up, reading::dropped, replicas::Replicas};
+pub(crate) use self::{cache::held_by, owner::catch_up, reader::dropped, replicas::Replicas};
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -38,8 +39,8 @@ async fn keep_warm(versions: Arc<Versions>) {
         consensus.ready().await;
         let catalog = consensus.local();
         let latest = holds::latest(&catalog);
-        let reading = versions.open_in(&catalog, Some(latest));
-        match async { reading?.without_hold().run(|it| it.hub_sizes().map(drop)).await }.await {
+        let reader = versions.open_in(&catalog, Some(latest));
+        match async { reader?.without_hold().run(|it| it.hub_sizes().map(drop)).await }.await {
             Ok(()) => warm = latest,
             Err(_) => tokio::time::sleep(WARM_AGAIN_AFTER).await,
         }

@@ -3,14 +3,16 @@
 //! A reader names a version and a partition, never files, because merging replaces a version's files by others
 //! with the same contents. A segment that is open stays readable after its file has been collected.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_catalog::{Catalog, FileId};
-use tessera_node::{Node, files::FileError};
+use tessera_node::Node;
+use tessera_node::files::FileError;
 use tessera_query::{Reply, Request};
 use tessera_store::{Partition, Segment};
 
-use super::cache::{Version, Versions};
+use super::cache::{CachedVersion, Versions};
 
 /// How long to wait for this node's catalog to learn of a version that a reader already knows.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
@@ -29,7 +31,7 @@ pub(crate) async fn catch_up(node: &Node, version: u64) -> Result<(), String> {
 pub(super) fn answer_one(
     versions: &Versions,
     catalog: &Catalog,
-    version: &Version,
+    version: &CachedVersion,
     request: &(usize, Request),
 ) -> Result<Reply, FileError> {
     let (index, Request::HubAliases) = request else { return work_out(versions, catalog, version, request) };
@@ -42,7 +44,7 @@ pub(super) fn answer_one(
 fn work_out(
     versions: &Versions,
     catalog: &Catalog,
-    version: &Version,
+    version: &CachedVersion,
     (index, request): &(usize, Request),
 ) -> Result<Reply, FileError> {
     let files_of = |number: u64| {

@@ -1,21 +1,20 @@
 //! Sends a read's requests to the nodes that hold their partitions, one call to each node.
 //!
-//! A node that fails is passed over at once. One that is slow gets a competitor, and the first reply counts.
+//! A node that fails is passed over at once. If one is slow, the request is hedged to another copy, and
+//! the first reply counts.
 //! Either is avoided for a while, so few reads pay for finding out. Of the others, the copy that owes this node the
 //! fewest replies is asked, which takes work off a machine that is merely slower. Only if no copy of a partition
 //! answers for some time does the read fail.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
@@ -23,17 +22,14 @@ use tessera_node::priority::spawn_in_background;
 use tessera_peer::Call;
 use tessera_query::{Error, Reply, Request, Shards};
 use tessera_store::Span;
-use tokio::{
-    runtime::Handle,
-    time::{Instant, sleep, sleep_until, timeout},
-};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{
-    cache::{Routes, Version, Versions},
-    owner::{answer_one, catch_up},
-};
-use crate::admission::{Weight, heavy_turns};
+use super::cache::{CachedVersion, Routes, Versions};
+use super::owner::{answer_one, catch_up};
+use crate::admission::{Weight, heavy_permits};
 
 struct Timeouts {
     /// After this, a second copy is asked as well.
@@ -84,10 +80,10 @@ impl Call for Ask {
 /// One for each request.
 type Replies = Vec<Result<Reply, String>>;
 
-/// The way from one read to the copies of its version.
+/// The copies of a version, as one read asks them.
 pub(crate) struct Replicas {
     pub versions: Arc<Versions>,
-    pub version: Arc<Version>,
+    pub version: Arc<CachedVersion>,
     /// The task that keeps the version from being dropped, if the read has one.
     pub hold: Mutex<Option<AbortOnDropHandle<()>>>,
     runtime: Handle,
@@ -100,7 +96,7 @@ pub(crate) struct Replicas {
 }
 
 /// One request on its way.
-struct Pending {
+struct PendingRequest {
     sent: Arc<(usize, Request)>,
     reply: Option<Reply>,
     asked: Vec<NodeId>,
@@ -125,7 +121,7 @@ impl Shards for Replicas {
 }
 
 impl Replicas {
-    pub fn new(versions: Arc<Versions>, version: Arc<Version>) -> Self {
+    pub fn new(versions: Arc<Versions>, version: Arc<CachedVersion>) -> Self {
         let (weight, work, cancelled) = (Weight::Light.into(), 0.into(), versions.node.stopped.child_token());
         Self {
             versions,
@@ -157,13 +153,13 @@ impl Replicas {
         if are_long {
             timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
         }
-        let unsent = |request| Pending {
+        let unsent = |request| PendingRequest {
             reply: self.known_reply(&request),
             sent: Arc::new(request),
             asked: Vec::new(),
             awaited: 0,
         };
-        let mut pending: Vec<Pending> = requests.into_iter().map(unsent).collect();
+        let mut pending: Vec<PendingRequest> = requests.into_iter().map(unsent).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
         let (mut overdue_at, mut awaited_max, mut tries) = (started + timeouts.slow, 0, 0);
         let mut trouble = "no node that is up holds it".to_owned();
@@ -232,7 +228,7 @@ impl Replicas {
     fn assign(
         &self,
         routes: &Routes,
-        pending: &mut [Pending],
+        pending: &mut [PendingRequest],
         awaited_max: usize,
     ) -> BTreeMap<(NodeId, usize), Vec<usize>> {
         let (mut assigned, mut dealt) = (BTreeMap::<_, Vec<usize>>::new(), HashMap::<NodeId, usize>::new());
@@ -258,7 +254,7 @@ impl Replicas {
                     request.awaited += 1;
                     let dealt = dealt.entry(server).or_default();
                     *dealt += usize::from(is_long);
-                    let threads = heavy_turns(routes.catalog.nodes[&server].profile.workers as usize);
+                    let threads = heavy_permits(routes.catalog.nodes[&server].profile.workers as usize);
                     assigned.entry((server, *dealt % threads)).or_default().push(position);
                 }
             }
@@ -308,7 +304,7 @@ pub(super) async fn answer<T: Send + 'static>(
     if weight == Weight::Light {
         versions.node.network.throttle.note_query();
     }
-    let turn = versions.admission.owner_turn(weight).await;
+    let permit = versions.admission.owner_permit(weight).await;
     let runtime = tokio::runtime::Handle::current();
     let work = move || {
         let catalog = versions.node.consensus.local();
@@ -317,8 +313,8 @@ pub(super) async fn answer<T: Send + 'static>(
         let mut replies: Replies =
             ask.requests.iter().map(|it| reply(it).map_err(|error| error.to_string())).collect();
         if replies.iter().flatten().any(Reply::awaits_sizes) {
-            // Nodes that kept their turns while they asked each other could wait for ever.
-            drop(turn);
+            // Nodes that kept their permits while they asked each other could wait for ever.
+            drop(permit);
             let _within = runtime.enter();
             let replicas = Replicas::new(versions.clone(), version.clone());
             replicas.weigh(Weight::Wide);
@@ -338,7 +334,7 @@ pub(super) async fn answer<T: Send + 'static>(
 
 /// Files the replies of one call. Fails if any is missing.
 fn deliver(
-    pending: &mut [Pending],
+    pending: &mut [PendingRequest],
     positions: &[usize],
     replies: Result<Replies, String>,
 ) -> Result<(), String> {

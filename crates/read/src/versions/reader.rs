@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Refusal};
 use tessera_consensus::OpenJob;
-use tessera_node::{Error, priority::spawn_in_background};
+use tessera_node::Error;
+use tessera_node::priority::spawn_in_background;
 use tessera_query::Closure;
 use tokio_util::sync::DropGuard;
 
-use super::{cache::Versions, holds, replicas::Replicas};
+use super::cache::Versions;
+use super::holds;
+use super::replicas::Replicas;
 use crate::admission::Weight;
 
 /// One version, open for reading. It is not dropped for as long as this or a clone of its closure lives.
-pub struct Reading {
+pub struct VersionReader {
     /// Its number.
     pub version: u64,
     /// Its contents. Every method blocks, so async code must use it within `spawn_blocking`.
@@ -22,7 +25,7 @@ pub struct Reading {
 
 impl Versions {
     /// Opens `version`, or the latest that any client can have seen.
-    pub async fn open(self: &Arc<Self>, version: Option<u64>) -> Result<Reading, Error> {
+    pub async fn open(self: &Arc<Self>, version: Option<u64>) -> Result<VersionReader, Error> {
         let catalog = match version {
             Some(_) => self.node.consensus.read().await?,
             None => self.node.consensus.read_latest_version().await?,
@@ -35,12 +38,16 @@ impl Versions {
     }
 
     /// Opens `version`, or the latest in `catalog`, without asking the leader.
-    pub fn open_in(self: &Arc<Self>, catalog: &Catalog, version: Option<u64>) -> Result<Reading, Error> {
+    pub fn open_in(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        version: Option<u64>,
+    ) -> Result<VersionReader, Error> {
         let number = find_version(catalog, version)?.version;
         let version = self.get(catalog, number).ok_or_else(|| dropped(number))?;
         let replicas = Arc::new(Replicas::new(self.clone(), version.clone()));
         *replicas.hold.lock() = Some(holds::hold_in_time(self.node.clone(), version.clone()));
-        Ok(Reading { version: number, closure: version.read_through(replicas.clone()), replicas })
+        Ok(VersionReader { version: number, closure: version.read_through(replicas.clone()), replicas })
     }
 }
 
@@ -61,7 +68,7 @@ pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_c
     })
 }
 
-impl Reading {
+impl VersionReader {
     /// For work that no client waits for, or whose version another node holds.
     pub(crate) fn without_hold(self) -> Self {
         *self.replicas.hold.lock() = None;
