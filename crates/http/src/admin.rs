@@ -15,9 +15,9 @@ use crate::status::describe;
 use crate::{Caller, Problem};
 
 type WithCaller = Extension<Arc<Caller>>;
-type Answer = Result<Json<Status>, Problem>;
+type StatusAnswer = Result<Json<Status>, Problem>;
 
-pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> Answer {
+pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> StatusAnswer {
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
         return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
     }
@@ -47,7 +47,7 @@ pub(crate) async fn set_rules(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
     Json(sets): Json<Vec<RuleSet>>,
-) -> Answer {
+) -> StatusAnswer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
     change(&node, Command::SetRules { rules: resolve(&node, sets).await? }).await
 }
@@ -56,7 +56,7 @@ pub(crate) async fn set_copies(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
     Json(counts): Json<CopyCounts>,
-) -> Answer {
+) -> StatusAnswer {
     let copies = copies(node.catalog().await?.copies, counts);
     caller.changes(format!("{} copies of a batch, {} of a segment", copies.batch, copies.segment));
     change(&node, Command::SetCopies { copies }).await
@@ -66,7 +66,7 @@ pub(crate) async fn keep_versions(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
     Json(count): Json<u64>,
-) -> Answer {
+) -> StatusAnswer {
     caller.changes(format!("{count} versions"));
     change(&node, Command::KeepVersions { count }).await
 }
@@ -75,33 +75,33 @@ pub(crate) async fn keep_changes(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
     Json(seconds): Json<u64>,
-) -> Answer {
+) -> StatusAnswer {
     caller.changes(format!("{seconds} seconds of changes"));
     change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000) }).await
 }
 
-pub(crate) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+pub(crate) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
     change(&node, Command::Drain { node: NodeId(id), draining: true }).await
 }
 
-pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
     change(&node, Command::Drain { node: NodeId(id), draining: false }).await
 }
 
 /// Answers 503 until the node's data has moved.
-pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> Answer {
+pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
     node.propose(Command::Drain { node: NodeId(id), draining: true }).await?;
     change(&node, Command::Remove { node: NodeId(id) }).await
 }
 
 /// The operator's override for a cluster that has lost too many voters to recover by itself.
-pub(crate) async fn recover(State(node): State<Arc<Node>>) -> Answer {
+pub(crate) async fn recover(State(node): State<Arc<Node>>) -> StatusAnswer {
     tracing::warn!("an operator is forcing recovery");
     node.consensus.force_recovery().await?;
     Ok(Json(describe(&node, &node.consensus.local())))
 }
 
-async fn change(node: &Node, command: Command) -> Answer {
+async fn change(node: &Node, command: Command) -> StatusAnswer {
     node.propose(command).await?;
     Ok(Json(describe(node, &node.consensus.local())))
 }

@@ -16,44 +16,44 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use crate::Problem;
 
 #[derive(Default)]
-struct Answers {
+struct AnswerCounts {
     /// How many hyper has yet to get the whole of.
     unfinished: usize,
     /// Whether any is unfinished, or may still be in hyper's buffer.
     are_unsent: bool,
 }
 
-/// Shared between a connection's [`Stream`] and its service.
+/// Shared between a connection's [`ClientStream`] and its service.
 #[derive(Clone, Default)]
-pub(crate) struct Turns(Arc<Mutex<Answers>>);
+pub(crate) struct OpenAnswers(Arc<Mutex<AnswerCounts>>);
 
 /// Must live from the arrival of a request until hyper drops the body of its answer.
-pub(crate) struct Turn(Turns);
+pub(crate) struct OpenAnswer(OpenAnswers);
 
-impl Turns {
-    pub fn begin(&self) -> Turn {
+impl OpenAnswers {
+    pub fn begin(&self) -> OpenAnswer {
         let mut answers = self.0.lock();
         (answers.unfinished, answers.are_unsent) = (answers.unfinished + 1, true);
-        Turn(self.clone())
+        OpenAnswer(self.clone())
     }
 }
 
-impl Drop for Turn {
+impl Drop for OpenAnswer {
     fn drop(&mut self) {
         self.0.0.lock().unfinished -= 1;
     }
 }
 
 /// A client's connection, as hyper is to use it.
-pub(crate) struct Stream<S> {
+pub(crate) struct ClientStream<S> {
     inner: S,
-    turns: Turns,
+    open_answers: OpenAnswers,
     held_back: Vec<u8>,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
-    pub fn new(inner: S, turns: Turns) -> Self {
-        Self { inner, turns, held_back: Vec::new() }
+impl<S: AsyncRead + AsyncWrite + Unpin> ClientStream<S> {
+    pub fn new(inner: S, open_answers: OpenAnswers) -> Self {
+        Self { inner, open_answers, held_back: Vec::new() }
     }
 
     /// Once hyper is done: sends our answer in place of its own, if it had one.
@@ -71,7 +71,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
@@ -81,7 +81,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
@@ -91,7 +91,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        if !self.turns.0.lock().are_unsent {
+        if !self.open_answers.0.lock().are_unsent {
             return Poll::Ready(io::Write::write_vectored(&mut self.held_back, parts));
         }
         Pin::new(&mut self.inner).poll_write_vectored(context, parts)
@@ -104,7 +104,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
     /// hyper calls this only once it has written all that it had.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.inner).poll_flush(context))?;
-        let mut answers = self.turns.0.lock();
+        let mut answers = self.open_answers.0.lock();
         answers.are_unsent = answers.unfinished > 0;
         Poll::Ready(Ok(()))
     }

@@ -38,7 +38,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 /// A misspelt parameter must not turn a replacement into an addition.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Target {
+struct SaveOptions {
     graph: Option<String>,
     #[serde(default)]
     replace: bool,
@@ -51,7 +51,7 @@ async fn save(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(Target { graph, replace, imports }): Query<Target>,
+    Query(SaveOptions { graph, replace, imports }): Query<SaveOptions>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -97,7 +97,7 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
 }
 
 #[derive(Deserialize)]
-struct Listing {
+struct ListOptions {
     limit: Option<usize>,
     kind: Option<BatchKind>,
 }
@@ -105,7 +105,7 @@ struct Listing {
 /// The batches that were saved or withdrawn most recently.
 async fn list(
     State(node): State<Arc<Node>>,
-    Query(Listing { limit, kind }): Query<Listing>,
+    Query(ListOptions { limit, kind }): Query<ListOptions>,
 ) -> Result<Json<Vec<ListedBatch>>, Problem> {
     let catalog = node.catalog().await?;
     let mut batches = Vec::from_iter(
@@ -143,14 +143,14 @@ async fn content(
 }
 
 #[derive(Deserialize)]
-struct Limit {
+struct UndoneOptions {
     limit: Option<usize>,
 }
 
 async fn undone_by(
     Extension(reads): Extension<Arc<Reads>>,
     Path(id): Path<String>,
-    Query(Limit { limit }): Query<Limit>,
+    Query(UndoneOptions { limit }): Query<UndoneOptions>,
 ) -> Result<Json<Vec<ListedBatch>>, Problem> {
     Ok(Json(reads.batches.undoing(&id, limit).await?))
 }

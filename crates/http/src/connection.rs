@@ -11,27 +11,27 @@ use crate::Problem;
 
 /// Room for admitted connections. A token gets another slot only while it holds fewer than are free, so it
 /// can take half at most, and leaves some to the next.
-pub(crate) struct Slots {
+pub(crate) struct ConnectionSlots {
     free: usize,
     by_token: HashMap<String, usize>,
 }
 
-impl Slots {
+impl ConnectionSlots {
     pub fn new(count: usize) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self { free: count, by_token: HashMap::new() }))
     }
 }
 
 /// Given back when dropped.
-struct Slot {
-    slots: Arc<Mutex<Slots>>,
+struct ConnectionSlot {
+    slots: Arc<Mutex<ConnectionSlots>>,
     token: Option<String>,
 }
 
-impl Slot {
+impl ConnectionSlot {
     /// Without a secret there are no tokens, and anyone may take any slot.
-    fn take(slots: &Arc<Mutex<Slots>>, token: Option<&str>) -> Option<Self> {
-        let Slots { free, by_token } = &mut *slots.lock();
+    fn take(slots: &Arc<Mutex<ConnectionSlots>>, token: Option<&str>) -> Option<Self> {
+        let ConnectionSlots { free, by_token } = &mut *slots.lock();
         if token.and_then(|token| by_token.get(token)).unwrap_or(&0) >= free {
             return None;
         }
@@ -43,9 +43,9 @@ impl Slot {
     }
 }
 
-impl Drop for Slot {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        let Slots { free, by_token } = &mut *self.slots.lock();
+        let ConnectionSlots { free, by_token } = &mut *self.slots.lock();
         *free += 1;
         if let Some(token) = self.token.take()
             && let Some(held @ 2..) = by_token.remove(&token)
@@ -59,18 +59,18 @@ impl Drop for Slot {
 #[derive(Clone)]
 pub(crate) struct ClientConnection {
     from: IpAddr,
-    admission: Arc<Mutex<Admission>>,
-    slots: Arc<Mutex<Slots>>,
+    state: Arc<Mutex<ConnectionState>>,
+    slots: Arc<Mutex<ConnectionSlots>>,
 }
 
-enum Admission {
+enum ConnectionState {
     Pending { _pending: PendingConnection },
-    Admitted { _slot: Slot },
+    Admitted { _slot: ConnectionSlot },
 }
 
 impl ClientConnection {
-    pub(crate) fn new(from: IpAddr, pending: PendingConnection, slots: Arc<Mutex<Slots>>) -> Self {
-        Self { from, admission: Arc::new(Mutex::new(Admission::Pending { _pending: pending })), slots }
+    pub(crate) fn new(from: IpAddr, pending: PendingConnection, slots: Arc<Mutex<ConnectionSlots>>) -> Self {
+        Self { from, state: Arc::new(Mutex::new(ConnectionState::Pending { _pending: pending })), slots }
     }
 
     pub fn address(&self) -> IpAddr {
@@ -79,11 +79,11 @@ impl ClientConnection {
 
     /// From now on, no newcomer can end the connection.
     pub fn admit(&self, token: Option<&str>) -> Result<(), Problem> {
-        let mut admission = self.admission.lock();
-        if matches!(*admission, Admission::Pending { .. }) {
-            let slot = Slot::take(&self.slots, token);
+        let mut state = self.state.lock();
+        if matches!(*state, ConnectionState::Pending { .. }) {
+            let slot = ConnectionSlot::take(&self.slots, token);
             let _slot = slot.ok_or_else(|| Problem::retry("this node has too many connections"))?;
-            *admission = Admission::Admitted { _slot };
+            *state = ConnectionState::Admitted { _slot };
         }
         Ok(())
     }
@@ -91,8 +91,8 @@ impl ClientConnection {
 
 #[test]
 fn a_token_leaves_slots_to_others() {
-    let slots = Slots::new(16);
-    let take_all = |token| Vec::from_iter(std::iter::from_fn(|| Slot::take(&slots, token)));
+    let slots = ConnectionSlots::new(16);
+    let take_all = |token| Vec::from_iter(std::iter::from_fn(|| ConnectionSlot::take(&slots, token)));
     for _ in 0..2 {
         let taken = [Some("a"), Some("b"), Some("a"), None].map(take_all);
         assert_eq!(taken.each_ref().map(Vec::len), [8, 4, 0, 4]);

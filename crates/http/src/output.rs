@@ -1,12 +1,8 @@
 //! The body and the headers of an answer that was read from a version.
 
-use axum::{
-    body::Body,
-    http::{
-        HeaderName, StatusCode, Version,
-        header::{CACHE_CONTROL, ETAG, VARY},
-    },
-};
+use axum::body::Body;
+use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
+use axum::http::{HeaderName, StatusCode, Version};
 use tessera_read::Output;
 
 use crate::Problem;

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use axum::{
-    body::Body,
-    http::{HeaderName, Method, StatusCode, header::CONTENT_TYPE, request::Parts},
-};
-use tessera_query::{
-    View,
-    sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX},
-};
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, Method, StatusCode};
+use tessera_query::View;
+use tessera_query::sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX};
 
 use crate::Problem;
 

@@ -23,14 +23,14 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 }
 
 #[derive(Deserialize)]
-struct Start {
+struct StartOptions {
     #[serde(default)]
     rebuild: bool,
 }
 
 async fn start(
     State(node): State<Arc<Node>>,
-    Query(Start { rebuild }): Query<Start>,
+    Query(StartOptions { rebuild }): Query<StartOptions>,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run: start_run(&node, rebuild).await? })))
 }
@@ -47,11 +47,11 @@ async fn cancel(
         caller.role.require(Role::Admin)?;
     }
     node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
-    report(State(node), Path(run), Query(Wait::default())).await
+    report(State(node), Path(run), Query(WaitOptions::default())).await
 }
 
 #[derive(Default, Deserialize)]
-struct Wait {
+struct WaitOptions {
     #[serde(default)]
     wait_ms: u64,
     #[serde(default)]
@@ -85,7 +85,7 @@ impl Awaited {
 async fn report(
     State(node): State<Arc<Node>>,
     Path(run): Path<u64>,
-    Query(Wait { wait_ms, wait_for }): Query<Wait>,
+    Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
     let is_running = |catalog: &Arc<Catalog>| catalog.run.as_ref().is_some_and(|it| it.id == run);
     let mut catalog = node.catalog().await?;

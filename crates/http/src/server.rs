@@ -23,9 +23,9 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::bad_head::{Stream, Turns};
+use crate::bad_head::{ClientStream, OpenAnswers};
 use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
-use crate::connection::{ClientConnection, Slots};
+use crate::connection::{ClientConnection, ConnectionSlots};
 
 /// Of clients that have shown a token. Unauthenticated ones are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
@@ -45,7 +45,7 @@ pub fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
 /// Serves until `stop`, and returns once the requests under way have been answered.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router, stop: CancellationToken) {
     let (connections, unauthenticated) = (TaskTracker::new(), Unauthenticated::default());
-    let slots = Slots::new(CONNECTIONS_MAX);
+    let slots = ConnectionSlots::new(CONNECTIONS_MAX);
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
@@ -90,18 +90,18 @@ async fn serve_client(
         Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket)).await??),
         None => Either::Right(socket),
     };
-    let (routes, turns) = (TowerToHyperService::new(routes), Turns::default());
-    let mut stream = Stream::new(stream, turns.clone());
+    let (routes, open_answers) = (TowerToHyperService::new(routes), OpenAnswers::default());
+    let mut stream = ClientStream::new(stream, open_answers.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(client.clone());
-        let turn = turns.begin();
+        let open = open_answers.begin();
         // Unlike the other adapters, `map_err` keeps a body's length.
-        let keep_turn = move |error| {
-            let _turn = &turn;
+        let keep_open = move |error| {
+            let _open = &open;
             error
         };
         let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
-        answer.map_ok(|answer| answer.map(|body| body.map_err(keep_turn)))
+        answer.map_ok(|answer| answer.map(|body| body.map_err(keep_open)))
     });
     let mut connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

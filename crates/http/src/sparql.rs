@@ -1,19 +1,16 @@
 //! `/sparql`, which is the SPARQL 1.1 Protocol, and `/queries`.
 
-use std::{pin::pin, sync::Arc};
+use std::pin::pin;
+use std::sync::Arc;
 
-use axum::{
-    Extension, Json, Router,
-    body::Body,
-    extract::{Path, State},
-    http::{
-        Method, StatusCode,
-        header::{ACCEPT, CONTENT_TYPE, IF_NONE_MATCH},
-        request::Parts,
-    },
-    response::{IntoResponse, Response},
-    routing::{delete, get},
-};
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header::{ACCEPT, CONTENT_TYPE, IF_NONE_MATCH};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get};
+use axum::{Extension, Json, Router};
 use futures::future::{Either, select};
 use tessera_api::{BatchKind, RunningQueries, RunningQuery};
 use tessera_node::Node;
@@ -21,13 +18,11 @@ use tessera_query::sparql::Outline;
 use tessera_rdf::Scope;
 use tessera_read::{QueryOutput, QueryRequest, Reads, UpdateRequest, VersionReader};
 
-use crate::{
-    Caller, Problem,
-    metrics::QueryTimer,
-    output::{body, version_headers},
-    parameters::{Parameters, header},
-    write::Write,
-};
+use crate::metrics::QueryTimer;
+use crate::output::{body, version_headers};
+use crate::parameters::{Parameters, header};
+use crate::write::WriteRequest;
+use crate::{Caller, Problem};
 
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
@@ -131,7 +126,7 @@ async fn update(
 ) -> Result<Response, Problem> {
     let Parameters { version, view, using: dataset, deletes_only_unnamed, plan, wait, time_limit, .. } =
         parameters;
-    let write = Write::new(head, wait)?;
+    let write = WriteRequest::new(head, wait)?;
     if version.is_some() || plan.is_some() {
         return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
     }

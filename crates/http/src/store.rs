@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::{
-    Extension,
-    body::Body,
-    extract::{Query, State},
-    http::{Method, StatusCode, header::IF_NONE_MATCH, request::Parts},
-    response::{IntoResponse, Response},
-};
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::header::IF_NONE_MATCH;
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::BatchKind;
@@ -17,24 +17,21 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
-use crate::{
-    Problem,
-    batches::save_body,
-    output::version_headers,
-    parameters::{Parameters, TIME_LIMIT_MAX, header},
-    sparql,
-    write::{Write, publish},
-};
+use crate::batches::save_body;
+use crate::output::version_headers;
+use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
+use crate::write::{WriteRequest, publish};
+use crate::{Problem, sparql};
 
 #[derive(Deserialize)]
-pub(crate) struct Target {
+pub(crate) struct GraphOptions {
     graph: Option<String>,
     default: Option<String>,
     version: Option<u64>,
     wait: Option<bool>,
 }
 
-impl Target {
+impl GraphOptions {
     /// The graph's IRI, or `None` for the unnamed graph.
     fn graph(&self) -> Result<Option<String>, Problem> {
         match (&self.graph, &self.default) {
@@ -50,7 +47,7 @@ impl Target {
 pub(crate) async fn read(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(target): Query<Target>,
+    Query(target): Query<GraphOptions>,
     head: Parts,
 ) -> Result<Response, Problem> {
     let (graph, mut parameters) =
@@ -68,11 +65,11 @@ pub(crate) async fn read(
 pub(crate) async fn write(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(target): Query<Target>,
+    Query(target): Query<GraphOptions>,
     head: Parts,
     body: Body,
 ) -> Result<Response, Problem> {
-    let (graph, write) = (target.graph()?, Write::new(&head, target.wait.unwrap_or(true))?);
+    let (graph, write) = (target.graph()?, WriteRequest::new(&head, target.wait.unwrap_or(true))?);
     // A version that cannot be read must not keep a batch from being saved.
     let existed = async || reads.versions.open(None).await?.has_graph(graph.clone()).await;
     let must_create = head.headers.contains_key(IF_NONE_MATCH);

@@ -1,18 +1,15 @@
 //! The routes that read a version, other than by SPARQL: exports, changes, graphs, proofs and audits.
 
-use std::{convert::Infallible, sync::Arc};
+use std::convert::Infallible;
+use std::sync::Arc;
 
-use axum::{
-    Extension, Json, Router,
-    body::Body,
-    extract::{Path, Query},
-    http::{
-        self, HeaderMap,
-        header::{ACCEPT, CONTENT_TYPE},
-    },
-    response::{IntoResponse, Response},
-    routing::{get, post},
-};
+use axum::body::Body;
+use axum::extract::{Path, Query};
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router, http};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use tessera_api::{Graphs, Mentions, Verifying};
@@ -21,11 +18,9 @@ use tessera_query::Form;
 use tessera_read::{Explanation, Reads};
 use tokio::sync::watch;
 
-use crate::{
-    Problem,
-    output::{body, version_headers},
-    parameters::TIME_LIMIT_MAX,
-};
+use crate::Problem;
+use crate::output::{body, version_headers};
+use crate::parameters::TIME_LIMIT_MAX;
 
 const SAMPLE: usize = 1000;
 

@@ -23,7 +23,7 @@ use crate::{Caller, Problem, Role};
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// A request that writes.
-pub(crate) struct Write {
+pub(crate) struct WriteRequest {
     pub uploads: Arc<Uploads>,
     /// That of its batch.
     pub id: String,
@@ -33,7 +33,7 @@ pub(crate) struct Write {
     wait: bool,
 }
 
-impl Write {
+impl WriteRequest {
     pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
         let caller = Caller::of(head);

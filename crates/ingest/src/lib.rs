@@ -15,21 +15,21 @@ mod copies;
 pub mod prefixes;
 mod purge;
 pub mod salvage;
+mod shared;
 mod upload;
 
-use std::collections::HashMap;
 use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::NodeId;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
+
+pub use self::shared::Uploads;
 
 const ID_BYTES_MAX: usize = 255;
 const GRAPH_BYTES_MAX: usize = 2048;
@@ -40,22 +40,6 @@ const MEMORY_BYTES_MIN: usize = 32 << 20;
 const MEMORY_PER_UPLOAD_BYTES: usize = 32 << 20;
 const UPLOADS_MIN: usize = 4;
 const UPLOADS_MAX: usize = 64;
-
-/// What all uploads to this node share, which bounds their memory and their threads.
-pub struct Uploads {
-    /// The node that they arrive at.
-    pub node: Arc<Node>,
-    memory: Budget,
-    /// In KiB, for the blank nodes of replacements.
-    blank_memory: Arc<Semaphore>,
-    turns: Semaphore,
-    /// Pieces between being cut and having their copies.
-    pieces: Arc<Semaphore>,
-    /// Pieces being parsed.
-    cores: Arc<Semaphore>,
-    /// When each node last failed to take a copy in good time.
-    slow_nodes: Mutex<HashMap<NodeId, Instant>>,
-}
 
 /// What a request says about the batch that it brings.
 pub struct NewBatch {

@@ -3,16 +3,23 @@
 //! A coordinator answers `None` about an attempt that it does not track. The member then asks again,
 //! until the catalog tells it that the attempt is over.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{JobId, NodeId, Patch};
 use tessera_engine::Statistics;
-use tessera_node::files::FileError;
+use tessera_node::{Node, files::FileError};
 use tessera_peer::Call;
 use tessera_store::Id;
 
 pub use tessera_catalog::coordinator::{DiskUse, Fault, Saved, Share};
+
+/// How many pairs of a rule and a predicate are named when a run is about to fill the disks.
+const CAUSES_MAX: usize = 3;
 
 /// A member has saved a round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,4 +149,25 @@ pub struct Progress(pub JobId);
 impl Call for Progress {
     const NAME: &'static str = "run.progress";
     type Reply = Option<String>;
+}
+
+/// Waits until this node's copy of the catalog shows that the attempt is over.
+pub(crate) async fn attempt_ended(node: &Node, attempt: JobId) {
+    _ = node.consensus.watch().wait_for(|catalog| catalog.is_closed(attempt)).await;
+}
+
+/// `None` if there is no coordinator, or it does not answer, or it does not know of the attempt.
+pub(crate) async fn call_coordinator<T>(
+    node: &Node,
+    call: &impl Call<Reply = Option<T>>,
+    limit: Duration,
+) -> Option<T> {
+    node.network.call(&node.consensus.leader_address()?, call, limit).await.ok()?
+}
+
+pub(crate) fn most_derived(counts: &HashMap<(usize, Id), u64>) -> Derived {
+    let mut counts = Vec::from_iter(counts.iter().map(|(cause, triples)| (*cause, *triples)));
+    counts.sort_unstable_by_key(|&(cause, triples)| (Reverse(triples), cause));
+    counts.truncate(CAUSES_MAX);
+    counts
 }

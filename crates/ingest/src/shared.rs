@@ -1,0 +1,27 @@
+//! What all uploads to this node share, which bounds their memory and their threads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tessera_catalog::NodeId;
+use tessera_node::Node;
+use tessera_rdf::Budget;
+use tokio::sync::Semaphore;
+
+/// The uploads to this node.
+pub struct Uploads {
+    /// The node that they arrive at.
+    pub node: Arc<Node>,
+    pub(crate) memory: Budget,
+    /// In KiB, for the blank nodes of replacements.
+    pub(crate) blank_memory: Arc<Semaphore>,
+    pub(crate) turns: Semaphore,
+    /// Pieces between being cut and having their copies.
+    pub(crate) pieces: Arc<Semaphore>,
+    /// Pieces being parsed.
+    pub(crate) cores: Arc<Semaphore>,
+    /// When each node last failed to take a copy in good time.
+    pub(crate) slow_nodes: Mutex<HashMap<NodeId, Instant>>,
+}
