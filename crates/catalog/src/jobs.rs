@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, FileId, History, Holder, JobId, Refusal};
+use crate::{Catalog, FileId, History, Holder, JobId, Refusal, refusal::require};
 
 /// Work in progress on one node. It is closed when the node restarts or is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,9 +48,11 @@ impl Catalog {
         job.0 >= self.next_job || self.skipped_jobs.iter().any(|skipped| skipped.contains(&job.0))
     }
 
-    pub(crate) fn skip_jobs(&mut self, count: u64) {
+    pub(crate) fn skip_jobs(&mut self, count: u64) -> Result<(), Refusal> {
+        require(self.next_job.saturating_add(count) < 1 << 63, "ids to be left for further jobs")?;
         self.skipped_jobs.push(self.next_job..self.next_job + count);
         self.next_job += count;
+        Ok(())
     }
 
     pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
@@ -84,4 +86,10 @@ impl Catalog {
         self.next_job += 1;
         JobId(self.next_job - 1)
     }
+}
+
+#[test]
+fn a_recovery_cannot_use_up_the_ids() {
+    let mut catalog = Catalog::default();
+    assert!(catalog.skip_jobs(1 << 33).is_ok() && catalog.skip_jobs(u64::MAX).is_err());
 }

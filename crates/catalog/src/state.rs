@@ -113,7 +113,7 @@ impl Catalog {
             {
                 self.check_serving()?
             }
-            C::Recovered { jobs_skipped } => self.skip_jobs(*jobs_skipped),
+            C::Recovered { jobs_skipped } => self.skip_jobs(*jobs_skipped)?,
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Ready { holder, missing } => self.ready(*holder, missing)?,
