@@ -1,8 +1,8 @@
 //! The catalog: what the cluster has agreed on, as a state machine that refuses any command that would break
-//! one of the README's promises. It does no I/O and reads no clock; times in commands only go into reports, and say when changes expire.
+//! one of the README's promises. It does no I/O and reads no clock. Commands carry times, but only for reports and to expire old changes.
 //!
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
-//! [`policy`] holds the decisions that are functions of the state alone, and [`coordinator`] those about runs.
+//! [`policy`] decides what follows from the state alone, and [`coordinator`] what a run does next.
 //! A clone shares its structure with the original, so every reader can have a snapshot of its own.
 
 mod batches;

@@ -1,7 +1,7 @@
 //! A blocking client of the HTTP API that retries, and moves on from a node that fails.
 //!
-//! Every request that it makes is safe to repeat. So a call returns the cluster's answer, its refusal, or an error
-//! that no node answered in time. An upload or a download that breaks off is never taken for a complete one.
+//! Every request that it makes is safe to repeat. A call returns the cluster's answer or refusal, or fails
+//! because no node answered in time. An upload or a download that breaks off is never taken for a complete one.
 
 mod calls;
 mod error;

@@ -1,14 +1,14 @@
 //! The catalog, replicated. Every node holds a [`Consensus`], through which it proposes commands and reads.
 //!
 //! Up to five nodes vote. Each of them runs a Raft *instance*: one openraft node, with an id and a log of its own. The
-//! leader sends a heartbeat to every node, voter or not. Committed entries go with it to a few nodes, which relay them to
+//! leader sends a heartbeat to every node, voter or not. A few heartbeats carry the committed entries, and their receivers relay those to
 //! the rest. A node's own copy of the catalog lives in memory only, so after a restart it knows nothing until the leader
 //! has told it.
 //!
 //! Raft is safe only if a voter never forgets, but a node may restart on an old or empty disk. So **an instance
 //! lasts no longer than its process**. A node that restarts is given a new instance, which joins as a learner under a new
 //! id. When too few instances are left for that, [`recovery`] founds a new group from the old instances' logs.
-//! In case those are lost or too old, every node also keeps a [`history`] file.
+//! As those may be lost or too old, every node also keeps a [`history`] file.
 //!
 //! The modules form layers, and each uses only earlier ones:
 //!
@@ -19,8 +19,8 @@
 //! 5. `history`, and `handle`, which has the public ways to propose and read.
 //! 6. The tasks: `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
 //!
-//! Async code is compiled in the crate that polls it. So the functions that reach most of this crate and of openraft
-//! return boxed futures, and their callers do not compile all that again.
+//! Async code is compiled in the crate that polls it. So the main entry points return boxed futures, which
+//! spares their callers compiling this crate and openraft again.
 
 mod calls;
 mod checked;

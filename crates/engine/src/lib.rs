@@ -13,8 +13,8 @@
 //! | `plan` | compiles rules to plans |
 //! | `state` | holds a worker's partitions, and the counts and tables that all workers share |
 //! | `dataflow` | moves data between workers |
-//! | `execution` | says what is to be done, and within which limits |
-//! | `algorithms` | sorts, unites and searches |
+//! | `execution` | describes the work to do, and its limits |
+//! | `algorithms` | sorts, merges and searches |
 
 mod algorithms;
 mod dataflow;

@@ -1,7 +1,7 @@
 //! A synthetic graph of universities and biology that contains the hard cases of reasoning.
 //!
 //! The graph is a pure function of its size and seed. It consists of numbered *records*, each of
-//! which draws its own random numbers and keeps its blank nodes to itself. Night 0 is the base, and
+//! which draws its own random numbers and has its own blank nodes. Night 0 is the base, and
 //! each later *night* is one day's additions. Any part of any night can be written alone, in constant
 //! memory, and the union of the parts never depends on their number. No triple is written twice in
 //! one night.

@@ -1,11 +1,11 @@
 //! Takes batches in.
 //!
 //! An upload is cut into pieces as it arrives. Each is parsed into a chunk, which is synced on as many
-//! machines as a batch needs. Only then is the catalog asked to record the batch, and only its yes is
-//! an acknowledgement. Until then the chunks belong to the upload's job and are collected with it,
-//! so an upload that fails at any point leaves nothing behind.
+//! machines as a batch needs. Only then is the catalog asked to record the batch, and only once it has
+//! is the batch acknowledged. Until then the chunks belong to the upload's job, and are deleted if that ends,
+//! so a failed upload leaves nothing behind.
 //!
-//! One core parses text faster than a network carries it, so that is done where the text arrives.
+//! One core parses text faster than a network carries it, so it is parsed where it arrives.
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 pub mod backup;

@@ -1,4 +1,4 @@
-//! What all the work on one machine stands on: its settings, its copy of the catalog, and its [`files`].
+//! What the parts of a node share: its settings, its copy of the catalog, and its [`files`].
 //!
 //! What the cluster has agreed on is in the catalog and nowhere else, so a node may be killed at any moment.
 //! The crates `ingest`, `run` and `read` each get the [`Node`], and know nothing of each other or of HTTP.

@@ -1,6 +1,6 @@
 //! Every connection between two nodes is made here, so that every one is checked the same way:
 //! both ends speak the same wire format and, if the cluster has a secret, both prove that they
-//! know it and all that follows is encrypted.
+//! know it. All that follows is then encrypted.
 //!
 //! A subsystem declares a [`Call`], answers it with [`Network::handle`] and makes it with
 //! [`Network::call`]. A longer conversation takes a [`Channel`]. The dataflow, which has

@@ -1,10 +1,10 @@
 //! Finds out why a fact is in a closure, and [`audit`]s whole closures.
 //! Shares no code with the engine, and runs record nothing for it.
 //!
-//! Both come down to solving the bodies of rules in the finished closure, which is what the one `join` does. An audit solves
-//! them from the stored triples, and looks for the conclusions. A proof solves them from a conclusion. A closure does not say
-//! which fact came first, so that can go round in circles, and the one `search` finds a way out. The `lower` and the `upper`
-//! layer each add what is special to them: equality in the one, and strata, blank nodes and conditions in the other.
+//! Both match the bodies of rules against the finished closure, with `join`. An audit starts from the stored triples, and checks
+//! that the conclusions are there. A proof starts from a conclusion, and works backwards. A closure does not say which fact
+//! came first, so `search` must avoid circular proofs. `lower` adds equality to this, and `upper` adds strata, blank nodes
+//! and conditions.
 
 mod atom;
 pub mod audit;

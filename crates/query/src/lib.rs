@@ -2,7 +2,7 @@
 //!
 //! A [`Closure`] does everything by sending batches of [`Request`]s through [`Shards`]. The owner of a
 //! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing of it. So any copy
-//! can take over at any moment, and a reader that stops asking has cancelled its work everywhere.
+//! can take over at any moment, and a reader cancels its work just by asking no more.
 //!
 //! Each module uses only those before it: `request`, `owner`, `cluster`, `shards`, `closure`, `diff`, `report`, `sparql`.
 

@@ -2,7 +2,7 @@
 //!
 //! A read learns its version once, by a linearizable read of the catalog, and names it in every request.
 //! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
-//! says so. Nothing here can turn a missing reply into an empty one.
+//! says so. A missing reply is never taken for an empty one.
 
 mod admission;
 mod audit;

@@ -1,4 +1,4 @@
-//! The main job: from the published closure and the saved batches to the next version.
+//! Makes the next version from the published closure and the saved batches.
 //!
 //! ```text
 //! coordinator (on the catalog's leader)    starts attempts, shares out changesets, checkpoints, publishes
@@ -6,9 +6,9 @@
 //!        └─ child (a process of its own)       runs the engine, writes new segments
 //! ```
 //!
-//! None of this is trusted with a promise. The catalog says which attempt is open and refuses anything
-//! from another, so timeouts here only ever end an attempt, and the next one goes on from the last
-//! checkpoint. Between runs, `merge` keeps the stacks of segments short.
+//! The catalog knows which attempt is open, and refuses anything from another. So a timeout here can only
+//! end an attempt, and the next one goes on from the last checkpoint. Between runs, `merge` keeps the
+//! number of segments small.
 
 mod calls;
 mod child;

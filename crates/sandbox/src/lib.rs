@@ -1,10 +1,10 @@
-//! Bounds the memory and the time of work on untrusted input, whatever that holds.
+//! Bounds the memory and the time of work on any untrusted input.
 //!
 //! A [`Task`] runs in a child process, a [`Sandbox`]. Every few milliseconds the parent asks the kernel what the child has
 //! used, and kills it if that is too much. So nobody has to foresee what makes a parser slow, large or deep.
 //!
 //! Invariant: a child runs only while a thread of its parent is watching it. At all other times it is waiting for that
-//! thread's reply, or has been stopped. It is no barrier against code that has taken the child over.
+//! thread's reply, or has been stopped. A sandbox does not protect against an attacker's code running in it.
 
 mod child;
 mod pool;

@@ -1,7 +1,7 @@
 //! Ids, immutable segments, and look-ups in a partition. Knows nothing of rules or of other machines.
 //!
 //! A closure is a [`Layout`] and some [`Partition`]s. A partition is a stack of [`Segment`]s, in which a
-//! newer [`Entry`] for a triple overrides an older one. Each triple is entered twice, once in each [`Order`].
+//! newer [`Entry`] for a triple overrides an older one. Each triple has two entries, one in each [`Order`].
 //! An asserted triple also has a [`Quad`] for each graph that holds it.
 //!
 //! Every block is checked each time it is read from a file. A bad one unwinds, as a panic does, to the nearest
