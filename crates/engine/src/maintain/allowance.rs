@@ -7,9 +7,11 @@
 
 use crate::state::{Cardinalities, Store};
 
-/// The first so many rounds cost nothing, since a rebuild would take rounds too. A share of their work is added to the
-/// allowance.
+/// So many rounds are not held against a changeset, since a rebuild would take its own.
 const FREE_ROUNDS: u64 = 64;
+/// However small the closure, a rebuild counts as the work of so many empty rounds: on each worker, and on all together.
+const OWN_ROUNDS_MIN: u64 = 8;
+const SHARED_ROUNDS_MIN: u64 = 128;
 /// An empty round takes as long as this much work for each of [`Tuning::round_cost_triples`](crate::Tuning::round_cost_triples).
 const ROUND_WORK: u64 = 4;
 /// The work that a triple takes at the least, to be derived or to be retired.
@@ -43,7 +45,7 @@ impl Allowance {
         let doubt = (input.lost_triples * INPUT_PER_LOST_MIN) as f64 / input.quads.max(1) as f64;
         let deriving = (cardinalities.total.all() * store.work_per_triple.max(TRIPLE_WORK)) as f64;
         let rebuild = (deriving * (1.0 - doubt)) as u64 + QUAD_WORK * input.quads;
-        let own = (rebuild / workers + FREE_ROUNDS * round_work).max(1);
+        let own = ((rebuild + SHARED_ROUNDS_MIN * round_work) / workers + OWN_ROUNDS_MIN * round_work).max(1);
         let work = (tuning.deletion_work_max * own as f64) as u64;
         Self { work, work_at_first: work, rounds: 0, round_work }
     }
