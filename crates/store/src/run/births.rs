@@ -26,6 +26,12 @@ impl<'a> Births<'a> {
         Self { cursors: runs.map(|(run, generation)| (Cursor::new(run, Flags::NONE), generation)).collect() }
     }
 
+    /// The newest entry for the triple of the bare `entry`. Asking for its birth next takes no further search.
+    #[inline]
+    pub fn stored(&mut self, entry: Entry) -> Option<Entry> {
+        self.cursors.iter_mut().find_map(|(cursor, _)| cursor.get(entry))
+    }
+
     /// The birth of the triple of `entry`, if it is live and not asserted.
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<u32> {

@@ -194,7 +194,11 @@ impl<'a> Lookup<'a> {
         let (Route::Here, Some([predicate, key, value])) = (self.route, self.wanted) else { return };
         self.rest = Some(match probe.given {
             [true, true, true] => {
-                let found = self.reader(site, probe).get(Entry::new(predicate, key, value));
+                let triple = Entry::new(predicate, key, value);
+                let found = match self.births.get_mut() {
+                    Some(births) => births.stored(triple),
+                    None => self.reader(site, probe).get(triple),
+                };
                 site.count(1);
                 return self.matches.extend(found.filter(|entry| entry.is_live()));
             }
