@@ -72,6 +72,9 @@ impl<'a> Site<'a> {
 pub(super) type Pattern = [Id; 3];
 const ANY: Id = Id::MAX;
 
+/// A list with this many entries is read only once to be counted.
+const LONG_LIST: usize = 64;
+
 /// `None` if nothing can match.
 #[inline(always)]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Pattern> {
@@ -280,7 +283,7 @@ impl<'a> Lookup<'a> {
             }
         }
         self.fetch(site, probe);
-
+        self.counts.extend((self.matches.len() >= LONG_LIST).then_some((wanted, self.matches.len())));
         true
     }
 
