@@ -9,6 +9,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Where a rebuild's time goes](rebuild.md)
 - [The figures up to 29ef0f3](earlier-figures.md)
 - [Short messages, and what else loading loses](short-messages.md)
+- [Loading: quads with their subjects, and waves that grow with the cluster](loading.md)
 - [What a night reads](reading.md)
 - [Each term compressed by itself](symbols.md)
 - [A rebuild without loading](recomputing.md)

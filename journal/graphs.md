@@ -2,7 +2,7 @@
 
 0.1 knew one bit about the input: a triple was asserted or not. To delete, or to replace a release, a run must know every graph that
 holds a triple, apply its batches in order, and say which triples gained their first graph and which lost their last. Built in 81a5fd9.
-Only the chosen design was built; the others were reasoned about.
+Only the chosen design was built; the others were reasoned about. Quads have since [moved to their subjects](loading.md).
 
 ## Where the graphs are kept
 | option | why not |

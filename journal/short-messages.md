@@ -51,4 +51,4 @@ Savings of processor time do not show, because a worker computes for less than h
 - **Thin rounds** are 1.2 s of a generated night's 2.6, and 4.4 s of a deletion's 12.5. A checkpoint after every second one would keep the promise of three rounds, if the round after that waited for it.
   From the times [with and without segments](slow-machines.md#what-is-left-of-a-small-round) we expect an eighth of a night.
 - **Quads** are why LUBM, which has four rounds, is a third slower than in 0.1: loading takes 11.3 s against 6.9, and the run ships 16.4 GB against 11.0. Nearly every triple is added once, to one graph.
-  An asserted entry has no birth, so that column could name its batch, and only the other triples would need quads. That was not built.
+  An asserted entry has no birth, so that column could name its batch, and only the other triples would need quads. That was not built, but [something simpler was](loading.md).

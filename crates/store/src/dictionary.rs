@@ -58,7 +58,7 @@ impl Dictionary {
         let sequences = first_sequence..first_sequence + terms.len() as u32;
         let text_bytes = terms.iter().map(|term| term.len() + 1).sum();
         let packer = (compress && text_bytes >= PACKED_BYTES_MIN).then(|| Packer::train(terms));
-        let mut text = Blocks::with_capacity(if compress { 0 } else { text_bytes });
+        let mut text = Blocks::with_capacity(if compress { text_bytes / 3 } else { text_bytes });
         text.push(&packer.as_ref().map(Packer::table).unwrap_or_default());
         let (mut firsts, mut block) = (vec![first_sequence], Vec::new());
         let (mut index, mut valued) = (Vec::with_capacity(terms.len()), Vec::new());

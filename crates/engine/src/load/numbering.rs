@@ -199,7 +199,7 @@ fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered>
     let known = stored.ids(terms);
     let mut representatives =
         stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
-    let (first_sequence, mut new_terms) = (stored.term_count(), Vec::new());
+    let (first_sequence, mut new_terms) = (stored.term_count(), Vec::with_capacity(terms.len()));
     let number = |(term, known): (_, Option<Id>)| match known {
         Some(id) => (id, representatives.next().expect("one for each known term")),
         None => {
