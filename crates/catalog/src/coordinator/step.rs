@@ -23,9 +23,9 @@ pub struct Observation {
 /// What the driver is to do before it asks again.
 #[derive(Debug)]
 pub enum Step {
-    /// Propose this, and tell [`AttemptTracker::refused`] if it is about an attempt and is refused.
+    /// Propose this, and tell [`AttemptTracker::refused`](super::AttemptTracker::refused) if it is about an attempt and is refused.
     Propose(Command),
-    /// Tell [`Coordinator::answering`] which nodes answer just now. A killed node breaks an attempt at once,
+    /// Tell [`Coordinator::answering`](super::Coordinator::answering) which nodes answer just now. A killed node breaks an attempt at once,
     /// long before the catalog calls it down, and the next attempt need not wait for that.
     PingNodes,
     /// Nothing until then, unless the catalog changes or a member reports.

@@ -17,7 +17,7 @@ use crate::request::quads::{GraphFilter, GraphSizes, QuadMatch, QuadRequest};
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
 const FETCH_QUADS_MAX: usize = 1 << 17;
-/// Every partition may answer with so many.
+/// The most named graphs that a query may go through.
 const LISTED_MAX: usize = 100_000;
 
 /// Bounds the replies that are held at once.
@@ -183,7 +183,7 @@ impl Closure {
                 request.patterns.drain(..page.done);
                 Ok((!request.patterns.is_empty()).then_some(QuadRequest { from: page.from, ..request }))
             })?;
-            // Even if there is nothing: it is the taker's chance to stop.
+            // Also with no matches, so that `take` can stop the search.
             take(found)?;
         }
         Ok(())

@@ -13,7 +13,7 @@ use crate::error::Result;
 use crate::request::quads::GraphFilter;
 use crate::{Closure, Error, Pattern, View};
 
-/// More than anybody will read before confirming.
+/// A person reviews the list before erasing, so a longer one is refused.
 const FOUND_MAX: usize = 100_000;
 
 /// A triple and a graph that holds it.

@@ -37,9 +37,9 @@ const PREFETCHED_PATTERNS_MAX: usize = 32;
 pub struct Closure {
     pub(crate) shards: Arc<dyn Shards>,
     cache: Arc<VersionCache>,
-    /// How much of cliques it may fetch at once.
+    /// The most bytes of cliques that it may fetch at once.
     clique_bytes_max: usize,
-    /// How much of names a thread of an export may.
+    /// The most bytes of names that one thread of an export may hold.
     pub(crate) names_bytes_max: usize,
 }
 
@@ -78,7 +78,7 @@ impl Closure {
         Self { clique_bytes_max: memory_bytes / 2, ..self.clone() }
     }
 
-    /// Where things lie.
+    /// Which partition holds what.
     pub fn layout(&self) -> &Layout {
         &self.cache.layout
     }
@@ -133,7 +133,7 @@ impl Closure {
         terms: &[&[u8]],
         patterns: &[[Option<usize>; 3]],
     ) -> Result<Vec<Option<(Id, Id)>>> {
-        // So many would only push out those that queries use.
+        // A bulk look-up skips the cache, from which it would evict the terms that queries use.
         let (mut found, caches) = (vec![None; terms.len()], terms.len() < TERMS_CACHED / 8);
         let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
         for (position, &term) in terms.iter().enumerate() {

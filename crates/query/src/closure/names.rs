@@ -16,9 +16,9 @@ use crate::{Closure, Error, Reply, Request, Texts, View};
 
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
-/// Whoever asks may be in a sandbox, but the owners that reply are not.
+/// Bounds the memory that one request takes at the owners, which no sandbox limits.
 const REPLIES_BYTES_MAX: usize = 4 << 20;
-/// An owner of few terms may happen to have the long ones.
+/// Added to each owner's share of the bytes, since its terms may be longer than the average.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 
 /// The terms that some keys stand for.

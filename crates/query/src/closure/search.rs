@@ -205,7 +205,7 @@ impl Closure {
         for found in found.extract_if(.., |found| found.depth < search.patterns.len()) {
             partial.entry(found.depth).or_default().push(found.binding);
         }
-        // Even if there is nothing: it is the taker's chance to stop the search.
+        // Also with no matches, so that `take` can stop the search.
         take(found)?;
         partial
             .into_iter()

@@ -26,7 +26,7 @@ use crate::{Closure, Reply, Request, View};
 const FETCH_TOTALS_MAX: usize = 1 << 19;
 /// To find the largest counts, a page sends so many totals, and four more for each that is wanted.
 const LARGEST_SENT_MIN: usize = 256;
-/// Beyond so many wanted, or keys in the running, it is given up.
+/// With more counts wanted, or more candidate keys, the first pass is given up.
 const LARGEST_MAX: usize = 1000;
 const CONTENDERS_MAX: usize = 1 << 19;
 
@@ -153,7 +153,7 @@ impl Closure {
         Ok((triples, sum))
     }
 
-    /// The second of those, remembered.
+    /// How many terms another one represents. It is cached.
     pub(crate) fn aliases(&self) -> Result<Aliases> {
         if let Some(&known) = self.cache.aliases.get() {
             return Ok(known);

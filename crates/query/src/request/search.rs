@@ -41,7 +41,7 @@ pub(crate) struct Search {
     pub aggregated: Vec<usize>,
     /// Whether that number matters. If not, owners unbind every aggregated variable.
     pub counted: bool,
-    /// If not, each value is known to stand for one term.
+    /// False if the version is known to have no cliques, so that each value stands for one term.
     pub has_cliques: bool,
     /// If it is known that only so many values are of interest: those with the most matches.
     pub largest: Option<usize>,

@@ -231,7 +231,7 @@ pub(super) struct Match {
     pub aggregated: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
-    /// Whether the closure may have any.
+    /// Whether the closure may have cliques.
     pub has_cliques: bool,
     /// If the query sorts groups of these matches by their size, and keeps so many of the largest.
     pub largest: Option<usize>,
@@ -279,11 +279,11 @@ pub(super) struct Join {
     /// Tells the joins of one query apart.
     pub number: usize,
     pub other: Plan,
-    /// Bound on both sides, always.
+    /// The variables that both sides always bind.
     pub keys: Vec<Var>,
     /// Those of the keys that `other` starts from. If there are none, it is run once and for all rows.
     pub seeds: Vec<Var>,
-    /// Bound on both sides, perhaps.
+    /// Those that both sides may bind.
     pub shared: Vec<Var>,
     /// For MINUS: two rows join only if both bind one of these.
     pub overlap: Option<Vec<Var>>,
@@ -375,21 +375,17 @@ impl Computation {
     }
 }
 
-/// The output of an earlier stage, as the source of a plan. The number is a position in [`TaskShare::inputs`].
+/// The output of an earlier stage, as the source of a plan. It is the first of [`TaskShare::inputs`], unless another is named.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Shuffled {
     Rows(usize),
     /// A row for each group of some partial aggregates.
     Groups {
-        input: usize,
         keys: Vec<Var>,
         aggregates: Vec<Aggregate>,
     },
     /// The rows of some sorted runs, in order.
-    Sorted {
-        input: usize,
-        keys: Vec<(Var, bool)>,
-    },
+    Sorted(Vec<(Var, bool)>),
     /// The rows of a stage that is started when they are wanted, and only on the node that was asked.
     Gathered {
         plan: Plan,

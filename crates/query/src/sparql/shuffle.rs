@@ -14,7 +14,7 @@ use super::row::Value;
 use crate::error::Result;
 use crate::{Cluster, Error, SpillExtent};
 
-/// A task must be able to hold the state of one.
+/// A task must be able to hold the state of one bucket.
 pub(super) const BUCKETS: u32 = 1024;
 const TABLE_BYTES_PER_RECORD: usize = 256;
 const FETCH_BYTES: usize = 2 << 20;
@@ -109,7 +109,7 @@ pub(super) struct ShuffleWriter<'a> {
     room_bytes: usize,
     /// The records of each, and their number.
     buckets: BTreeMap<u32, (Vec<u8>, u32)>,
-    /// Of those.
+    /// The size of all those records.
     pub bytes: usize,
     runs: Vec<ShuffleRun>,
 }

@@ -10,9 +10,7 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{
-    GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern,
-};
+use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
 use tessera_api::BatchKind;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
 
@@ -195,7 +193,13 @@ impl BatchBuilder<'_> {
         match operation {
             Operation::InsertData { data } => self.data(Action::Add, data),
             Operation::DeleteData { data } => {
-                self.data(Action::Delete, data.into_iter().map(unground).collect())
+                let quad = |GroundQuad { subject, predicate, object, graph_name }| Quad {
+                    subject: subject.into(),
+                    predicate,
+                    object: object.into(),
+                    graph_name,
+                };
+                self.data(Action::Delete, data.into_iter().map(quad).collect())
             }
             Operation::DeleteInsert { delete, insert, using, pattern } => {
                 let delete = Vec::from_iter(delete.into_iter().map(|it| QuadPattern {
@@ -299,8 +303,8 @@ impl BatchBuilder<'_> {
             });
             let iri = |variable| solution(variable).filter(|text| Kind::of(text) == Kind::Iri);
             let predicate = match predicate {
-                spargebra::term::NamedNodePattern::NamedNode(iri) => Some(to_text(iri)),
-                spargebra::term::NamedNodePattern::Variable(variable) => iri(variable),
+                NamedNodePattern::NamedNode(iri) => Some(to_text(iri)),
+                NamedNodePattern::Variable(variable) => iri(variable),
             };
             let graph = match graph_name {
                 GraphNamePattern::DefaultGraph => Some(None),
@@ -342,9 +346,4 @@ impl BatchBuilder<'_> {
         let chunk = take(&mut self.chunk).finish();
         if chunk.is_empty() { Ok(()) } else { (self.take)(chunk) }
     }
-}
-
-fn unground(quad: GroundQuad) -> Quad {
-    let graph_name: GraphName = quad.graph_name;
-    Quad { subject: quad.subject.into(), predicate: quad.predicate, object: quad.object.into(), graph_name }
 }

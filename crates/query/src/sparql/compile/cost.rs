@@ -29,7 +29,7 @@ const PROBE: f64 = 2.0;
 const COMPUTE: f64 = 6.0;
 /// An order that costs less is not worth improving, nor a round trip for better estimates.
 pub(super) const CHEAP: f64 = 5000.0;
-/// Fewer are not worth a step that only makes later ones cheaper.
+/// With fewer rows, a step that only makes later ones cheaper does not pay.
 pub(super) const MANY_ROWS: f64 = 1000.0;
 
 /// The share of a variable's values that is taken to lie between two bounds that are not constants.
@@ -40,7 +40,7 @@ const LABEL_ROWS: f64 = 100.0;
 /// A table that must fit the memory is chosen only if there is so much for each of its rows. That leaves room for several.
 const MEMORY_BYTES_PER_TABLE_ROW: f64 = 8192.0;
 
-/// What it would mean to apply one more atom.
+/// The method and the cost of applying one more atom.
 #[derive(Clone, Copy)]
 pub(super) struct StepCost {
     pub method: JoinMethod,

@@ -124,7 +124,7 @@ struct Compiler<'a> {
     relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
     /// After how many rows a LIMIT will stop what is being compiled.
     rows_wanted: f64,
-    /// Only a large query finds out that there are none.
+    /// Whether the closure may have cliques. Only for a large query is it worth asking.
     has_cliques: bool,
 }
 

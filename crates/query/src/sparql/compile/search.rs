@@ -1,7 +1,7 @@
 //! Finds the cheapest order of some atoms, and for each the cheapest way to apply it.
 //!
 //! The search keeps the best few orders for each number of atoms, and only the best one for each set of them. It first keeps
-//! one, which settles a small query. If that order is dear, it keeps more in proportion, up to all there are for ten atoms.
+//! one, which settles a small query. If that order is costly, it keeps more in proportion, up to all there are for ten atoms.
 
 use std::rc::Rc;
 
@@ -18,7 +18,7 @@ use crate::error::Result;
 use crate::sparql::row::Vars;
 
 const WIDTH_MAX: usize = 256;
-/// How many applications of an atom one search may weigh, and what weighing one must be able to save.
+/// How many steps one search may cost out, and how much of the first order's cost justifies one more.
 const STEPS_COSTED_MAX: f64 = 1e6;
 const COSTING: f64 = 20.0;
 

@@ -16,7 +16,7 @@ use crate::sparql::plan::Place;
 use crate::sparql::row::Term;
 use crate::{Closure, Error, Estimate, Pattern, View};
 
-/// How many a closure is taken to have.
+/// How many predicates a closure is assumed to have.
 const PREDICATES: f64 = 100.0;
 const DEPTH_MAX: usize = 1000;
 const PATTERNS_MAX: usize = 1000;

@@ -15,9 +15,9 @@ use crate::sparql::algebra::restrictable;
 use crate::sparql::plan::{Place, Source, Step};
 use crate::sparql::row::Vars;
 
-/// They are sorted on one node. With more, every node should rather sort its own rows.
+/// The most values of the key, which are sorted on one node. With more, every node should rather sort its own rows.
 const VALUES_MAX: f64 = 50_000.0;
-/// This way is taken if it is expected to read at most such a part of the rows.
+/// This plan is chosen if it is expected to read at most this share of the rows.
 const SHARE_MAX: f64 = 0.25;
 
 impl Compiler<'_> {

@@ -45,12 +45,12 @@ impl Evaluator<'_> {
         };
         let clauses = Vec::from_iter(step.then.iter().map_while(clause));
 
-        // What a row has bound already is the row's to count.
+        // Owners count only the variables that no row binds yet.
         let is_new = |variable: &&Var| rows.iter().all(|row| !row.values[**variable].is_bound());
         let may_aggregate = clauses.len() == step.then.len();
         let aggregated =
             step.aggregated.iter().filter(|it| may_aggregate && is_new(it)).map(position).collect();
-        // With a text comes word that its term is in no clique, which is all that counting it takes.
+        // A text that is sent unasked also shows that its term is in no clique, which saves asking for its size.
         let is_counted = |variable| {
             step.counted
                 && step.has_cliques

@@ -51,7 +51,7 @@ pub(super) struct Evaluator<'a> {
     /// The one graph for which the inside of a `GRAPH` is being run.
     graph: Option<Id>,
     pub budget: &'a Budget<'a>,
-    /// How many rows the innermost LIMIT or EXISTS hopes to get by with.
+    /// How many rows the innermost LIMIT or EXISTS is expected to need.
     wanted_rows: Cell<usize>,
     tables: Rc<RefCell<JoinTables<'a>>>,
     /// What a hash join hands to the start of its other side.

@@ -27,7 +27,7 @@ impl Closure {
     }
 }
 
-/// What one request is for, but for its values.
+/// The endpoint and the variables of a request, without their values.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ServiceRequest {
     endpoint: String,

@@ -17,7 +17,7 @@ use crate::sparql::row::{Row, Var};
 use crate::sparql::shuffle;
 use crate::sparql::shuffle::{ShuffleRun, TaskShare};
 
-/// The copies of a table that every task gets are together at most as large as so many of the least shares.
+/// The copies of a table that every task gets take together at most this many times [`Thresholds::share_bytes`].
 const BROADCAST_SHARES: usize = 128;
 /// The node that was asked keeps its own output in memory if it is no larger than so many replies.
 const KEPT_REPLIES: usize = 128;
@@ -78,9 +78,9 @@ impl Evaluator<'_> {
     /// Hands `take` the rows of `plan`, which the whole cluster works on.
     pub(super) fn spread(&self, plan: Plan, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
         let (thresholds, partitions) = (self.cluster().thresholds(), self.closure.layout().partitions);
-        let cutter =
+        let planner =
             StagePlanner { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
-        let Pipeline { plan, mut shares, .. } = cutter.cut(plan, None)?.gathered();
+        let Pipeline { plan, mut shares, .. } = planner.cut(plan, None)?.gathered();
         self.for_share(shares.remove(0)).for_each(&plan, take)
     }
 }
@@ -113,7 +113,7 @@ impl StagePlanner<'_, '_> {
         };
         // What follows a few groups or the top ten is most often small.
         if pipeline.is_single() && plan.iter().any(|step| split::by_partition(step).is_some()) {
-            pipeline = self.settled(pipeline)?;
+            pipeline = self.materialize(pipeline)?;
             let whole = Vec::from_iter(pipeline.plan.iter().chain(&plan).cloned());
             if let Some(done) = self.try_alone(whole, pipeline.shares[0].clone())? {
                 return Ok(done);
@@ -146,7 +146,7 @@ impl StagePlanner<'_, '_> {
             Some(join) if !join.seeds.is_empty() && !is_rowwise && !must_run_once => {
                 let rows =
                     self.run(pipeline, |plan| Work::Rows { plan, keys: join.seeds.clone(), join: true })?;
-                pipeline = Pipeline::reading(Shuffled::Rows(0), self.deal(vec![rows], 0));
+                pipeline = Pipeline::reading(Shuffled::Rows(0), self.assign_buckets(vec![rows], 0));
             }
             _ if !is_rowwise => pipeline = pipeline.gathered(),
             _ if pipeline.is_single() && !pipeline.is_sorted && is_costly => {
@@ -167,7 +167,7 @@ impl StagePlanner<'_, '_> {
         for branch in branches {
             runs.extend(self.scattered(self.cut_unless_small(branch)?)?);
         }
-        Ok(Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], self.thresholds.share_bytes)))
+        Ok(Pipeline::reading(Shuffled::Rows(0), self.assign_buckets(vec![runs], self.thresholds.share_bytes)))
     }
 
     /// Has many tasks do `step` for the rows of a single one: each for some of the rows, or else in one partition.
@@ -177,7 +177,7 @@ impl StagePlanner<'_, '_> {
             let rows: usize =
                 runs.iter().flat_map(ShuffleRun::blocks).map(|block| block.records as usize).sum();
             if rows >= self.partitions {
-                return Ok((Pipeline::reading(Shuffled::Rows(0), self.deal(vec![runs], 0)), step));
+                return Ok((Pipeline::reading(Shuffled::Rows(0), self.assign_buckets(vec![runs], 0)), step));
             }
             pipeline = Pipeline::of_rows(runs);
         }
@@ -211,7 +211,7 @@ impl StagePlanner<'_, '_> {
             left.shares.iter_mut().for_each(|share| share.inputs.push(table.clone()));
             return Ok((left, input));
         }
-        let mut shares = self.deal(vec![self.run(left, by_keys)?, table], least);
+        let mut shares = self.assign_buckets(vec![self.run(left, by_keys)?, table], least);
         if is_inner {
             shares = shares.into_iter().flat_map(|share| self.with_smaller_tables(share)).collect();
         }
@@ -235,13 +235,13 @@ impl StagePlanner<'_, '_> {
 
     fn group(&self, rows: Pipeline, keys: Vec<Var>, aggregates: Vec<Aggregate>) -> Result<Pipeline> {
         let work = |plan| Work::Partials { plan, keys: keys.clone(), aggregates: aggregates.clone() };
-        let mut shares = self.deal(vec![self.run(rows, work)?], self.thresholds.share_bytes);
+        let mut shares = self.assign_buckets(vec![self.run(rows, work)?], self.thresholds.share_bytes);
         if shares.len() > 1 && aggregates.iter().any(|aggregate| aggregate.distinct) {
             let values = Pipeline { shares, ..Pipeline::single(Plan::new()) };
             let partials = self.run(values, |_| Work::Deduplicated { aggregates: aggregates.clone() })?;
-            shares = self.deal(vec![partials], self.thresholds.share_bytes);
+            shares = self.assign_buckets(vec![partials], self.thresholds.share_bytes);
         }
-        Ok(Pipeline::reading(Shuffled::Groups { input: 0, keys, aggregates }, shares))
+        Ok(Pipeline::reading(Shuffled::Groups { keys, aggregates }, shares))
     }
 
     fn distinct(&self, mut input: Plan, variables: Vec<Var>, wanted: Option<usize>) -> Result<Pipeline> {
@@ -268,16 +268,12 @@ impl StagePlanner<'_, '_> {
     fn sort(&self, rows: Pipeline, keys: Vec<(Var, bool)>, needed: Option<usize>) -> Result<Pipeline> {
         let runs = self.run(rows, |plan| Work::Sorted { plan, keys: keys.clone(), needed })?;
         let share = TaskShare { partition: None, inputs: vec![runs] };
-        Ok(Pipeline {
-            is_sorted: true,
-            ..Pipeline::reading(Shuffled::Sorted { input: 0, keys }, vec![share])
-        })
+        Ok(Pipeline { is_sorted: true, ..Pipeline::reading(Shuffled::Sorted(keys), vec![share]) })
     }
 
     /// Runs a single task, so that its rows can be read more than once.
-    fn settled(&self, pipeline: Pipeline) -> Result<Pipeline> {
-        let runs = self.run(pipeline, |plan| Work::Rows { plan, keys: Vec::new(), join: false })?;
-        Ok(Pipeline::of_rows(runs))
+    fn materialize(&self, pipeline: Pipeline) -> Result<Pipeline> {
+        self.run(pipeline, Work::all_rows).map(Pipeline::of_rows)
     }
 
     /// Runs `pipeline`, and spreads its rows evenly over the buckets.
@@ -295,7 +291,7 @@ impl StagePlanner<'_, '_> {
 
     /// The rows of `plan`, if it passes a trial.
     fn try_alone(&self, plan: Plan, share: TaskShare) -> Result<Option<Pipeline>> {
-        let work = Work::Rows { plan: plan.clone(), keys: Vec::new(), join: false };
+        let work = Work::all_rows(plan.clone());
         let runs = self
             .evaluator
             .for_share(share)
@@ -328,7 +324,7 @@ impl StagePlanner<'_, '_> {
 
     /// Shares that each have the same buckets of all `inputs`: one for each partition, unless they would be too large, or smaller
     /// than `bytes_min`.
-    fn deal(&self, mut inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
+    fn assign_buckets(&self, mut inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
         let even = inputs.iter().flatten().map(ShuffleRun::table_bytes).sum::<usize>() / self.partitions;
         let bytes = even.max(bytes_min).min(self.evaluator.state_bytes());
         let ends = shuffle::range_ends(inputs.iter().flatten(), bytes);

@@ -37,6 +37,13 @@ pub(super) enum Work {
     Deduplicated { aggregates: Vec<Aggregate> },
 }
 
+impl Work {
+    /// Rows that need not meet any others.
+    pub fn all_rows(plan: Plan) -> Self {
+        Self::Rows { plan, keys: Vec::new(), join: false }
+    }
+}
+
 /// Does one task of a [`Stage`], given the stage's plan and the task's share. Returns its output.
 pub fn run_task(closure: &Closure, limits: Limits, plan: &[u8], share: &[u8]) -> Result<Vec<u8>> {
     let (context, work): (QueryContext, Work) = postcard::from_bytes(plan).expect("the plan of a stage");
@@ -113,7 +120,7 @@ impl<'a> Evaluator<'a> {
                 })?;
                 write(&mut out, &mut groups.drain())?;
             }
-            Work::Deduplicated { aggregates } => write(&mut out, &mut self.merged(0, aggregates)?.drain())?,
+            Work::Deduplicated { aggregates } => write(&mut out, &mut self.merged(aggregates)?.drain())?,
         }
         out.finish()
     }
@@ -121,15 +128,10 @@ impl<'a> Evaluator<'a> {
     pub(in crate::sparql::evaluate) fn shuffled(&self, input: &Shuffled, sink: Sink) -> Result<()> {
         match input {
             Shuffled::Rows(input) => self.rows(&self.share.inputs[*input], sink),
-            Shuffled::Groups { input, keys, aggregates } => {
-                self.merged(*input, aggregates)?.finish(keys, sink)
-            }
-            Shuffled::Sorted { input, keys } => {
-                self.merge_sorted(self.share.inputs[*input].clone(), keys, sink)
-            }
+            Shuffled::Groups { keys, aggregates } => self.merged(aggregates)?.finish(keys, sink),
+            Shuffled::Sorted(keys) => self.merge_sorted(self.share.inputs[0].clone(), keys, sink),
             Shuffled::Gathered { plan, shares } => {
-                let work = Work::Rows { plan: plan.clone(), keys: Vec::new(), join: false };
-                self.run_stage(&work, shares, |runs| self.rows(&runs, sink))
+                self.run_stage(&Work::all_rows(plan.clone()), shares, |runs| self.rows(&runs, sink))
             }
         }
     }
@@ -140,9 +142,9 @@ impl<'a> Evaluator<'a> {
         })
     }
 
-    fn merged<'g>(&'g self, input: usize, aggregates: &'g [Aggregate]) -> Result<Groups<'g, 'a>> {
+    fn merged<'g>(&'g self, aggregates: &'g [Aggregate]) -> Result<Groups<'g, 'a>> {
         let mut groups = Groups::whole(self, aggregates)?;
-        shuffle::read(self.cluster(), &self.share.inputs[input], |partials| groups.merge(partials))?;
+        shuffle::read(self.cluster(), &self.share.inputs[0], |partials| groups.merge(partials))?;
         Ok(groups)
     }
 

@@ -16,7 +16,7 @@ use crate::{Cluster, Error, Reply, Request, Shards, Upstream};
 const WORK_PER_TERM_WRITTEN: usize = 8;
 const HELD_BYTES_MAX: usize = 4 << 20;
 
-/// Cancels a read once it has had its allowance.
+/// Cancels a read once it has done more work than it is allowed.
 struct LimitedShards {
     shards: Arc<dyn Shards>,
     work: AtomicUsize,
@@ -43,7 +43,7 @@ impl Shards for LimitedShards {
             |reply: &Reply| if let Reply::Totals(page) = reply { page.totals.len() } else { reply.work() };
         let work_before =
             self.work.fetch_add(if is_free { 0 } else { replies.iter().map(work).sum() }, Relaxed);
-        // The first rows may go on to be written, which earns the query more.
+        // The first rows may yet be written, which raises the limit.
         let is_spared = names_rows || work_before < self.work_max.load(Relaxed) / 4;
         if self.is_used_up() && !is_spared { Err(Error::Cancelled) } else { Ok(replies) }
     }
@@ -182,7 +182,7 @@ fn is_only_counted(step: &Match, rest: &[Step]) -> bool {
         && rest.iter().all(|step| step.plans().is_empty())
 }
 
-/// Whether it holds the more, the more rows it has given.
+/// Whether its memory grows with the rows that it has passed on.
 fn grows_as_it_streams(plan: &[Step]) -> bool {
     match plan.first() {
         Some(Step::Source(Source::Distinct { .. })) => true,
