@@ -108,6 +108,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## The code
 - [Layers and words outside the engine](layers-and-words.md)
 - [Code that a stranger can read: the account](readable-code.md)
+- [One job and one direction: `node` and `query`](rooms.md)
 - [What a release costs to build](build-time.md)
 
 ## Trying to break it

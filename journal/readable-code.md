@@ -100,7 +100,7 @@ They change no behaviour and no format. They were checked by the compiler and th
 The four files of over 420 lines were split, and the audit of a version no longer knows HTTP.
 
 ## What is not done
-As of then. [A second pass](layers-and-words.md#a-second-pass) has since done part of it.
+As of then. [A second pass](layers-and-words.md#a-second-pass) and [a third](rooms.md) have since done part of it.
 
 - **The store knows the engine's flags.** `DIRECT` means something only to transitivity, yet `store` defines it. The flags are part of the segment format, and
   cursors skip blocks by them, so this takes a design and a measurement, and not a move.
