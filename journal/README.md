@@ -60,6 +60,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Proofs without a record of derivations](proofs.md)
 - [Reading SPARQL-RL, and knowing that the reference means it](sparql-rl.md)
 - [Proofs and `verify` for rules that negate, count and compute](upper-proofs.md)
+- [One join and one search for proofs and the audit](one-prover.md)
 - [Proofs in axioms, and the roots of unsatisfiable classes](axioms.md)
 
 ## The cluster

@@ -151,7 +151,7 @@ Only those near a `hasValue` can change a class, but leaving out the others woul
 
 ## A term of its own for each successor
 "Rules cannot invent a term", above, stopped being true when helper relations got [tuples](helper-relations.md): a tuple is a hidden blank node for a subject and its arguments.
-So this file, and no other, may name one: in a head `?some (:context ?p ?d) ?e`, an unbound `?e` is a Skolem term. That took 15 lines in `rules` and 3 in the reference,
+So this file, and no other, may name one: in a head `?some (:context ?p ?d) ?e`, an unbound `?e` is a Skolem term (5fbbad0). That took 15 lines in `rules` and 3 in the reference,
 and none in the engine, deletion or proofs. A user's file is still refused, since nothing checks that such rules come to an end.
 
 The successor of `p some D` is now that term, and not the restriction's own node. An `owl:sameAs` can reach the restriction and never the successor, so the false pairs are gone, and
@@ -159,3 +159,4 @@ with them the contradiction `el-equal-restriction`. The key has the filler and t
 filler and range were ignored, is now read like any other. Failing the run would also have kept false pairs from being published, but one stray link would then stop every night.
 
 Giving each restriction of 200 random ontologies an alias changes no pair. Before, it did.
+The closures of GO, RO, PATO, OBIB and six other ontologies are what they were, and take up to two rounds more.

@@ -48,7 +48,7 @@ Making the conclusion an ordinary last *step* would save about 100 more. It was 
 ## Proofs keep their own order of atoms
 The issue asked for proofs to use the matcher of queries. They do use it for each look-up, but they join by themselves. That matcher follows a fixed order for one list of patterns. A step of a proof
 asks about all rules at once, lets each goal choose its narrowest atom, and cuts each off at a limit of its own. With one search for each rule, the 200 round trips of a deep proof would become
-thousands. The matcher also cannot see the argument of a packed helper relation. This was reasoned about, and not built.
+thousands. The matcher also cannot see the argument of a packed helper relation. This was reasoned about, and [built later](one-prover.md).
 
 ## What each mechanism earns
 Each was switched off in turn. The figures are CPU seconds on a busy machine, good to about a fifth, or work in millions, which is exact. None of the data is the generator's.

@@ -82,10 +82,10 @@ They could not find a fifth, which sixteen machines did (a62cc96): the layer's l
 
 ## Two limits, mended later
 **A predicate's place.** The upper layer and `tessera:asserted` each have 2³⁷ predicates for the 2³⁹ ids of IRIs, and a run panicked at a predicate beyond the first 2²⁵ terms of its partition.
-Now an IRI beyond the first 2²⁴ gives up three bits of its partition instead, which keeps the order that the reader relies on. So with up to 512 partitions every IRI fits. With more, the limit is 2²⁴ terms in
+Now an IRI beyond the first 2²⁴ gives up three bits of its partition instead (8c01a6a), which keeps the order that the reader relies on. So with up to 512 partitions every IRI fits. With more, the limit is 2²⁴ terms in
 each of the later partitions, which takes over 8 billion terms, and more partitions lift it. The 41 bits of an id leave no room for all cases: that would take a wider entry, or the three packed relations.
 
-**Computed terms** were in one hash table until the round ended. Now the table becomes a dictionary in a scratch file whenever it outgrows its share of `--memory` (`made_terms`).
+**Computed terms** were in one hash table until the round ended. Now the table becomes a dictionary in a scratch file whenever it outgrows its share of `--memory` (5fd0819). A test that computes 294 MB of text under a limit of 64 MiB took 640 MB before, and takes under 147.
 
 ## Not done
 - All rows that compute one value go to its owner to be numbered, so a `SET` with two outcomes works on two workers. Its nights are small, but its build is slow.
