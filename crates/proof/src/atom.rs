@@ -1,15 +1,13 @@
 //! The atoms of rules, with ids in place of their constants, and how they match stored triples.
 
 use hashbrown::HashMap;
+use tessera_query::Pattern;
 use tessera_rdf::Kind;
 use tessera_rules::{Atom, Slot};
 use tessera_store::Id;
 
 /// Subject, predicate and object.
 pub(crate) type Triple = [Id; 3];
-
-/// The terms that a triple must have; `None` matches any.
-pub(crate) type Pattern = [Option<Id>; 3];
 
 /// A value for each variable of a rule that has one so far.
 pub(crate) type Binding = Vec<Option<Id>>;

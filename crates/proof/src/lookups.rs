@@ -4,10 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::{Closure, Error, View};
+use tessera_query::{Closure, Error, Pattern, View};
 use tessera_store::{Entry, Order};
 
-use crate::atom::{Binding, Pattern, Triple};
+use crate::atom::{Binding, Triple};
 use crate::rules::Subgoal;
 use crate::terms::TermTable;
 

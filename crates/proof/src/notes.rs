@@ -1,4 +1,7 @@
-//! What a run's report says of the two layers: where the order in which rules run has kept something from them.
+//! Warnings for a run's report, about conclusions that are missing only because the layers and strata run in order.
+//!
+//! A rule of the lower layer never sees the upper layer's facts. And if the data equates two constants, a rule of the upper
+//! layer may miss what a later stratum concludes.
 
 use tessera_api::{LayerNotes, Unconcluded};
 use tessera_query::{Closure, Error, Reply, Request, View};

@@ -1,10 +1,10 @@
 //! The backward search of both layers. It decides which goals to expand next.
 //!
-//! It keeps an AND/OR graph of the goals met so far and their derivations. Each wave picks the cheapest proof in it, which is
-//! the one with the fewest unexpanded leaves, and expands those. That dives straight down a long derivation, and a cycle is
-//! never the cheapest. Each wave also takes some of the oldest unexpanded goals, so a dive that leads nowhere hides nothing for
-//! ever. Where the choice is plain, as along a list or a path, the wave goes on to the premises without weighing the whole
-//! graph again.
+//! It is a best-first search in an AND/OR graph of the goals met so far and their derivations. Each iteration finds the cheapest
+//! proof in the graph, which is the one with the fewest unexpanded leaves, and expands those leaves. So it goes straight down a long
+//! derivation, and a cycle is never the cheapest. Each iteration also expands some of the oldest goals, so that every goal has
+//! its turn even if the cheapest proof leads nowhere. Along a list or a path there is an obvious next goal, and the iteration goes
+//! on to that without searching the graph again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -17,9 +17,9 @@ use crate::lookups::FIRST_LIMIT;
 
 /// Bounds the memory of one search.
 const DERIVATIONS_MAX: usize = 2_000_000;
-/// Bounds its time: each wave goes through the whole graph.
+/// Bounds its time: each iteration goes through the whole graph.
 const VISITS_MAX: usize = 1 << 30;
-/// A wave takes one more of the oldest goals for every so many derivations in the graph.
+/// An iteration takes one more of the oldest goals for every so many derivations in the graph.
 const DERIVATIONS_PER_OLD_GOAL: usize = 1 << 10;
 
 /// One layer's rules, read backwards.
@@ -75,9 +75,9 @@ pub(crate) struct ProofSearch<B: Backward> {
     pub roots: BTreeSet<usize>,
     /// By node, as of the last [`ProofSearch::cheapest_proofs`]. `None` if the node can have no proof.
     pub cheapest: Vec<Option<Cheapest>>,
-    pub waves: usize,
+    pub iterations: usize,
     numbers: HashMap<B::Goal, usize>,
-    /// How many waves have had no leaf to go on from.
+    /// How many iterations have had no leaf to expand.
     dead_ends: usize,
     visits: usize,
 }
@@ -85,7 +85,17 @@ pub(crate) struct ProofSearch<B: Backward> {
 impl<B: Backward> ProofSearch<B> {
     pub fn new(backward: B) -> Self {
         let (nodes, derivations, roots, cheapest, numbers) = Default::default();
-        Self { backward, nodes, derivations, roots, cheapest, numbers, waves: 0, dead_ends: 0, visits: 0 }
+        Self {
+            backward,
+            nodes,
+            derivations,
+            roots,
+            cheapest,
+            numbers,
+            iterations: 0,
+            dead_ends: 0,
+            visits: 0,
+        }
     }
 
     /// The position of the node for `goal`, which is added if it is new.
@@ -162,14 +172,14 @@ impl<B: Backward> ProofSearch<B> {
     }
 
     /// Expands the `wanted` nodes, and some others. Returns `false` if there is nothing left to expand.
-    pub fn wave(&mut self, mut wanted: BTreeSet<usize>) -> Result<bool, Error> {
+    pub fn iterate(&mut self, mut wanted: BTreeSet<usize>) -> Result<bool, Error> {
         let mut open = Vec::from_iter((0..self.nodes.len()).filter(|&node| self.nodes[node].limit.is_some()));
         open.sort_by_key(|&node| self.nodes[node].limit);
         if !wanted.is_empty() {
             let is_unproved =
                 |node: &usize| self.cheapest.get(*node).is_some_and(|it| it.is_none_or(|it| it.cost > 0));
-            // Weighing a large graph takes long, so its waves are wide, and therefore few.
-            let oldest = self.waves / 4 + self.derivations.len() / DERIVATIONS_PER_OLD_GOAL;
+            // Finding the cheapest proofs in a large graph takes long. Expanding more goals at once makes that rarer.
+            let oldest = self.iterations / 4 + self.derivations.len() / DERIVATIONS_PER_OLD_GOAL;
             wanted.extend(open.into_iter().filter(is_unproved).take(oldest));
         } else if open.is_empty() {
             return Ok(false);
@@ -178,13 +188,13 @@ impl<B: Backward> ProofSearch<B> {
             wanted.extend(open.into_iter().take(1 << self.dead_ends.min(12)));
             self.dead_ends += 1;
         }
-        self.waves += 1;
-        for _ in 0..self.waves {
+        self.iterations += 1;
+        for _ in 0..self.iterations {
             if self.derivations.len() > DERIVATIONS_MAX || self.visits > VISITS_MAX {
                 return Err(self.over_limit());
             }
             self.expand(&wanted)?;
-            wanted = wanted.iter().flat_map(|&node| self.plain_continuation(node)).collect();
+            wanted = wanted.iter().flat_map(|&node| self.obvious_next_goals(node)).collect();
             if wanted.is_empty() {
                 break;
             }
@@ -199,9 +209,9 @@ impl<B: Backward> ProofSearch<B> {
         ))
     }
 
-    /// The new premises to go on with after `node` has been expanded, if the choice is plain: it has only one derivation, or
-    /// one that needs a single new premise and so costs no more than the node did.
-    fn plain_continuation(&self, node: usize) -> Vec<usize> {
+    /// The new premises to expand after `node`, if the choice is obvious. That is so if it has only one derivation, or has
+    /// one that needs a single new premise and so costs no more than the node itself did.
+    fn obvious_next_goals(&self, node: usize) -> Vec<usize> {
         let GoalNode { derivations, limit, .. } = &self.nodes[node];
         let is_given = |&node: &usize| {
             self.nodes[node].derivations.iter().any(|&it| self.derivations[it].premises.is_empty())

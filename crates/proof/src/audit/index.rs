@@ -5,7 +5,7 @@
 
 use hashbrown::HashMap;
 use tessera_query::Error;
-use tessera_rules::{Operator, Slot, SortKey, Test};
+use tessera_rules::{BuiltIn, Slot, SortKey, Test};
 use tessera_store::Id;
 
 use crate::atom::{Binding, project, unite};
@@ -16,7 +16,7 @@ use crate::terms::{TermTable, TermTexts};
 /// A test between an `indexed` variable, which is on the given `side` of it, and a variable of the part that `probes` the index.
 #[derive(Clone, Copy)]
 pub(super) struct RangeTest {
-    operator: Operator,
+    operator: BuiltIn,
     side: usize,
     indexed: usize,
     probes: usize,
@@ -131,6 +131,6 @@ fn literals<'b>(
 }
 
 /// The start (0) or the `end` (1) of the range of `term`, as one `side` of a test. Only a literal can pass one.
-fn limit(operator: Operator, side: usize, term: Id, end: usize, literals: &TermTexts) -> Option<SortKey> {
+fn limit(operator: BuiltIn, side: usize, term: Id, end: usize, literals: &TermTexts) -> Option<SortKey> {
     (!term.is_resource()).then(|| std::mem::take(&mut operator.range(side, &literals.get(term).into())[end]))
 }

@@ -1,6 +1,6 @@
 //! What an audit remembers of a partition: the hashes of its terms, and those of its asserted triples.
 //!
-//! The terms' are an array, as they are asked for at random; the triples' are the store's runs, which are compact.
+//! The hashes of terms are in an array, since they are asked for at random. Those of triples are in sorted runs, which are compact.
 //! Both go to checksummed scratch files when memory is short.
 
 use std::mem::take;

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::Error;
+use tessera_query::{Error, Pattern};
 
-use crate::atom::{Binding, NumberedAtom, Pattern, Triple};
+use crate::atom::{Binding, NumberedAtom, Triple};
 use crate::lookups::{FIRST_LIMIT, Lookups, Matches};
 use crate::rules::Subgoal;
 
@@ -24,12 +24,12 @@ const ROWS_MAX: usize = 1 << 16;
 const TRIPLES_MAX: usize = ROWS_MAX * FIRST_LIMIT;
 /// A pattern with more matches than this is read in pages.
 const UNPAGED_MAX: usize = FIRST_LIMIT.pow(3);
-/// So many rows of a batch choose the next atom for all the others.
-const VOTERS: usize = 8;
+/// The next atom for a batch is chosen by looking at this many of its rows.
+const SAMPLED_ROWS: usize = 8;
 
 /// A partial solution.
 pub(crate) struct Row {
-    /// The caller's number for the row that this one extends.
+    /// Its *start*: the caller's number for the first row, of which this one is an extension.
     pub start: usize,
     pub binding: Binding,
 }
@@ -187,7 +187,8 @@ impl<'j> BodyJoin<'j> {
         self.flush(buffer, take)
     }
 
-    /// Goes on with rows for which the atoms at `positions` have had over `limit` matches.
+    /// Goes on with rows for which the atoms at `positions` have had over `limit` matches. It first tries a `NOT` or a `GROUP`,
+    /// then a higher limit, under which another atom may prove better, and last reads the matches in pages.
     fn extend_wide<'r>(
         &self,
         mut batch: RowBatch<'r>,
@@ -216,25 +217,28 @@ impl<'j> BodyJoin<'j> {
         Ok(())
     }
 
-    /// For each row of the `batches`, the position of the atom to match next, and its pattern. At first a few rows choose
-    /// for their whole batch, which spares looking up the other atoms. A row for which that goes badly then chooses for itself.
+    /// For each row of the `batches`, the position of the atom to match next, and its pattern. At first all rows of a batch take
+    /// the atom that is best for most of a sample, which spares looking up the other atoms. A row for which that atom has too
+    /// many matches comes back with a higher `limit`, and then gets its own choice.
     fn choose_atoms(&self, batches: &[RowBatch], limit: usize) -> Result<(Vec<usize>, Vec<Pattern>), Error> {
         let is_first_try = self.limit.is_none() && limit == FIRST_LIMIT;
-        let stride = |batch: &RowBatch| if is_first_try { batch.rows.len().div_ceil(VOTERS) } else { 1 };
-        let voters = batches.iter().flat_map(|batch| {
+        let stride =
+            |batch: &RowBatch| if is_first_try { batch.rows.len().div_ceil(SAMPLED_ROWS) } else { 1 };
+        let sampled = batches.iter().flat_map(|batch| {
             batch.rows.iter().step_by(stride(batch)).map(|row| (&row.binding, &batch.subgoals[..]))
         });
-        let mut votes = self.lookups.most_selective(&Vec::from_iter(voters), limit)?.into_iter();
+        let mut choices = self.lookups.most_selective(&Vec::from_iter(sampled), limit)?.into_iter();
         let (mut positions, mut patterns) = (Vec::new(), Vec::new());
         for batch in batches {
-            let votes = votes.by_ref().take(batch.rows.len().div_ceil(stride(batch)));
-            let votes = Vec::from_iter(
-                votes.map(|vote| vote.expect("other atoms bind a helper relation's argument")),
+            let choices = choices.by_ref().take(batch.rows.len().div_ceil(stride(batch)));
+            let choices = Vec::from_iter(
+                choices.map(|choice| choice.expect("other atoms bind a helper relation's argument")),
             );
-            let support = |position: &usize| votes.iter().filter(|&vote| vote == position).count();
-            let winner = (stride(batch) > 1).then(|| (0..batch.subgoals.len()).max_by_key(support)).flatten();
+            let support = |position: &usize| choices.iter().filter(|&choice| choice == position).count();
+            let commonest =
+                (stride(batch) > 1).then(|| (0..batch.subgoals.len()).max_by_key(support)).flatten();
             for (number, row) in batch.rows.iter().enumerate() {
-                let position = winner.unwrap_or_else(|| votes[number]);
+                let position = commonest.unwrap_or_else(|| choices[number]);
                 positions.push(position);
                 patterns.push(batch.subgoals[position].atom().expect("an atom").pattern(&row.binding));
             }

@@ -2,11 +2,11 @@
 //! which some rule gives it.
 
 use hashbrown::{HashMap, HashSet};
-use tessera_query::{Error, View};
+use tessera_query::{Error, Pattern, View};
 use tessera_rules::Test;
 use tessera_store::Id;
 
-use crate::atom::{Pattern, Triple};
+use crate::atom::Triple;
 use crate::join::{BodyJoin, Row};
 use crate::lookups::{FIRST_LIMIT, Lookups};
 use crate::rules::{LowerRules, Subgoal, atoms};

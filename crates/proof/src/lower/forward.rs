@@ -5,9 +5,10 @@
 //! The closure's representatives serve only to ignore conclusions that the search has not asked about.
 
 use hashbrown::{HashMap, HashSet};
+use tessera_query::Pattern;
 use tessera_store::Id;
 
-use crate::atom::{Binding, NumberedAtom, Pattern, Triple, is_fact, rename};
+use crate::atom::{Binding, NumberedAtom, Triple, is_fact, rename};
 use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
 use crate::terms::TermTexts;
 

@@ -28,7 +28,7 @@ use crate::proof::{Fact, Verdict};
 use crate::rules::LowerRules;
 use crate::search::{Backward, ProofSearch};
 
-/// For going forward, which makes no look-up and so would not notice that its client has left.
+/// Bounds the forward reasoner. It makes no look-ups, so it would not notice that its client has left.
 const TRIES_MAX: u64 = 100_000_000;
 
 /// `closure` without the facts of the upper layer. If there is no such layer, the two share what they have cached.
@@ -113,7 +113,7 @@ impl<'r> Guess<'r, '_> {
                 return Ok(None);
             }
             // A root that is hard to prove may turn out not to be needed, so do not always wait for all.
-            if wanted.is_empty() || self.search.roots.len() > 1 && self.search.waves.is_power_of_two() {
+            if wanted.is_empty() || self.search.roots.len() > 1 && self.search.iterations.is_power_of_two() {
                 let forward = self.go_forward(stored, tries_left)?;
                 if forward.holds(self.goal) {
                     return Ok(Some(forward));
@@ -123,7 +123,7 @@ impl<'r> Guess<'r, '_> {
                 tries_left = forward.tries_left;
                 wanted.extend(self.want_links(&relied_on, &forward.unproved_cliques()));
             }
-            if !self.search.wave(wanted)? {
+            if !self.search.iterate(wanted)? {
                 return Ok(None);
             }
         }

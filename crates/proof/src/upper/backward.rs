@@ -11,6 +11,9 @@ use crate::lookups::hold;
 use crate::rules::{Subgoal, atoms};
 use crate::search::{Backward, Expansion};
 
+/// The different bindings from which a body is to be solved, each with the numbered triples that it may conclude.
+type Starts = HashMap<Binding, Vec<(usize, Triple)>>;
+
 impl Backward for &UpperProver<'_> {
     type Goal = UpperGoal;
     type Label = Option<Justification>;
@@ -79,51 +82,66 @@ impl UpperProver<'_> {
         let again = rules().filter(|(_, rule)| !rule.written.blank_nodes.is_empty());
         for ((position, rule), reads_head) in rules().map(|it| (it, true)).chain(again.map(|it| (it, false)))
         {
-            let limit = if rule.written.reads == Reads::OwnStratum { limit } else { 1 };
             for &head in &rule.numbered.head {
-                let wanted = triples
-                    .iter()
-                    .copied()
-                    .enumerate()
-                    .filter(|&(at, triple)| !is_enough(&found[at]) && self.is_allowed(triple));
-                let (starts, mut askers): (Vec<_>, Vec<_>) =
-                    self.starts(rule, head, wanted, reads_head)?.into_iter().unzip();
-                // For each triple, its position and how many justifications this head has given it.
-                let mut counts = HashMap::<Triple, (usize, usize)>::from_iter(
-                    askers.iter().flatten().map(|&at| (triples[at], (at, 0))),
-                );
-                self.with_join(|join| {
-                    join.solve(&rule.numbered.body, starts, &mut |mut solutions| {
-                        self.add_blank_nodes(rule.written, &mut solutions)?;
-                        for Row { start, binding } in solutions {
-                            if let Some((at, count)) =
-                                counts.get_mut(&head.terms(&binding)).filter(|(_, count)| *count < limit)
-                            {
-                                *count += 1;
-                                found[*at].push(Justification::Rule(position, binding));
-                            }
-                            while askers[start].pop_if(|at| counts[&triples[*at]].1 == limit).is_some() {}
-                            if askers[start].is_empty() {
-                                join.finish(start);
-                            }
-                        }
-                        Ok(())
-                    })
+                let is_wanted =
+                    |&(at, triple): &(usize, Triple)| !is_enough(&found[at]) && self.is_allowed(triple);
+                let starts = self.starts(
+                    rule,
+                    head,
+                    triples.iter().copied().enumerate().filter(is_wanted),
+                    reads_head,
+                )?;
+                let limit = if rule.written.reads == Reads::OwnStratum { limit } else { 1 };
+                self.solve_for(rule, head, starts, limit, |at, binding| {
+                    found[at].push(Justification::Rule(position, binding))
                 })?;
             }
         }
         Ok(found)
     }
 
-    /// The different bindings with which the body must be solved for `head` to be one of the numbered `triples`, each with the
-    /// numbers of its triples. Computed variables are left unbound, since no look-up could use them.
+    /// Solves the body of `rule` from each of `starts`, until `head` has been each of its triples `limit` times. Hands `take`
+    /// those solutions, each after the number of its triple.
+    fn solve_for(
+        &self,
+        rule: &RuleInStratum,
+        head: NumberedAtom,
+        starts: Starts,
+        limit: usize,
+        mut take: impl FnMut(usize, Binding),
+    ) -> Result<(), Error> {
+        let (starts, mut wanted): (Vec<_>, Vec<_>) = starts.into_iter().unzip();
+        let mut counts =
+            HashMap::<Triple, _>::from_iter(wanted.iter().flatten().map(|&(at, triple)| (triple, (at, 0))));
+        self.with_join(|join| {
+            join.solve(&rule.numbered.body, starts, &mut |mut solutions| {
+                self.add_blank_nodes(rule.written, &mut solutions)?;
+                for Row { start, binding } in solutions {
+                    if let Some((at, count)) = counts.get_mut(&head.terms(&binding))
+                        && *count < limit
+                    {
+                        *count += 1;
+                        take(*at, binding);
+                    }
+                    while wanted[start].pop_if(|(_, triple)| counts[triple].1 == limit).is_some() {}
+                    if wanted[start].is_empty() {
+                        join.finish(start);
+                    }
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Where to start for `head` to be one of the numbered `triples`. Computed variables are left unbound, since no look-up
+    /// could use them. If it `reads_head`, it also looks up the other atoms of the head that have a blank node.
     fn starts(
         &self,
         RuleInStratum { written, numbered, .. }: &RuleInStratum,
         head: NumberedAtom,
         triples: impl Iterator<Item = (usize, Triple)>,
         reads_head: bool,
-    ) -> Result<HashMap<Binding, Vec<usize>>, Error> {
+    ) -> Result<Starts, Error> {
         let rows = triples.filter_map(|(start, triple)| {
             Some(Row { start, binding: head.matching(&numbered.unbound, triple)? })
         });
@@ -136,12 +154,15 @@ impl UpperProver<'_> {
             |variable| written.body.iter().any(|it| matches!(it, Element::Set(set, _) if *set == variable));
         let in_atoms = written.atoms().into_iter().flat_map(|(atom, _)| atom).flat_map(Slot::variables);
         let looked_up = Vec::from_iter(in_atoms.copied().filter(|&variable| !is_computed(variable)));
-        let mut starts = HashMap::<Binding, Vec<usize>>::new();
+        let mut starts = Starts::new();
         self.with_join(|join| {
             join.solve_all([(others.iter().collect(), rows)], &mut |rows| {
-                rows.iter().for_each(|row| {
-                    starts.entry(project(&row.binding, &looked_up)).or_default().push(row.start)
-                });
+                for Row { start, binding } in rows {
+                    starts
+                        .entry(project(&binding, &looked_up))
+                        .or_default()
+                        .push((start, head.terms(&binding)));
+                }
                 Ok(())
             })
         })?;

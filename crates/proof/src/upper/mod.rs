@@ -4,8 +4,8 @@
 //! there. Only recursion can go round in circles, and the [search](crate::search) rules that out.
 
 mod backward;
+mod conditions;
 mod steps;
-mod words;
 
 use std::cell::RefCell;
 
@@ -21,7 +21,7 @@ use crate::proof::Fact;
 use crate::rules::NumberedRule;
 use crate::search::{Cheapest, ProofSearch};
 
-/// For a number of strata.
+/// As a number of strata, it leaves out none.
 pub(crate) const ALL_STRATA: usize = usize::MAX;
 
 /// A rule in both its forms, and the number of its stratum.
@@ -104,7 +104,7 @@ impl<'a> UpperProver<'a> {
         while let (_, leaves) = search.cheapest_proofs()
             && !leaves.is_empty()
         {
-            search.wave(leaves)?;
+            search.iterate(leaves)?;
         }
         // A goal keeps its first proof. A search within this one may have found that, and later proofs rest on it.
         let mut settled = self.settled.borrow_mut();

@@ -7,7 +7,7 @@ use tessera_expression::Aggregate;
 use tessera_query::Error;
 use tessera_rules::{Element, Reads, SAME_AS, Slot};
 
-use super::words::ConditionWriter;
+use super::conditions::ConditionWriter;
 use super::{ALL_STRATA, Justification, RuleInStratum, UpperProver};
 use crate::atom::{Binding, Triple, project};
 use crate::lookups::hold;
@@ -114,22 +114,22 @@ impl ProofWriter<'_, '_> {
             .lookups
             .terms
             .texts(binding.iter().flatten().copied().chain(constants.iter().map(|&(_, id)| id)))?;
-        let words = ConditionWriter { rule, binding, texts: &texts };
+        let writer = ConditionWriter { rule, binding, texts: &texts };
         let (mut premises, mut conditions) = (Vec::new(), Vec::new());
         for pair in rule.body.iter().zip(&numbered.body) {
             match pair {
                 (_, Subgoal::Atom(atom)) => premises.push(self.show(atom.terms(binding), strata)?),
-                (Element::Filter(condition), _) => conditions.push(words.tested(condition)),
+                (Element::Filter(condition), _) => conditions.push(writer.tested(condition)),
                 (Element::Set(variable, _), _) if rule.show(&Slot::Variable(*variable)).starts_with('_') => {}
-                (Element::Set(variable, value), _) => conditions.push(words.computed(*variable, value)),
-                (Element::Not(reads, body), _) => conditions.push(words.absent(*reads, body)),
+                (Element::Set(variable, value), _) => conditions.push(writer.computed(*variable, value)),
+                (Element::Not(reads, body), _) => conditions.push(writer.absent(*reads, body)),
                 (Element::Group(written), Subgoal::Group(group)) => {
                     let result = upper
                         .with_join(|join| join.groups(group, &[project(binding, &group.keys)]))?
                         .remove(0)
                         .pop();
                     let members = upper.members(group, binding)?;
-                    conditions.push(words.counted(
+                    conditions.push(writer.counted(
                         written,
                         result.ok_or(WriteFailure::Unfounded)?.members,
                         members.len(),

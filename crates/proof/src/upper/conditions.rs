@@ -1,4 +1,4 @@
-//! Says in words what a solution took besides its premises.
+//! Puts into words the conditions of a step that are not triples: what was absent, counted, computed or tested.
 
 use tessera_expression::Aggregate;
 use tessera_rules::{Aggregation, Element, Expression, Group, Reads, Slot, UpperRule};
@@ -8,7 +8,7 @@ use crate::terms::TermTexts;
 
 const XSD: &str = "^^<http://www.w3.org/2001/XMLSchema#";
 
-/// One solution of a rule.
+/// Writes the conditions of one solution of a rule.
 pub(super) struct ConditionWriter<'w> {
     pub rule: &'w UpperRule,
     pub binding: &'w Binding,
