@@ -1,7 +1,7 @@
 //! Adds tests on values to random cases.
 
 use fastrand::Rng;
-use tessera_rules::{Operator, SAME_AS};
+use tessera_rules::{BuiltIn, SAME_AS};
 
 use crate::Case;
 
@@ -72,7 +72,7 @@ impl Case {
             if self.seed.is_multiple_of(2) { format!("{subject} {group} ?z . ") } else { String::new() }
         };
         let [less, at_most, starts_with] =
-            [Operator::LessThan, Operator::NotGreaterThan, Operator::StartsWith].map(Operator::iri);
+            [BuiltIn::LessThan, BuiltIn::NotGreaterThan, BuiltIn::StartsWith].map(BuiltIn::iri);
         let tests = match rng.bool() {
             true => format!("?x {end} ?e . ?y {end} ?f . ?v <{at_most}> ?f . ?w <{less}> ?e"),
             false => format!("?v <{starts_with}> ?w"),
@@ -92,7 +92,7 @@ pub(crate) fn test(body: &str, rng: &mut Rng) -> String {
     };
     let right = if body.contains("?w") && rng.u8(..4) > 0 { "?w".to_owned() } else { literal(rng) };
     let [left, right] = if rng.u8(..4) == 0 { [right, left] } else { [left, right] };
-    format!(" . {left} <{}> {right}", Operator::STANDARD[rng.usize(..Operator::STANDARD.len())].iri())
+    format!(" . {left} <{}> {right}", BuiltIn::STANDARD[rng.usize(..BuiltIn::STANDARD.len())].iri())
 }
 
 pub(crate) fn literal(rng: &mut Rng) -> String {

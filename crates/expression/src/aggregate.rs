@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
-use crate::{Rank, Refusal, Value, arithmetic::divide, sum::Sum};
+use crate::{CompileError, OrderKey, Value, arithmetic::divide, sum::ExactSum};
 
 /// A function of all the values in a group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,9 +30,9 @@ impl std::fmt::Display for Aggregate {
 }
 
 impl TryFrom<&AggregateFunction> for Aggregate {
-    type Error = Refusal;
+    type Error = CompileError;
 
-    fn try_from(function: &AggregateFunction) -> Result<Self, Refusal> {
+    fn try_from(function: &AggregateFunction) -> Result<Self, CompileError> {
         Ok(match function {
             AggregateFunction::Count => Self::Count,
             AggregateFunction::Sum => Self::Sum,
@@ -43,7 +43,7 @@ impl TryFrom<&AggregateFunction> for Aggregate {
             AggregateFunction::GroupConcat { separator } => {
                 Self::GroupConcat { separator: separator.as_deref().unwrap_or(" ").to_owned() }
             }
-            AggregateFunction::Custom(iri) => return Err(Refusal::UnknownFunction(iri.to_string())),
+            AggregateFunction::Custom(iri) => return Err(CompileError::UnknownFunction(iri.to_string())),
         })
     }
 }
@@ -51,32 +51,32 @@ impl TryFrom<&AggregateFunction> for Aggregate {
 /// One aggregate of one group, so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accumulator {
-    /// Of the values that have been taken in. It saturates, which makes a count that is too large for SPARQL an error.
+    /// How many values have been taken in. It saturates, which makes a count that is too large for SPARQL an error.
     count: u64,
     /// How many values it could not take. One makes the result an error.
     errors: u64,
-    state: State,
+    state: AccumulatorState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum State {
+enum AccumulatorState {
     Count,
-    Sum { sum: Box<Sum>, is_average: bool },
-    Choice { wanted: Wanted, best: Option<Box<Candidate>> },
+    Sum { sum: Box<ExactSum>, is_average: bool },
+    Choice { wanted: Preference, best: Option<Box<BestValue>> },
     Joined(Box<Joined>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Wanted {
+enum Preference {
     Least,
     Greatest,
-    /// It is the least, so that it is the same on every run.
+    /// `SAMPLE` may take any value. It takes the least, so that every run gives the same.
     Any,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Candidate {
-    rank: Rank,
+struct BestValue {
+    rank: OrderKey,
     value: Value<'static>,
     times: u64,
 }
@@ -89,18 +89,19 @@ struct Joined {
 }
 
 impl Accumulator {
-    /// That of an empty group.
+    /// The accumulator of an empty group.
     pub fn new(aggregate: &Aggregate) -> Self {
         let state = match aggregate {
-            Aggregate::Count => State::Count,
-            Aggregate::Sum => State::Sum { sum: Box::default(), is_average: false },
-            Aggregate::Avg => State::Sum { sum: Box::default(), is_average: true },
-            Aggregate::Min => State::Choice { wanted: Wanted::Least, best: None },
-            Aggregate::Max => State::Choice { wanted: Wanted::Greatest, best: None },
-            Aggregate::Sample => State::Choice { wanted: Wanted::Any, best: None },
-            Aggregate::GroupConcat { separator } => {
-                State::Joined(Box::new(Joined { separator: separator.clone(), text: String::new() }))
-            }
+            Aggregate::Count => AccumulatorState::Count,
+            Aggregate::Sum => AccumulatorState::Sum { sum: Box::default(), is_average: false },
+            Aggregate::Avg => AccumulatorState::Sum { sum: Box::default(), is_average: true },
+            Aggregate::Min => AccumulatorState::Choice { wanted: Preference::Least, best: None },
+            Aggregate::Max => AccumulatorState::Choice { wanted: Preference::Greatest, best: None },
+            Aggregate::Sample => AccumulatorState::Choice { wanted: Preference::Any, best: None },
+            Aggregate::GroupConcat { separator } => AccumulatorState::Joined(Box::new(Joined {
+                separator: separator.clone(),
+                text: String::new(),
+            })),
         };
         Self { count: 0, errors: 0, state }
     }
@@ -113,10 +114,12 @@ impl Accumulator {
         };
         self.count = self.count.saturating_add(times);
         match &mut self.state {
-            State::Count => {}
-            State::Sum { sum, .. } => sum.add(&value, times.into()),
-            State::Choice { wanted, best } => wanted.offer(best, Rank::of(Some(&value)), value, times),
-            State::Joined(joined) => {
+            AccumulatorState::Count => {}
+            AccumulatorState::Sum { sum, .. } => sum.add(&value, times.into()),
+            AccumulatorState::Choice { wanted, best } => {
+                wanted.offer(best, OrderKey::of(Some(&value)), value, times)
+            }
+            AccumulatorState::Joined(joined) => {
                 let text = value.lexical().expect("a value that was accepted");
                 (0..times).for_each(|_| joined.text.extend([&*joined.separator, &text]));
             }
@@ -132,15 +135,15 @@ impl Accumulator {
         };
         self.count -= times;
         match &mut self.state {
-            State::Count => {}
-            State::Sum { sum, .. } => sum.add(&value, -i128::from(times)),
-            State::Choice { best, .. } if self.count == 0 => *best = None,
-            State::Choice { best: Some(best), .. } if best.value == value => {
+            AccumulatorState::Count => {}
+            AccumulatorState::Sum { sum, .. } => sum.add(&value, -i128::from(times)),
+            AccumulatorState::Choice { best, .. } if self.count == 0 => *best = None,
+            AccumulatorState::Choice { best: Some(best), .. } if best.value == value => {
                 best.times -= times;
                 return best.times > 0;
             }
-            State::Choice { .. } => {}
-            State::Joined(_) => return false,
+            AccumulatorState::Choice { .. } => {}
+            AccumulatorState::Joined(_) => return false,
         }
         true
     }
@@ -149,8 +152,8 @@ impl Accumulator {
     fn accept<'v>(&self, value: Option<&'v Value>) -> Option<Value<'v>> {
         let value = value?.borrowed();
         match self.state {
-            State::Sum { .. } => Some(value.interpreted()).filter(Value::is_number),
-            State::Joined(_) if matches!(value, Value::Blank(_)) => None,
+            AccumulatorState::Sum { .. } => Some(value.interpreted()).filter(Value::is_number),
+            AccumulatorState::Joined(_) if matches!(value, Value::Blank(_)) => None,
             _ => Some(value),
         }
     }
@@ -160,12 +163,16 @@ impl Accumulator {
         self.count = self.count.saturating_add(other.count);
         self.errors = self.errors.saturating_add(other.errors);
         match (&mut self.state, other.state) {
-            (State::Count, State::Count) | (State::Choice { .. }, State::Choice { best: None, .. }) => {}
-            (State::Sum { sum, .. }, State::Sum { sum: more, .. }) => sum.merge(*more),
-            (State::Choice { wanted, best }, State::Choice { best: Some(rival), .. }) => {
+            (AccumulatorState::Count, AccumulatorState::Count)
+            | (AccumulatorState::Choice { .. }, AccumulatorState::Choice { best: None, .. }) => {}
+            (AccumulatorState::Sum { sum, .. }, AccumulatorState::Sum { sum: more, .. }) => sum.merge(*more),
+            (
+                AccumulatorState::Choice { wanted, best },
+                AccumulatorState::Choice { best: Some(rival), .. },
+            ) => {
                 wanted.offer(best, rival.rank, rival.value, rival.times);
             }
-            (State::Joined(joined), State::Joined(more)) => joined.text += &more.text,
+            (AccumulatorState::Joined(joined), AccumulatorState::Joined(more)) => joined.text += &more.text,
             _ => unreachable!("only accumulators of one aggregate are merged"),
         }
     }
@@ -174,15 +181,15 @@ impl Accumulator {
     pub fn result(&self) -> Option<Value<'_>> {
         let count = i64::try_from(self.count).ok().map(Value::Integer);
         match &self.state {
-            State::Count => count,
-            State::Choice { wanted, best } if *wanted == Wanted::Any || self.errors == 0 => {
+            AccumulatorState::Count => count,
+            AccumulatorState::Choice { wanted, best } if *wanted == Preference::Any || self.errors == 0 => {
                 best.as_ref().map(|best| best.value.borrowed())
             }
-            State::Sum { sum, is_average } if self.errors == 0 => {
+            AccumulatorState::Sum { sum, is_average } if self.errors == 0 => {
                 let (sum, count) = (sum.result()?, count?);
                 if *is_average && self.count > 0 { divide(&sum, &count) } else { Some(sum) }
             }
-            State::Joined(joined) if self.errors == 0 => {
+            AccumulatorState::Joined(joined) if self.errors == 0 => {
                 Some(Value::string(joined.text.get(joined.separator.len()..).unwrap_or_default()))
             }
             _ => None,
@@ -193,21 +200,21 @@ impl Accumulator {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.state {
-                State::Count | State::Choice { best: None, .. } => 0,
-                State::Sum { sum, .. } => sum.bytes(),
-                State::Choice { best: Some(best), .. } => {
-                    size_of::<Candidate>() + 2 * best.value.text_bytes()
+                AccumulatorState::Count | AccumulatorState::Choice { best: None, .. } => 0,
+                AccumulatorState::Sum { sum, .. } => sum.bytes(),
+                AccumulatorState::Choice { best: Some(best), .. } => {
+                    size_of::<BestValue>() + 2 * best.value.text_bytes()
                 }
-                State::Joined(joined) => {
+                AccumulatorState::Joined(joined) => {
                     size_of::<Joined>() + joined.separator.len() + joined.text.capacity()
                 }
             }
     }
 }
 
-impl Wanted {
+impl Preference {
     /// Of two terms with the same rank, the first by N-Triples text is the better.
-    fn offer(self, best: &mut Option<Box<Candidate>>, rank: Rank, value: Value, times: u64) {
+    fn offer(self, best: &mut Option<Box<BestValue>>, rank: OrderKey, value: Value, times: u64) {
         if let Some(best) = best {
             let by_rank = if self == Self::Greatest { best.rank.cmp(&rank) } else { rank.cmp(&best.rank) };
             let by_text = || {
@@ -219,6 +226,6 @@ impl Wanted {
                 Ordering::Greater => return,
             }
         }
-        *best = Some(Box::new(Candidate { rank, value: value.into_owned(), times }));
+        *best = Some(Box::new(BestValue { rank, value: value.into_owned(), times }));
     }
 }

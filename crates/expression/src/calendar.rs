@@ -2,14 +2,29 @@
 
 use std::{cmp::Ordering, sync::LazyLock};
 
-use oxsdatatypes::{Date, DateTime, Duration, Time, TimezoneOffset};
+use oxsdatatypes::{Date, DateTime, Decimal, Duration, Time, TimezoneOffset};
 
 use crate::{
     Value,
-    arithmetic::{negate, quotient, units},
+    decimal::{quotient, units},
 };
 
+/// The start of 1970, without a time zone and in UTC.
+pub(crate) static EPOCHS: LazyLock<[DateTime; 2]> =
+    LazyLock::new(|| ["1970-01-01T00:00:00", "1970-01-01T00:00:00Z"].map(|it| it.parse().expect("a time")));
+
 impl Value<'_> {
+    /// For an interpreted date or instant, the seconds since 1970, and for a time those since midnight. Without a time zone it is
+    /// taken as UTC.
+    pub fn seconds(&self) -> Option<Decimal> {
+        let epoch = |zone: Option<_>| EPOCHS[usize::from(zone.is_some())];
+        let since = match *self {
+            Self::Time(time) => time.checked_sub(epoch(time.timezone())),
+            _ => self.as_date_time().and_then(|instant| instant.checked_sub(epoch(instant.timezone()))),
+        };
+        Some(since?.as_seconds())
+    }
+
     /// A duration of any of the three types.
     pub fn as_duration(&self) -> Option<Duration> {
         match *self {
@@ -84,6 +99,15 @@ pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
         (Value::Time(end), Value::Time(start)) => end.checked_sub(*start)?,
         _ => return add(left, &negate(right)?),
     }))
+}
+
+pub(crate) fn negate(duration: &Value) -> Option<Value<'static>> {
+    Some(match *duration {
+        Value::Duration(it) => Value::Duration(it.checked_neg()?),
+        Value::YearMonthDuration(it) => Value::YearMonthDuration(it.checked_neg()?),
+        Value::DayTimeDuration(it) => Value::DayTimeDuration(it.checked_neg()?),
+        _ => return None,
+    })
 }
 
 /// How often one duration fits into another of its type, which turns the difference of two dates into a number.

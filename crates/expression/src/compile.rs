@@ -6,16 +6,16 @@ use oxsdatatypes::DateTime;
 use spargebra::algebra::{Expression, Function as Parsed};
 
 use crate::{
-    Formula, INTEGERS, Value,
-    formula::{Compiled, Node},
-    functions::{Function, Reads, VOLATILE},
-    pattern::Patterns,
+    CompileError, Formula, INTEGERS, Value,
+    formula::{Compiled, FormulaNode},
+    functions::{Function, Needs, VOLATILE},
+    pattern::RegexCache,
     value::XSD,
 };
 
 /// What an expression can know besides its variables.
 #[derive(Clone, Debug, Default)]
-pub struct Context {
+pub struct CompileOptions {
     /// What `IRI` resolves against. It must be valid and absolute.
     pub base_iri: Option<String>,
     /// The value of `NOW`, which is refused without one.
@@ -25,30 +25,14 @@ pub struct Context {
     pub is_limited: bool,
 }
 
-/// Why an expression cannot be evaluated on any row.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Refusal {
-    #[error("the function {0} is not supported")]
-    UnknownFunction(String),
-    #[error("the function {name} cannot take {arguments} arguments")]
-    WrongArity { name: String, arguments: usize },
-    #[error("EXISTS cannot be used here")]
-    Exists,
-    #[error("NOW cannot be used here, since the same input must give the same result")]
-    Now,
-    #[error("a regular expression in it has over 64 KiB, or takes over 10 MiB once compiled")]
-    LargePattern,
-}
-
 impl Formula {
     /// `EXISTS` needs data, so the caller must first put a variable in its place.
-    pub fn compile(expression: &Expression, context: &Context) -> Result<Self, Refusal> {
+    pub fn compile(expression: &Expression, context: &CompileOptions) -> Result<Self, CompileError> {
         let (variables, reads, positions) = Default::default();
         let mut compiler =
-            Compiler { context, positions, variables, reads, volatile: None, spells_resources: false };
-        let root = compiler.node(expression, Reads::Terms)?;
-        let Compiler { variables, reads, volatile, spells_resources, .. } = compiler;
+            FormulaCompiler { context, positions, variables, reads, volatile: None, spells_resources: false };
+        let root = compiler.node(expression, Needs::Terms)?;
+        let FormulaCompiler { variables, reads, volatile, spells_resources, .. } = compiler;
         Ok(Self(Arc::new(Compiled {
             inequality: root.as_inequality(),
             root,
@@ -61,25 +45,27 @@ impl Formula {
     }
 }
 
-struct Compiler<'a> {
-    context: &'a Context,
+struct FormulaCompiler<'a> {
+    context: &'a CompileOptions,
     positions: HashMap<&'a str, usize>,
     variables: Vec<String>,
-    reads: Vec<Reads>,
+    reads: Vec<Needs>,
     volatile: Option<usize>,
     spells_resources: bool,
 }
 
-impl<'a> Compiler<'a> {
+impl<'a> FormulaCompiler<'a> {
     /// `reads` is what the expression around this one needs of it.
-    fn node(&mut self, expression: &'a Expression, reads: Reads) -> Result<Node, Refusal> {
+    fn node(&mut self, expression: &'a Expression, reads: Needs) -> Result<FormulaNode, CompileError> {
         use Expression::*;
         let node = match expression {
-            NamedNode(iri) => Node::Constant(Value::Iri(iri.as_str().to_owned().into())),
-            Literal(literal) => Node::Constant(Value::parse(literal.to_string().as_bytes()).into_owned()),
-            Variable(variable) => Node::Argument(self.position(variable.as_str(), reads)),
-            Bound(variable) => Node::Bound(self.position(variable.as_str(), Reads::Literality)),
-            Exists(_) => return Err(Refusal::Exists),
+            NamedNode(iri) => FormulaNode::Constant(Value::Iri(iri.as_str().to_owned().into())),
+            Literal(literal) => {
+                FormulaNode::Constant(Value::parse(literal.to_string().as_bytes()).into_owned())
+            }
+            Variable(variable) => FormulaNode::Argument(self.position(variable.as_str(), reads)),
+            Bound(variable) => FormulaNode::Bound(self.position(variable.as_str(), Needs::Literality)),
+            Exists(_) => return Err(CompileError::Exists),
             Or(left, right) => self.logical(true, [left, right])?,
             And(left, right) => self.logical(false, [left, right])?,
             Equal(left, right) => self.operator("=", &[left, right])?,
@@ -96,18 +82,20 @@ impl<'a> Compiler<'a> {
             UnaryMinus(operand) => self.operator("unary -", &[operand])?,
             Not(operand) => self.operator("!", &[operand])?,
             In(tested, list) => {
-                Node::In(self.node(tested, Reads::Values)?.into(), self.nodes(list, Reads::Values)?)
+                FormulaNode::In(self.node(tested, Needs::Values)?.into(), self.nodes(list, Needs::Values)?)
             }
-            If(test, then, otherwise) => Node::If(Box::new([
-                self.node(test, Reads::Values)?,
+            If(test, then, otherwise) => FormulaNode::If(Box::new([
+                self.node(test, Needs::Values)?,
                 self.node(then, reads)?,
                 self.node(otherwise, reads)?,
             ])),
-            Coalesce(choices) => Node::Coalesce(self.nodes(choices, reads)?),
+            Coalesce(choices) => FormulaNode::Coalesce(self.nodes(choices, reads)?),
             FunctionCall(function, operands) => self.function(function, operands)?,
         };
         Ok(match node {
-            Node::Constant(term) if reads == Reads::Values => Node::Constant(term.interpreted()),
+            FormulaNode::Constant(term) if reads == Needs::Values => {
+                FormulaNode::Constant(term.interpreted())
+            }
             other => other,
         })
     }
@@ -115,12 +103,12 @@ impl<'a> Compiler<'a> {
     fn nodes(
         &mut self,
         expressions: impl IntoIterator<Item = &'a Expression>,
-        reads: Reads,
-    ) -> Result<Vec<Node>, Refusal> {
+        reads: Needs,
+    ) -> Result<Vec<FormulaNode>, CompileError> {
         expressions.into_iter().map(|expression| self.node(expression, reads)).collect()
     }
 
-    fn position(&mut self, variable: &'a str, reads: Reads) -> usize {
+    fn position(&mut self, variable: &'a str, reads: Needs) -> usize {
         let position = *self.positions.entry(variable).or_insert_with(|| {
             self.variables.push(variable.to_owned());
             self.reads.push(reads);
@@ -131,11 +119,11 @@ impl<'a> Compiler<'a> {
     }
 
     /// A long chain of `||` or of `&&` becomes one node, so that evaluating it takes no deep stack.
-    fn logical(&mut self, decisive: bool, sides: [&'a Expression; 2]) -> Result<Node, Refusal> {
+    fn logical(&mut self, decisive: bool, sides: [&'a Expression; 2]) -> Result<FormulaNode, CompileError> {
         let mut operands = Vec::new();
         for side in sides {
-            match self.node(side, Reads::Values)? {
-                Node::Logical { decisive: its, operands: inner }
+            match self.node(side, Needs::Values)? {
+                FormulaNode::Logical { decisive: its, operands: inner }
                     if its == decisive && operands.is_empty() =>
                 {
                     operands = inner;
@@ -143,44 +131,50 @@ impl<'a> Compiler<'a> {
                 other => operands.push(other),
             }
         }
-        Ok(Node::Logical { decisive, operands })
+        Ok(FormulaNode::Logical { decisive, operands })
     }
 
-    fn operator(&mut self, name: &str, operands: &[&'a Expression]) -> Result<Node, Refusal> {
+    fn operator(&mut self, name: &str, operands: &[&'a Expression]) -> Result<FormulaNode, CompileError> {
         let function = Function::named(name).expect("an operator");
         Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
     }
 
     /// A constant that is over the limits would fail every run, so it is refused.
-    fn patterns(&self, pattern: &Node, flags: Option<&Node>) -> Result<Patterns, Refusal> {
-        let patterns = Patterns::new(self.context.is_limited);
+    fn patterns(
+        &self,
+        pattern: &FormulaNode,
+        flags: Option<&FormulaNode>,
+    ) -> Result<RegexCache, CompileError> {
+        let patterns = RegexCache::new(self.context.is_limited);
         match pattern.as_constant() {
-            Some(text) if patterns.is_too_large(text, flags.and_then(Node::as_constant)) => {
-                Err(Refusal::LargePattern)
+            Some(text) if patterns.is_too_large(text, flags.and_then(FormulaNode::as_constant)) => {
+                Err(CompileError::LargePattern)
             }
             _ => Ok(patterns),
         }
     }
 
-    fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<Node, Refusal> {
-        let unknown = || Refusal::UnknownFunction(parsed.to_string());
+    fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<FormulaNode, CompileError> {
+        let unknown = || CompileError::UnknownFunction(parsed.to_string());
         let name = match (parsed, operands.len()) {
             (Parsed::Now, _) => {
-                return Ok(Node::Constant(Value::DateTime(self.context.now.ok_or(Refusal::Now)?)));
+                return Ok(FormulaNode::Constant(Value::DateTime(
+                    self.context.now.ok_or(CompileError::Now)?,
+                )));
             }
             (Parsed::Regex, 2 | 3) => {
-                let operands = self.nodes(operands, Reads::Terms)?;
-                return Ok(Node::Regex(self.patterns(&operands[1], operands.get(2))?, operands));
+                let operands = self.nodes(operands, Needs::Terms)?;
+                return Ok(FormulaNode::Regex(self.patterns(&operands[1], operands.get(2))?, operands));
             }
             (Parsed::Replace, 3 | 4) => {
-                let operands = self.nodes(operands, Reads::Terms)?;
-                return Ok(Node::Replace(self.patterns(&operands[1], operands.get(3))?, operands));
+                let operands = self.nodes(operands, Needs::Terms)?;
+                return Ok(FormulaNode::Replace(self.patterns(&operands[1], operands.get(3))?, operands));
             }
             (Parsed::Custom(iri), 1)
                 if INTEGERS[1..].iter().any(|(name, ..)| iri.as_str().strip_prefix(XSD) == Some(name)) =>
             {
-                let datatype = Node::Constant(Value::Iri(iri.as_str().to_owned().into()));
-                let operands = vec![self.node(&operands[0], Reads::Values)?, datatype];
+                let datatype = FormulaNode::Constant(Value::Iri(iri.as_str().to_owned().into()));
+                let operands = vec![self.node(&operands[0], Needs::Values)?, datatype];
                 return Ok(call(Function::named("kind of integer").expect("a cast"), operands));
             }
             (Parsed::Custom(iri), _) => {
@@ -191,22 +185,23 @@ impl<'a> Compiler<'a> {
         };
         let function = Function::named(&name).ok_or_else(unknown)?;
         if !function.arity.contains(&operands.len()) {
-            return Err(Refusal::WrongArity { name: parsed.to_string(), arguments: operands.len() });
+            return Err(CompileError::WrongArity { name: parsed.to_string(), arguments: operands.len() });
         }
         self.volatile = self.volatile.or(VOLATILE.iter().position(|it| *it == name));
         self.spells_resources |= ["STR", "string", "STRDT"].contains(&function.name);
         let mut operands = self.nodes(operands, function.reads)?;
         if *parsed == Parsed::Iri {
-            operands.extend(self.context.base_iri.clone().map(|base| Node::Constant(Value::string(base))));
+            operands
+                .extend(self.context.base_iri.clone().map(|base| FormulaNode::Constant(Value::string(base))));
         }
         Ok(call(function, operands))
     }
 }
 
-fn call(function: &'static Function, operands: Vec<Node>) -> Node {
+fn call(function: &'static Function, operands: Vec<FormulaNode>) -> FormulaNode {
     let is_constant =
         operands.iter().all(|it| it.as_constant().is_some()) && !VOLATILE.contains(&function.name);
-    let node = Node::Call(function, operands);
+    let node = FormulaNode::Call(function, operands);
     let constant = is_constant.then(|| node.term(&[]).ok().map(Value::into_owned)).flatten();
-    constant.map_or(node, Node::Constant)
+    constant.map_or(node, FormulaNode::Constant)
 }

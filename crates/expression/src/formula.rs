@@ -9,42 +9,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Value,
-    functions::{Function, Reads},
+    OverLimit, Value,
+    error::{Evaluated, NoValue, VALUE_BYTES_MAX},
+    functions::{Function, Needs},
     order,
-    pattern::Patterns,
+    pattern::RegexCache,
 };
-
-/// The longest text that a [limited](crate::Context::is_limited) formula gives. The input has no longer terms either.
-pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
-
-/// A [limited](crate::Context::is_limited) formula has met a row that is too costly. Its value for that row is unknown, so the work
-/// that wanted it must fail.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum OverLimit {
-    /// With the start of the pattern.
-    #[error("a regular expression in the data is too large to compile: \"{0}...\"")]
-    Pattern(String),
-    /// Or a `REPLACE` could make one.
-    #[error("an expression gives a text of over {} MiB", VALUE_BYTES_MAX >> 20)]
-    Text,
-}
-
-impl OverLimit {
-    /// For a regular expression.
-    pub fn pattern(text: &str) -> Self {
-        Self::Pattern(text.chars().take(100).collect())
-    }
-}
-
-/// Why a part of a formula has no value.
-pub(crate) enum Failure {
-    /// What SPARQL calls an error. `COALESCE` and a `FILTER` go on from it.
-    Error,
-    OverLimit(Box<OverLimit>),
-}
-
-pub(crate) type Outcome<T> = Result<T, Failure>;
 
 /// An expression, ready to be applied to rows. It is cheap to clone, and can be sent to another process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,10 +22,10 @@ pub struct Formula(pub(crate) Arc<Compiled>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Compiled {
-    pub root: Node,
+    pub root: FormulaNode,
     pub variables: Vec<String>,
     /// For each variable.
-    pub reads: Vec<Reads>,
+    pub reads: Vec<Needs>,
     /// The position in [`VOLATILE`](crate::functions::VOLATILE) of a function that it calls.
     pub volatile: Option<usize>,
     pub spells_resources: bool,
@@ -64,25 +34,25 @@ pub(crate) struct Compiled {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Node {
+pub(crate) enum FormulaNode {
     Constant(Value<'static>),
     Argument(usize),
     Bound(usize),
-    Call(&'static Function, Vec<Node>),
-    Regex(Patterns, Vec<Node>),
-    Replace(Patterns, Vec<Node>),
+    Call(&'static Function, Vec<FormulaNode>),
+    Regex(RegexCache, Vec<FormulaNode>),
+    Replace(RegexCache, Vec<FormulaNode>),
     /// `||` if `decisive` is true, and `&&` if it is false. One operand with that value outweighs any errors.
     Logical {
         decisive: bool,
-        operands: Vec<Node>,
+        operands: Vec<FormulaNode>,
     },
-    In(Box<Node>, Vec<Node>),
-    If(Box<[Node; 3]>),
-    Coalesce(Vec<Node>),
+    In(Box<FormulaNode>, Vec<FormulaNode>),
+    If(Box<[FormulaNode; 3]>),
+    Coalesce(Vec<FormulaNode>),
 }
 
 /// The value of each variable, if it is bound.
-type Row<'a> = &'a [Option<Value<'a>>];
+type Arguments<'a> = &'a [Option<Value<'a>>];
 
 impl Formula {
     /// The names of its variables, without `?`. A row has their values in this order.
@@ -91,7 +61,7 @@ impl Formula {
     }
 
     /// What it needs to know of the variable at `position`. Any term that agrees in that will do as the argument.
-    pub fn reads(&self, position: usize) -> Reads {
+    pub fn reads(&self, position: usize) -> Needs {
         self.0.reads[position]
     }
 
@@ -115,10 +85,10 @@ impl Formula {
     /// `>=`, and the position of the other.
     pub fn comparisons(&self) -> Vec<(usize, &'static str, usize)> {
         let parts = match &self.0.root {
-            Node::Logical { decisive: false, operands } => operands,
+            FormulaNode::Logical { decisive: false, operands } => operands,
             only => std::slice::from_ref(only),
         };
-        parts.iter().filter_map(Node::as_comparison).collect()
+        parts.iter().filter_map(FormulaNode::as_comparison).collect()
     }
 
     /// The name of a function in it that gives another result each time.
@@ -132,8 +102,8 @@ impl Formula {
         match self.0.root.term(row) {
             Ok(value) if self.0.is_limited && value.text_bytes() > VALUE_BYTES_MAX => Err(OverLimit::Text),
             Ok(value) => Ok(Some(value)),
-            Err(Failure::Error) => Ok(None),
-            Err(Failure::OverLimit(limit)) => Err(*limit),
+            Err(NoValue::Error) => Ok(None),
+            Err(NoValue::OverLimit(limit)) => Err(*limit),
         }
     }
 
@@ -141,35 +111,35 @@ impl Formula {
     #[inline]
     pub fn holds(&self, row: &[Option<Value>]) -> Result<bool, OverLimit> {
         match self.0.root.truth(row) {
-            Err(Failure::OverLimit(limit)) => Err(*limit),
+            Err(NoValue::OverLimit(limit)) => Err(*limit),
             truth => Ok(matches!(truth, Ok(true))),
         }
     }
 }
 
-impl Node {
+impl FormulaNode {
     /// The leaves are inlined into their callers, which saves half the calls.
     #[inline(always)]
-    pub fn term<'a>(&'a self, row: Row<'a>) -> Outcome<Value<'a>> {
+    pub fn term<'a>(&'a self, row: Arguments<'a>) -> Evaluated<Value<'a>> {
         match self {
             Self::Constant(value) => Ok(value.borrowed()),
-            Self::Argument(position) => row[*position].as_ref().map(Value::borrowed).ok_or(Failure::Error),
+            Self::Argument(position) => row[*position].as_ref().map(Value::borrowed).ok_or(NoValue::Error),
             _ => self.compute(row),
         }
     }
 
-    fn compute<'a>(&'a self, row: Row<'a>) -> Outcome<Value<'a>> {
+    fn compute<'a>(&'a self, row: Arguments<'a>) -> Evaluated<Value<'a>> {
         match self {
             Self::Constant(_) | Self::Argument(_) => self.term(row),
             Self::Bound(position) => Ok(Value::Boolean(row[*position].is_some())),
             Self::Call(function, operands) => {
-                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or(Failure::Error))
+                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or(NoValue::Error))
             }
             Self::Regex(patterns, operands) => {
-                Self::call(operands, Reads::Terms, row, |it| patterns.test(it))
+                Self::call(operands, Needs::Terms, row, |it| patterns.test(it))
             }
             Self::Replace(patterns, operands) => {
-                Self::call(operands, Reads::Terms, row, |it| patterns.replace(it))
+                Self::call(operands, Needs::Terms, row, |it| patterns.replace(it))
             }
             Self::Logical { decisive, operands } => {
                 decide(*decisive, operands.iter().map(|it| it.truth(row)))
@@ -178,14 +148,14 @@ impl Node {
             Self::In(tested, list) => {
                 let tested = tested.term(row)?.interpreted();
                 let is_equal = |member: &Self| {
-                    order::equals(&tested, &member.term(row)?.interpreted()).ok_or(Failure::Error)
+                    order::equals(&tested, &member.term(row)?.interpreted()).ok_or(NoValue::Error)
                 };
                 decide(true, list.iter().map(is_equal))
             }
             Self::If(parts) => parts[if parts[0].truth(row)? { 1 } else { 2 }].term(row),
             Self::Coalesce(choices) => {
                 let mut outcomes = choices.iter().map(|choice| choice.term(row));
-                outcomes.find(|it| !matches!(it, Err(Failure::Error))).unwrap_or(Err(Failure::Error))
+                outcomes.find(|it| !matches!(it, Err(NoValue::Error))).unwrap_or(Err(NoValue::Error))
             }
         }
     }
@@ -218,37 +188,37 @@ impl Node {
         }
     }
 
-    fn truth(&self, row: Row) -> Outcome<bool> {
-        self.term(row)?.interpreted().truth().ok_or(Failure::Error)
+    fn truth(&self, row: Arguments) -> Evaluated<bool> {
+        self.term(row)?.interpreted().truth().ok_or(NoValue::Error)
     }
 
     #[inline(always)]
     fn call<'a>(
         operands: &'a [Self],
-        reads: Reads,
-        row: Row<'a>,
-        apply: impl FnOnce(&[Value<'a>]) -> Outcome<Value<'a>>,
-    ) -> Outcome<Value<'a>> {
+        reads: Needs,
+        row: Arguments<'a>,
+        apply: impl FnOnce(&[Value<'a>]) -> Evaluated<Value<'a>>,
+    ) -> Evaluated<Value<'a>> {
         let argument = |operand: &'a Self| match operand.term(row) {
-            Ok(term @ Value::Typed { .. }) if reads == Reads::Values => Ok(term.interpreted()),
+            Ok(term @ Value::Typed { .. }) if reads == Needs::Values => Ok(term.interpreted()),
             other => other,
         };
         match operands {
             [only] => apply(&[argument(only)?]),
             [first, second] => apply(&[argument(first)?, argument(second)?]),
             [first, second, third] => apply(&[argument(first)?, argument(second)?, argument(third)?]),
-            _ => apply(&operands.iter().map(argument).collect::<Outcome<Vec<_>>>()?),
+            _ => apply(&operands.iter().map(argument).collect::<Evaluated<Vec<_>>>()?),
         }
     }
 }
 
-fn decide(decisive: bool, truths: impl Iterator<Item = Outcome<bool>>) -> Outcome<Value<'static>> {
+fn decide(decisive: bool, truths: impl Iterator<Item = Evaluated<bool>>) -> Evaluated<Value<'static>> {
     let mut outcome = Ok(Value::Boolean(!decisive));
     for truth in truths {
         match truth {
             Ok(truth) if truth == decisive => return Ok(Value::Boolean(decisive)),
             // An operand that is over a limit might have been decisive, so that outweighs an error.
-            Err(failure) if !matches!(outcome, Err(Failure::OverLimit(_))) => outcome = Err(failure),
+            Err(failure) if !matches!(outcome, Err(NoValue::OverLimit(_))) => outcome = Err(failure),
             _ => {}
         }
     }
@@ -262,7 +232,7 @@ impl fmt::Display for Formula {
     }
 }
 
-impl Node {
+impl FormulaNode {
     fn write(&self, variables: &[String], out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (name, operands): (_, Vec<&Self>) = match self {
             Self::Constant(value) => return write!(out, "{value}"),

@@ -18,7 +18,7 @@ type Apply = for<'a> fn(&[Value<'a>]) -> Option<Value<'a>>;
 
 /// What a function needs to know of its arguments. Each takes more work to find out than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Reads {
+pub enum Needs {
     /// Whether each is bound, and whether it is a literal.
     Literality,
     /// Also whether it is an IRI or a blank node.
@@ -33,7 +33,7 @@ pub(crate) struct Function {
     /// As in SPARQL, in capitals. A cast goes by the local name of its datatype.
     pub name: &'static str,
     pub arity: RangeInclusive<usize>,
-    pub reads: Reads,
+    pub reads: Needs,
     pub apply: Apply,
 }
 
@@ -57,7 +57,7 @@ static FUNCTIONS: &[Function] = &[
     // Terms
     kinds("ISIRI", |it| Some(Boolean(matches!(it[0], Value::Iri(_))))),
     kinds("ISBLANK", |it| Some(Boolean(matches!(it[0], Value::Blank(_))))),
-    Function { reads: Reads::Literality, ..kinds("ISLITERAL", |it| Some(Boolean(it[0].is_literal()))) },
+    Function { reads: Needs::Literality, ..kinds("ISLITERAL", |it| Some(Boolean(it[0].is_literal()))) },
     values("ISNUMERIC", 1, |it| Some(Boolean(it[0].is_number()))),
     terms("SAMETERM", 2..=2, |it| Some(Boolean(it[0] == it[1]))),
     terms("STR", 1..=1, |it| it[0].lexical().map(Value::string)),
@@ -125,15 +125,15 @@ static FUNCTIONS: &[Function] = &[
 ];
 
 const fn values(name: &'static str, arity: usize, apply: Apply) -> Function {
-    Function { name, arity: arity..=arity, reads: Reads::Values, apply }
+    Function { name, arity: arity..=arity, reads: Needs::Values, apply }
 }
 
 const fn terms(name: &'static str, arity: RangeInclusive<usize>, apply: Apply) -> Function {
-    Function { name, arity, reads: Reads::Terms, apply }
+    Function { name, arity, reads: Needs::Terms, apply }
 }
 
 const fn kinds(name: &'static str, apply: Apply) -> Function {
-    Function { name, arity: 1..=1, reads: Reads::Kinds, apply }
+    Function { name, arity: 1..=1, reads: Needs::Kinds, apply }
 }
 
 fn blank_node(label: Option<&Value>) -> Option<Value<'static>> {

@@ -2,15 +2,16 @@
 //!
 //! Where SPARQL lets an implementation answer in place of an error, the answer is Oxigraph's.
 
-use std::{cmp::Ordering, sync::LazyLock};
+use std::cmp::Ordering;
 
-use oxsdatatypes::{DateTime, Decimal};
+use oxsdatatypes::Decimal;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Value,
-    arithmetic::{Promoted, short_as_double, units},
+    arithmetic::Promoted,
     calendar,
+    decimal::{short_as_double, units},
 };
 
 impl Value<'_> {
@@ -77,10 +78,10 @@ pub(crate) fn test(left: &Value, right: &Value, wanted: fn(Ordering) -> bool) ->
 /// Falling back to the text wherever `<` is undefined gives cycles, on which a sort may panic. So each term goes into one
 /// class, and is ordered by value within its class.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank(pub(crate) Class);
+pub struct OrderKey(pub(crate) ValueClass);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Class {
+pub(crate) enum ValueClass {
     Unbound,
     Blank(String),
     Iri(String),
@@ -102,41 +103,33 @@ pub(crate) enum Class {
     },
 }
 
-/// The start of 1970, without a time zone and in UTC.
-static EPOCHS: LazyLock<[DateTime; 2]> =
-    LazyLock::new(|| ["1970-01-01T00:00:00", "1970-01-01T00:00:00Z"].map(|it| it.parse().expect("a time")));
-
-impl Rank {
+impl OrderKey {
     /// `None` is an unbound variable, or an error.
     pub fn of(value: Option<&Value>) -> Self {
-        let Some(value) = value else { return Self(Class::Unbound) };
-        let since_1970 = |instant: DateTime| {
-            Some(units(instant.checked_sub(EPOCHS[usize::from(instant.timezone().is_some())])?.as_seconds()))
-        };
+        let Some(value) = value else { return Self(ValueClass::Unbound) };
         let value = value.value();
         Self(match value {
-            Value::Blank(label) => Class::Blank(label.into()),
-            Value::Iri(iri) => Class::Iri(iri.into()),
+            Value::Blank(label) => ValueClass::Blank(label.into()),
+            Value::Iri(iri) => ValueClass::Iri(iri.into()),
             Value::String { text: lexical, language: suffix }
             | Value::Typed { lexical, datatype: suffix } => {
-                Class::Text { lexical: lexical.into(), suffix: suffix.into() }
+                ValueClass::Text { lexical: lexical.into(), suffix: suffix.into() }
             }
             Value::Integer(_) | Value::Decimal(_) | Value::Float(_) | Value::Double(_) => {
                 Self::number(&value)
             }
-            Value::Boolean(it) => Class::Boolean(it),
-            Value::DateTime(_) | Value::Date(_) => Class::Instant(value.as_date_time().and_then(since_1970)),
-            Value::Time(it) => {
-                let midnight = EPOCHS[usize::from(it.timezone().is_some())];
-                Class::Time(it.checked_sub(midnight).map(|length| units(length.as_seconds())))
+            Value::Boolean(it) => ValueClass::Boolean(it),
+            Value::DateTime(_) | Value::Date(_) => ValueClass::Instant(value.seconds().map(units)),
+            Value::Time(_) => ValueClass::Time(value.seconds().map(units)),
+            Value::Duration(_) | Value::YearMonthDuration(_) | Value::DayTimeDuration(_) => {
+                let end =
+                    value.as_duration().and_then(|length| calendar::shifted(calendar::EPOCHS[0], length));
+                ValueClass::Duration(end.and_then(|end| Value::DateTime(end).seconds()).map(units))
             }
-            Value::Duration(_) | Value::YearMonthDuration(_) | Value::DayTimeDuration(_) => Class::Duration(
-                value.as_duration().and_then(|it| calendar::shifted(EPOCHS[0], it)).and_then(since_1970),
-            ),
         })
     }
 
-    fn number(value: &Value) -> Class {
+    fn number(value: &Value) -> ValueClass {
         let double = value.as_double().expect("a number");
         let excess = value.as_decimal().filter(|&it| short_as_double(it).is_none()).and_then(|exact| {
             let written: Decimal = double.to_string().parse().ok()?;
@@ -144,6 +137,9 @@ impl Rank {
         });
         // Adding zero makes negative zero positive. A computed `NaN` may have either sign.
         let bits = if double.is_nan() { f64::NAN } else { double + 0.0 }.to_bits() as i64;
-        Class::Number { rounded: if bits < 0 { bits ^ i64::MAX } else { bits }, excess: excess.unwrap_or(0) }
+        ValueClass::Number {
+            rounded: if bits < 0 { bits ^ i64::MAX } else { bits },
+            excess: excess.unwrap_or(0),
+        }
     }
 }

@@ -14,39 +14,39 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     OverLimit, Value,
-    formula::{Failure, Outcome, VALUE_BYTES_MAX},
+    error::{Evaluated, NoValue, VALUE_BYTES_MAX},
 };
 
 /// How many patterns that differ from row to row a thread keeps compiled.
 const RECENT_MAX: usize = 16;
-/// The limits, if there are any. The text has one too, since parsing can take thousands of times its length.
+/// The limits of a limited formula. A pattern's text has one too, since parsing can take thousands of times its length in memory.
 const TEXT_BYTES_MAX: usize = 64 << 10;
 const COMPILED_BYTES_MAX: usize = 10 << 20;
 
 /// The compiled patterns of one call.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Patterns {
+pub(crate) struct RegexCache {
     is_limited: bool,
     /// The first that it was given, which is nearly always the only one.
     #[serde(skip)]
-    first: OnceLock<Pattern>,
+    first: OnceLock<CompiledRegex>,
 }
 
 #[derive(Debug)]
-struct Pattern {
+struct CompiledRegex {
     text: String,
     flags: String,
     is_limited: bool,
-    regex: Result<Regex, Flaw>,
+    regex: Result<Regex, RegexError>,
 }
 
 #[derive(Debug, PartialEq)]
-enum Flaw {
+enum RegexError {
     Invalid,
     TooLarge,
 }
 
-impl Patterns {
+impl RegexCache {
     pub fn new(is_limited: bool) -> Self {
         Self { is_limited, first: OnceLock::new() }
     }
@@ -55,23 +55,23 @@ impl Patterns {
     pub fn is_too_large(&self, text: &Value, flags: Option<&Value>) -> bool {
         let Some(text) = text.as_simple().filter(|_| self.is_limited) else { return false };
         let flags = flags.and_then(Value::as_simple).unwrap_or_default();
-        let first = self.first.get_or_init(|| Pattern::compile(text, flags, true));
-        first.regex.as_ref().err() == Some(&Flaw::TooLarge)
+        let first = self.first.get_or_init(|| CompiledRegex::compile(text, flags, true));
+        first.regex.as_ref().err() == Some(&RegexError::TooLarge)
     }
 
     /// `REGEX(text, pattern, flags)`
-    pub fn test(&self, arguments: &[Value]) -> Outcome<Value<'static>> {
-        let text = arguments[0].as_text().ok_or(Failure::Error)?;
+    pub fn test(&self, arguments: &[Value]) -> Evaluated<Value<'static>> {
+        let text = arguments[0].as_text().ok_or(NoValue::Error)?;
         self.with(&arguments[1], arguments.get(2), |regex, _| Value::Boolean(regex.is_match(text)))
     }
 
     /// `REPLACE(text, pattern, replacement, flags)`
-    pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Outcome<Value<'a>> {
+    pub fn replace<'a>(&self, arguments: &[Value<'a>]) -> Evaluated<Value<'a>> {
         let (text, replacement) =
-            arguments[0].as_text().zip(arguments[2].as_simple()).ok_or(Failure::Error)?;
+            arguments[0].as_text().zip(arguments[2].as_simple()).ok_or(NoValue::Error)?;
         self.with(&arguments[1], arguments.get(3), |regex, flags| {
             if self.is_limited && may_insert_too_much(regex, text, replacement) {
-                return Err(Failure::OverLimit(OverLimit::Text.into()));
+                return Err(NoValue::OverLimit(OverLimit::Text.into()));
             }
             let replaced = if flags.contains('q') || !replacement.contains(['$', '\\']) {
                 regex.replace_all(text, NoExpand(replacement))
@@ -90,20 +90,20 @@ impl Patterns {
         text: &Value,
         flags: Option<&Value>,
         apply: impl FnOnce(&Regex, &str) -> T,
-    ) -> Outcome<T> {
-        thread_local!(static RECENT: RefCell<Vec<Arc<Pattern>>> = RefCell::default());
+    ) -> Evaluated<T> {
+        thread_local!(static RECENT: RefCell<Vec<Arc<CompiledRegex>>> = RefCell::default());
         let (text, flags) =
-            text.as_simple().zip(flags.map_or(Some(""), Value::as_simple)).ok_or(Failure::Error)?;
+            text.as_simple().zip(flags.map_or(Some(""), Value::as_simple)).ok_or(NoValue::Error)?;
         let is_wanted =
-            |it: &Pattern| it.text == text && it.flags == flags && it.is_limited == self.is_limited;
-        let first = self.first.get_or_init(|| Pattern::compile(text, flags, self.is_limited));
+            |it: &CompiledRegex| it.text == text && it.flags == flags && it.is_limited == self.is_limited;
+        let first = self.first.get_or_init(|| CompiledRegex::compile(text, flags, self.is_limited));
         if is_wanted(first) {
             return Ok(apply(first.regex()?, flags));
         }
         let pattern = RECENT.with_borrow_mut(|recent| {
             recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
                 recent.truncate(RECENT_MAX - 1);
-                recent.insert(0, Arc::new(Pattern::compile(text, flags, self.is_limited)));
+                recent.insert(0, Arc::new(CompiledRegex::compile(text, flags, self.is_limited)));
                 recent[0].clone()
             })
         });
@@ -111,11 +111,11 @@ impl Patterns {
     }
 }
 
-impl Pattern {
-    fn regex(&self) -> Outcome<&Regex> {
-        self.regex.as_ref().map_err(|flaw| match flaw {
-            Flaw::Invalid => Failure::Error,
-            Flaw::TooLarge => Failure::OverLimit(OverLimit::pattern(&self.text).into()),
+impl CompiledRegex {
+    fn regex(&self) -> Evaluated<&Regex> {
+        self.regex.as_ref().map_err(|error| match error {
+            RegexError::Invalid => NoValue::Error,
+            RegexError::TooLarge => NoValue::OverLimit(OverLimit::pattern(&self.text).into()),
         })
     }
 
@@ -126,20 +126,20 @@ impl Pattern {
         builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
         builder.dot_matches_new_line(flags.contains('s')).ignore_whitespace(flags.contains('x'));
         let regex = if is_limited && text.len() > TEXT_BYTES_MAX {
-            Err(Flaw::TooLarge)
+            Err(RegexError::TooLarge)
         } else if !flags.chars().all(|flag| "imqsx".contains(flag)) {
-            Err(Flaw::Invalid)
+            Err(RegexError::Invalid)
         } else {
             builder.build().map_err(|error| match error {
-                regex::Error::CompiledTooBig(_) => Flaw::TooLarge,
-                _ => Flaw::Invalid,
+                regex::Error::CompiledTooBig(_) => RegexError::TooLarge,
+                _ => RegexError::Invalid,
             })
         };
         Self { text: text.into(), flags: flags.into(), is_limited, regex }
     }
 }
 
-/// Takes each `$` for a copy of the whole match.
+/// Whether a `REPLACE` could make too long a text. It counts each `$` as a copy of the whole match.
 fn may_insert_too_much(regex: &Regex, text: &str, replacement: &str) -> bool {
     if (text.len() + 1).saturating_mul(replacement.len()) <= VALUE_BYTES_MAX / 2 {
         return false;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rank, Value, order::Class};
+use crate::{OrderKey, Value, order::ValueClass};
 
 /// Comparing with an `xsd:float` rounds the other number to that precision.
 const FLOAT_ERROR: f64 = 2.0 * f32::EPSILON as f64;
@@ -30,7 +30,7 @@ pub struct ValueRange {
 }
 
 impl ValueKey {
-    /// That tells apart nine digits of a number, and a few seconds of an instant.
+    /// Enough to tell apart nine digits of a number, and a few seconds of an instant.
     pub const BITS: u32 = 41;
 
     /// The key of the term with this canonical text. A term that has none is equal only to itself.
@@ -42,7 +42,7 @@ impl ValueKey {
     }
 
     fn new(class: u8, magnitude: f64) -> Self {
-        // The sum makes the two zeros one.
+        // Adding zero makes negative zero positive.
         let bits = (magnitude + 0.0).to_bits();
         Self { class, position: (if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }) >> (64 - Self::BITS) }
     }
@@ -68,10 +68,10 @@ impl Value<'_> {
         if matches!(value, Value::Iri(_) | Value::Blank(_) | Value::String { .. } | Value::Typed { .. }) {
             return None;
         }
-        let (class, magnitude) = match Rank::of(Some(&value)).0 {
-            Class::Instant(since) => (INSTANTS, since),
-            Class::Time(since) => (3, since),
-            Class::Duration(length) => (4, length),
+        let (class, magnitude) = match OrderKey::of(Some(&value)).0 {
+            ValueClass::Instant(since) => (INSTANTS, since),
+            ValueClass::Time(since) => (3, since),
+            ValueClass::Duration(length) => (4, length),
             _ => (5, value.truth().map(i128::from)),
         };
         // An instant has none only if it is too long before 1970.

@@ -134,7 +134,7 @@ pub(crate) fn hash<Algorithm: Digest>(value: &Value) -> Option<Value<'static>> {
     Some(Value::string(digits))
 }
 
-/// One of version 4, which is random but for six bits.
+/// A UUID of version 4, which is random but for six bits.
 pub(crate) fn uuid() -> String {
     let bits = rand::random::<u128>() & !(0xF << 76 | 0x3 << 62) | 0x4 << 76 | 0x2 << 62;
     let digits = format!("{bits:032x}");

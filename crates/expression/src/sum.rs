@@ -5,23 +5,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Value,
-    arithmetic::{ONE, of_units, units},
+    decimal::{ONE, of_units, units},
 };
 
 /// The finite terms add up to `small + large / 2^halvings`, in units of 10^-18.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sum {
+pub(crate) struct ExactSum {
     small: i128,
     /// Floats and doubles, and what overflows `small`.
     large: BigInt,
     halvings: u32,
-    /// How many terms there are of each [`Sort`].
+    /// How many terms there are of each [`NumberKind`].
     counts: [u64; 6],
 }
 
 /// The terms that decide the type of the result, or the result itself.
 #[derive(Clone, Copy)]
-enum Sort {
+enum NumberKind {
     Decimal,
     Float,
     Double,
@@ -30,26 +30,26 @@ enum Sort {
     NotANumber,
 }
 
-impl Sum {
+impl ExactSum {
     /// Adds an interpreted `number` so many `times`, which takes it away again if that is negative.
     pub fn add(&mut self, number: &Value, times: i128) {
         match *number {
             Value::Integer(it) => self.add_units(i128::from(it) * ONE, times),
             Value::Decimal(it) => {
-                self.count(Sort::Decimal, times);
+                self.count(NumberKind::Decimal, times);
                 self.add_units(units(it), times);
             }
-            Value::Float(it) => self.add_binary(Sort::Float, it.into(), times),
-            Value::Double(it) => self.add_binary(Sort::Double, it, times),
+            Value::Float(it) => self.add_binary(NumberKind::Float, it.into(), times),
+            Value::Double(it) => self.add_binary(NumberKind::Double, it, times),
             _ => unreachable!("only numbers are added"),
         }
     }
 
-    fn count(&mut self, sort: Sort, times: i128) {
+    fn count(&mut self, sort: NumberKind, times: i128) {
         self.counts[sort as usize] = self.counts[sort as usize].wrapping_add(times as u64);
     }
 
-    fn has(&self, sort: Sort) -> bool {
+    fn has(&self, sort: NumberKind) -> bool {
         self.counts[sort as usize] > 0
     }
 
@@ -61,13 +61,13 @@ impl Sum {
         }
     }
 
-    fn add_binary(&mut self, sort: Sort, number: f64, times: i128) {
+    fn add_binary(&mut self, sort: NumberKind, number: f64, times: i128) {
         self.count(sort, times);
         match number {
-            f64::INFINITY => self.count(Sort::Infinity, times),
-            f64::NEG_INFINITY => self.count(Sort::NegativeInfinity, times),
+            f64::INFINITY => self.count(NumberKind::Infinity, times),
+            f64::NEG_INFINITY => self.count(NumberKind::NegativeInfinity, times),
             0.0 => {}
-            _ if number.is_nan() => self.count(Sort::NotANumber, times),
+            _ if number.is_nan() => self.count(NumberKind::NotANumber, times),
             _ => {
                 // The number is `mantissa` times two to the power of `exponent`.
                 let (biased, fraction) = (number.to_bits() >> 52 & 0x7FF, number.to_bits() % (1 << 52));
@@ -95,14 +95,14 @@ impl Sum {
 
     /// It has the widest type of the terms.
     pub fn result(&self) -> Option<Value<'static>> {
-        if self.has(Sort::Double) {
+        if self.has(NumberKind::Double) {
             return self.written().parse().ok().map(Value::Double);
         }
-        if self.has(Sort::Float) {
+        if self.has(NumberKind::Float) {
             return self.written().parse().ok().map(Value::Float);
         }
         let units = i128::try_from((&self.large >> self.halvings) + self.small).ok()?;
-        match self.has(Sort::Decimal) {
+        match self.has(NumberKind::Decimal) {
             true => Some(Value::Decimal(of_units(units))),
             false => (units / ONE).try_into().ok().map(Value::Integer),
         }
@@ -110,7 +110,9 @@ impl Sum {
 
     /// The sum with all its digits, which the standard library's parser rounds correctly.
     fn written(&self) -> String {
-        match [Sort::Infinity, Sort::NegativeInfinity, Sort::NotANumber].map(|sort| self.has(sort)) {
+        match [NumberKind::Infinity, NumberKind::NegativeInfinity, NumberKind::NotANumber]
+            .map(|sort| self.has(sort))
+        {
             [false, false, false] => {
                 let halves = (BigInt::from(self.small) << self.halvings) + &self.large;
                 format!("{}e-{}", halves * BigInt::from(5).pow(self.halvings), 18 + self.halvings)

@@ -8,7 +8,7 @@ use oxsdatatypes::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::arithmetic::{parse_decimal, write_decimal};
+use crate::decimal::{parse_decimal, write_decimal};
 
 pub(crate) const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const INTEGER_SUFFIX: &[u8] = b"\"^^<http://www.w3.org/2001/XMLSchema#integer>";
@@ -113,7 +113,7 @@ impl<'a> Value<'a> {
         datatype.strip_prefix(XSD).and_then(|name| Self::of_lexical(lexical, name)).unwrap_or(self)
     }
 
-    /// The same, without giving it up.
+    /// The same for a term that the caller keeps.
     #[inline]
     pub(crate) fn value(&self) -> Value<'_> {
         let Self::Typed { lexical, datatype } = self else { return self.borrowed() };

@@ -41,8 +41,8 @@ impl From<tessera_expression::OverLimit> for Error {
     }
 }
 
-impl From<tessera_expression::Refusal> for Error {
-    fn from(refusal: tessera_expression::Refusal) -> Self {
+impl From<tessera_expression::CompileError> for Error {
+    fn from(refusal: tessera_expression::CompileError) -> Self {
         Self::BadQuery(refusal.to_string())
     }
 }

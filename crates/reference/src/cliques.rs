@@ -1,6 +1,6 @@
 //! Which terms are equal: a union-find in which the lowest number represents its clique.
 
-use crate::{Fact, Term};
+use crate::{Term, Triple};
 
 #[derive(Default)]
 pub(crate) struct Cliques {
@@ -23,7 +23,7 @@ impl Cliques {
         term
     }
 
-    /// Makes two terms equal, and says whether that is news.
+    /// Makes two terms equal, and returns whether they were different before.
     pub fn merge(&mut self, a: Term, b: Term) -> bool {
         let (a, b) = (self.representative(a), self.representative(b));
         self.parents[a.max(b) as usize] = a.min(b);
@@ -31,7 +31,7 @@ impl Cliques {
     }
 
     /// Whether the fact has a term that another represents. Once outdated, it stays so.
-    pub fn is_outdated(&self, fact: Fact) -> bool {
+    pub fn is_outdated(&self, fact: Triple) -> bool {
         fact.iter().any(|&term| self.parents[term as usize] != term)
     }
 }

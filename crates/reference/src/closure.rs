@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 
 use hashbrown::HashMap;
-use tessera_rdf::{Chunk, Fingerprint, Kind, Terms};
-use tessera_rules::{RuleSet, UpperLayer};
+use tessera_rdf::{Fingerprint, Kind, Terms};
+use tessera_rules::UpperLayer;
 
-use crate::reasoner::Known;
-use crate::{Fact, Reasoner, SAME_AS, Term};
+use crate::database::Database;
+use crate::{SAME_AS, Term, Triple};
 
 /// How equal terms are shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,21 +22,14 @@ pub enum Form {
 pub struct ReferenceClosure {
     terms: Terms,
     /// In representatives only.
-    facts: Vec<Fact>,
+    facts: Vec<Triple>,
     /// By representative, the members of each clique of two or more, the canonical one first.
     members: HashMap<Term, Vec<Term>>,
 }
 
 impl ReferenceClosure {
-    /// The closure of `chunks` under `rules`.
-    pub fn of<'a>(rules: &RuleSet, chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
-        let mut reasoner = Reasoner::new(rules);
-        chunks.into_iter().for_each(|chunk| reasoner.load(chunk));
-        reasoner.close(|_| ())
-    }
-
     /// From the `facts` of the lower layer, to which it adds those of the `upper`.
-    pub(crate) fn new(mut known: Known, mut facts: Vec<Fact>, upper: &UpperLayer) -> Self {
+    pub(crate) fn new(mut known: Database, mut facts: Vec<Triple>, upper: &UpperLayer) -> Self {
         let (terms, cliques) = (known.terms.terms(), &mut known.cliques);
         let mut members = HashMap::new();
         for term in 0..terms.len() as Term {

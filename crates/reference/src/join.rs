@@ -6,18 +6,18 @@ use std::rc::Rc;
 use tessera_rdf::Kind;
 use tessera_rules::Test;
 
-use crate::facts::{Facts, Pattern};
-use crate::reasoner::Known;
+use crate::database::Database;
+use crate::triple_set::{Pattern, TripleSet};
 use crate::{Relation, Term};
 
 /// Three positions in a rule's [`NumberedRule::values`].
-pub(crate) type Atom = [usize; 3];
+pub(crate) type NumberedAtom = [usize; 3];
 
 /// A rule in which a constant is just a variable that has its value from the start.
 pub(crate) struct NumberedRule {
     /// `None` for each variable, followed by the constants.
     pub values: Vec<Option<Term>>,
-    pub body: Vec<(Relation, Atom)>,
+    pub body: Vec<(Relation, NumberedAtom)>,
     pub tests: Vec<Test>,
     /// These may have more places than three.
     pub head: Vec<(Relation, Vec<usize>)>,
@@ -27,7 +27,7 @@ pub(crate) struct NumberedRule {
 
 impl NumberedRule {
     /// Adds to `known` what follows from premises in `all`, at least one of which is in `delta` too.
-    pub fn apply(&self, delta: &[Facts], all: &[Facts], known: &mut Known) {
+    pub fn apply(&self, delta: &[TripleSet], all: &[TripleSet], known: &mut Database) {
         let mut values = self.values.clone();
         if self.body.is_empty() {
             self.conclude(&values, known);
@@ -41,8 +41,13 @@ impl NumberedRule {
     }
 
     /// Concludes the head for each way of matching every goal's atom in its facts. Leaves `values` as they were.
-    fn solve(&self, goals: &mut [(Atom, &Facts)], values: &mut [Option<Term>], known: &mut Known) {
-        let pattern = |atom: Atom| -> Pattern { atom.map(|slot| values[slot]) };
+    fn solve(
+        &self,
+        goals: &mut [(NumberedAtom, &TripleSet)],
+        values: &mut [Option<Term>],
+        known: &mut Database,
+    ) {
+        let pattern = |atom: NumberedAtom| -> Pattern { atom.map(|slot| values[slot]) };
         let choices = goals.iter().map(|&(atom, facts)| facts.matching(pattern(atom))).enumerate();
         let Some((chosen, matches)) = choices.min_by_key(|(_, matches)| matches.len()) else {
             return self.conclude(values, known);
@@ -67,7 +72,7 @@ impl NumberedRule {
         }
     }
 
-    fn conclude(&self, values: &[Option<Term>], known: &mut Known) {
+    fn conclude(&self, values: &[Option<Term>], known: &mut Database) {
         let value = |slot: usize| values[slot].expect("the body binds every variable");
         let holds = |test: &Test| match *test {
             Test::Resource(variable) => known.is_resource(value(variable)),

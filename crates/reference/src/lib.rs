@@ -5,10 +5,11 @@
 
 mod cliques;
 mod closure;
-mod facts;
+mod database;
 mod join;
 mod lists;
 mod reasoner;
+mod triple_set;
 mod upper;
 
 pub use closure::{Form, ReferenceClosure};
@@ -18,7 +19,7 @@ pub use reasoner::Reasoner;
 type Term = u32;
 
 /// Subject, predicate and object.
-type Fact = [Term; 3];
+type Triple = [Term; 3];
 
 /// Which facts an atom ranges over: [`CLOSURE`], or those of a helper relation. These have its argument in place of a
 /// predicate, or [`SAME_AS`] if it has none.

@@ -6,8 +6,8 @@ use std::hash::Hash;
 use hashbrown::{HashMap, HashSet};
 use tessera_rules::RuleFile;
 
-use crate::facts::Facts;
-use crate::{Fact, Term};
+use crate::triple_set::TripleSet;
+use crate::{Term, Triple};
 
 /// A built-in file that this module stands in for.
 #[derive(Clone, Copy)]
@@ -47,8 +47,8 @@ impl ListRules {
     }
 
     /// All that the rules conclude from `facts`, given the representative of each term of the vocabulary.
-    pub fn apply(self, facts: &Facts, vocabulary: &HashMap<&str, Term>) -> Vec<Fact> {
-        let graph = Graph { facts, vocabulary };
+    pub fn apply(self, facts: &TripleSet, vocabulary: &HashMap<&str, Term>) -> Vec<Triple> {
+        let graph = ListReader { facts, vocabulary };
         match self {
             Self::OwlRl => graph.owl_rl(),
             Self::Consistency => graph.consistency(),
@@ -56,13 +56,13 @@ impl ListRules {
     }
 }
 
-struct Graph<'a> {
-    facts: &'a Facts,
+struct ListReader<'a> {
+    facts: &'a TripleSet,
     vocabulary: &'a HashMap<&'a str, Term>,
 }
 
-impl Graph<'_> {
-    fn owl_rl(&self) -> Vec<Fact> {
+impl ListReader<'_> {
+    fn owl_rl(&self) -> Vec<Triple> {
         let [is_a, subclass, same_as] =
             ["rdf:type", "rdfs:subClassOf", "owl:sameAs"].map(|name| self.vocabulary[name]);
         let mut concluded = Vec::new();
@@ -93,7 +93,7 @@ impl Graph<'_> {
         concluded
     }
 
-    fn consistency(&self) -> Vec<Fact> {
+    fn consistency(&self) -> Vec<Triple> {
         let is_a = self.vocabulary["rdf:type"];
         let violation = |culprit, rule| [culprit, self.vocabulary["tessera:violates"], self.vocabulary[rule]];
         let mut concluded = Vec::new();
@@ -197,7 +197,7 @@ impl Graph<'_> {
         self.facts.matching([None, Some(predicate), Some(object)]).map(|[subject, ..]| subject)
     }
 
-    fn holds(&self, fact: Fact) -> bool {
+    fn holds(&self, fact: Triple) -> bool {
         self.facts.matching(fact.map(Some)).len() > 0
     }
 }

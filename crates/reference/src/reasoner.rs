@@ -2,23 +2,23 @@
 //!
 //! Nothing is extra: each fact added is asserted, concluded by a rule, or a known fact in equal terms.
 //!
-//! Nothing is missing: take any premises of a rule among the final facts. None was ever outdated, since that is
-//! for good. Each has been in a delta since the rule's constants last changed, and in the round when the last
-//! of them was, the rule was applied to them all.
+//! Nothing is missing. Take any premises of a rule among the final facts. None of them ever had a term that another
+//! represents, since such a fact never comes back. Each has been in a delta since the rule's constants last changed.
+//! In the round in which the last of them was, the rule was applied to them all.
 
 use std::cell::Cell;
 use std::mem::take;
 use std::rc::Rc;
 
-use hashbrown::{HashMap, HashSet};
-use tessera_rdf::{Chunk, Interner, Kind};
+use hashbrown::HashMap;
+use tessera_rdf::Chunk;
 use tessera_rules::{ASSERTED, Rule, RuleError, RuleFile, RuleSet, Slot, UpperLayer};
 
-use crate::cliques::Cliques;
-use crate::facts::Facts;
+use crate::database::{Database, column_name};
 use crate::join::NumberedRule;
 use crate::lists::ListRules;
-use crate::{CLOSURE, Fact, ReferenceClosure, Relation, SAME_AS, Term};
+use crate::triple_set::TripleSet;
+use crate::{CLOSURE, ReferenceClosure, Relation, SAME_AS, Term};
 
 /// The relation `tessera:asserted`.
 const INPUT: Relation = CLOSURE + 1;
@@ -31,12 +31,21 @@ pub struct Reasoner {
     vocabulary: HashMap<&'static str, Term>,
     reads_asserted: bool,
     upper: UpperLayer,
-    known: Known,
+    known: Database,
+}
+
+impl ReferenceClosure {
+    /// The closure of `chunks` under `rules`.
+    pub fn of<'a>(rules: &RuleSet, chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
+        let mut reasoner = Reasoner::new(rules);
+        chunks.into_iter().for_each(|chunk| reasoner.load(chunk));
+        reasoner.close(|_| ())
+    }
 }
 
 impl Reasoner {
-    /// A reasoner for the rules of `files`, with no triples yet. In place of the built-in files on lists, it has code of
-    /// its own.
+    /// A reasoner for the rules of `files`, with no triples yet. It does not evaluate the built-in files about lists, but
+    /// walks the lists directly, so that a mistake in those files shows.
     pub fn for_files(files: &[RuleFile]) -> Result<Self, RuleError> {
         let others = Vec::from_iter(files.iter().filter(|file| ListRules::of(file).is_none()).cloned());
         let mut reasoner = Self::new(&RuleSet::parse(&others)?);
@@ -50,8 +59,7 @@ impl Reasoner {
     /// A reasoner for `rules` just as they are written, with no triples yet.
     pub fn new(rules: &RuleSet) -> Self {
         let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
-        let new = vec![Vec::new(); atoms.map(relation).max().unwrap_or(CLOSURE) + 1];
-        let known = Known { equality: rules.equality, new, ..Known::default() };
+        let known = Database::new(rules.equality, atoms.map(relation).max().unwrap_or(CLOSURE) + 1);
         let mut reasoner = Self {
             rules: Vec::new(),
             lists: Vec::new(),
@@ -80,10 +88,10 @@ impl Reasoner {
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
     pub fn close(self, mut on_round: impl FnMut(usize)) -> ReferenceClosure {
         let Self { mut rules, lists, mut vocabulary, upper, mut known, .. } = self;
-        let mut all: Vec<Facts> = known.new.iter().map(|_| Facts::default()).collect();
+        let mut all: Vec<TripleSet> = known.new.iter().map(|_| TripleSet::default()).collect();
         loop {
             on_round(known.new[CLOSURE].len());
-            let delta: Vec<Facts> = known.new.iter_mut().map(|new| Facts::new(&take(new))).collect();
+            let delta: Vec<TripleSet> = known.new.iter_mut().map(|new| TripleSet::new(&take(new))).collect();
             all.iter_mut().zip(&delta).for_each(|(all, delta)| all.extend(delta));
             for rule in &rules {
                 rule.apply(&delta, &all, &mut known);
@@ -174,72 +182,5 @@ fn relation(atom: &[Slot; 3]) -> Relation {
         Slot::Helper { relation: ASSERTED, .. } => INPUT,
         Slot::Helper { relation, .. } => INPUT + 1 + relation as usize,
         _ => CLOSURE,
-    }
-}
-
-fn column_name(column: usize) -> String {
-    format!("<column {column}>")
-}
-
-/// Everything that has been asserted or concluded.
-#[derive(Default)]
-pub(crate) struct Known {
-    pub cliques: Cliques,
-    equality: bool,
-    pub terms: Interner,
-    kinds: Vec<Kind>,
-    seen: HashSet<(u32, Fact)>,
-    /// The next delta of each relation.
-    new: Vec<Vec<Fact>>,
-    /// Whether cliques have merged since outdated facts were last rewritten.
-    merged: bool,
-}
-
-impl Known {
-    pub fn number(&mut self, term: &[u8]) -> Term {
-        let number = self.terms.intern(term);
-        if number as usize == self.kinds.len() {
-            self.kinds.push(Kind::of(term));
-            self.cliques.grow(self.kinds.len());
-        }
-        number
-    }
-
-    /// A fact of more than three `terms` gets a name, and a triple for each of them. That name also serves as a Skolem term,
-    /// which is given as `None`.
-    pub fn add_row(&mut self, relation: Relation, terms: &[Option<Term>]) {
-        if terms[..2].iter().flatten().all(|&term| self.is_resource(term)) {
-            let row = self.number(format!("_:row {relation} {terms:?}").as_bytes());
-            for (column, term) in terms.iter().enumerate() {
-                let column = self.number(column_name(column).as_bytes());
-                self.add(relation, [row, column, term.unwrap_or(row)]);
-            }
-        }
-    }
-
-    pub fn is_resource(&self, term: Term) -> bool {
-        self.kinds[term as usize] != Kind::Literal
-    }
-
-    pub fn text(&self, term: Term) -> &[u8] {
-        self.terms.terms().get(term as usize)
-    }
-
-    pub fn add(&mut self, relation: Relation, fact: Fact) {
-        let [subject, predicate, object] = fact;
-        if !self.is_resource(subject) || !self.is_resource(predicate) {
-            return;
-        }
-        if self.equality
-            && relation == CLOSURE
-            && self.cliques.representative(predicate) == SAME_AS
-            && self.is_resource(object)
-        {
-            self.merged |= self.cliques.merge(subject, object);
-        }
-        let fact = fact.map(|term| self.cliques.representative(term));
-        if self.seen.insert((relation as u32, fact)) {
-            self.new[relation].push(fact);
-        }
     }
 }

@@ -8,33 +8,33 @@ use tessera_expression::{Accumulator, Aggregate, Value};
 use tessera_rdf::Kind;
 use tessera_rules::{Aggregation, Atom, Element, Expression, Group, Reads, Slot, UpperLayer, UpperRule};
 
-use crate::facts::{Facts, Pattern};
-use crate::reasoner::Known;
-use crate::{Fact, SAME_AS, Term};
+use crate::database::Database;
+use crate::triple_set::{Pattern, TripleSet};
+use crate::{SAME_AS, Term, Triple};
 
 /// A value for each variable of a rule that has one yet.
 type Solution = Vec<Option<Term>>;
 
-struct Evaluation<'a> {
-    known: &'a mut Known,
+struct UpperEvaluation<'a> {
+    known: &'a mut Database,
     /// By representative, the members of each clique of two or more, the canonical one first.
     members: &'a HashMap<Term, Vec<Term>>,
     /// The base graph, what `DATA` and the lower strata have added, and what this stratum has.
-    layers: [Facts; 3],
+    layers: [TripleSet; 3],
     /// Concluded, and not yet in a layer.
-    new: HashSet<Fact>,
+    new: HashSet<Triple>,
 }
 
 /// What `upper` adds to the `closure`, in representatives.
 pub(crate) fn infer(
     upper: &UpperLayer,
-    closure: &[Fact],
-    known: &mut Known,
+    closure: &[Triple],
+    known: &mut Database,
     members: &HashMap<Term, Vec<Term>>,
-) -> Vec<Fact> {
-    let mut run = Evaluation { known, members, layers: Default::default(), new: HashSet::new() };
+) -> Vec<Triple> {
+    let mut run = UpperEvaluation { known, members, layers: Default::default(), new: HashSet::new() };
     let base = closure.iter().copied().filter(|fact| Kind::of(run.text(fact[1])) == Kind::Iri);
-    run.layers[0] = Facts::new(&Vec::from_iter(base));
+    run.layers[0] = TripleSet::new(&Vec::from_iter(base));
     for triple in &upper.data {
         let fact = triple.each_ref().map(|term| run.term(term.as_bytes()));
         run.conclude(fact);
@@ -60,7 +60,7 @@ pub(crate) fn infer(
     take(&mut run.layers[1]).into_vec()
 }
 
-impl Evaluation<'_> {
+impl UpperEvaluation<'_> {
     /// The representative of the term with this text.
     fn term(&mut self, text: &[u8]) -> Term {
         let term = self.known.number(text);
@@ -87,7 +87,7 @@ impl Evaluation<'_> {
         &self,
         pattern: Pattern,
         reads: Reads,
-    ) -> impl Iterator<Item = impl ExactSizeIterator<Item = Fact>> {
+    ) -> impl Iterator<Item = impl ExactSizeIterator<Item = Triple>> {
         let layers = match reads {
             Reads::Base => &self.layers[..1],
             Reads::LowerStrata => &self.layers[..2],
@@ -96,7 +96,7 @@ impl Evaluation<'_> {
         layers.iter().map(move |facts| facts.matching(pattern))
     }
 
-    fn conclude(&mut self, fact: Fact) {
+    fn conclude(&mut self, fact: Triple) {
         let [subject, predicate, _] = fact;
         let is_allowed = self.known.is_resource(subject)
             && predicate != SAME_AS
@@ -106,8 +106,8 @@ impl Evaluation<'_> {
         }
     }
 
-    fn take_new(&mut self) -> Facts {
-        Facts::new(&Vec::from_iter(self.new.drain()))
+    fn take_new(&mut self) -> TripleSet {
+        TripleSet::new(&Vec::from_iter(self.new.drain()))
     }
 
     /// Concludes the head for each solution of the body that extends one of `starts`.
@@ -219,7 +219,7 @@ impl Evaluation<'_> {
 }
 
 /// `solution` with the values that make `atom` the `fact`, unless a variable would need two.
-fn extend(solution: &Solution, atom: &Atom, fact: Fact) -> Option<Solution> {
+fn extend(solution: &Solution, atom: &Atom, fact: Triple) -> Option<Solution> {
     let mut extended = solution.clone();
     let mut fits = |(slot, term): (&Slot, Term)| match slot {
         Slot::Variable(variable) => *extended[*variable].get_or_insert(term) == term,

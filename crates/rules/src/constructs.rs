@@ -1,6 +1,6 @@
-//! The constructs of RDFS and OWL that carry meaning, and how much of each a rule set reads.
+//! The constructs of RDFS and OWL that carry meaning, and how much of each a rule set covers.
 //!
-//! That is read off the rules' bodies, so it is true of a user's rules too, and stays true when a set changes.
+//! That is worked out from the rules' bodies, so it also holds for a user's rules, and cannot go out of date.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +39,7 @@ pub struct Construct {
 
 /// Which of a construct's triples some rules read.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Reading {
+pub enum Coverage {
     /// Every one.
     All,
     /// Those with these objects, as when a cardinality must be 0 or 1. There may be none.
@@ -96,41 +96,37 @@ impl RuleSet {
     }
 
     /// How much of `construct` these rules read by its name. A variable that merely could match it does not count.
-    pub fn reading(&self, construct: &Construct) -> Reading {
+    pub fn coverage(&self, construct: &Construct) -> Coverage {
         if self.equality && construct.predicate == SAME_AS {
-            return Reading::All;
+            return Coverage::All;
         }
         let mut objects = BTreeSet::new();
         // Checking its literals is only a small part of what a construct means.
         for rule in self.rules.iter().filter(|rule| !rule.checks_datatypes()) {
             for [_, _, object] in
-                rule.body.iter().filter(|atom| constant(&atom[1]) == Some(&construct.predicate))
+                rule.body.iter().filter(|atom| atom[1].constant() == Some(&construct.predicate))
             {
-                match (&construct.object, constant(object)) {
-                    (Some(class), Some(named)) if class == named => return Reading::All,
+                match (&construct.object, object.constant()) {
+                    (Some(class), Some(named)) if class == named => return Coverage::All,
                     (Some(_), _) => {}
-                    (None, Some(named)) => objects.extend([named.clone()]),
+                    (None, Some(named)) => objects.extend([named.to_owned()]),
                     (None, None) => {
                         let mut limits = rule.body.iter().filter(|atom| atom[2] == *object);
                         let Some(listed) = limits.find_map(|atom| self.listed_objects(atom)) else {
-                            return Reading::All;
+                            return Coverage::All;
                         };
                         objects.extend(listed);
                     }
                 }
             }
         }
-        Reading::Only(objects)
+        Coverage::Only(objects)
     }
 
     /// The objects that `atom` can have, if it is of a helper relation for which the rules list them all.
     fn listed_objects(&self, atom: &Atom) -> Option<Vec<String>> {
         let heads = self.rules.iter().flat_map(|rule| &rule.head).filter(|head| head[1] == atom[1]);
         let is_helper = matches!(atom[1], Slot::Helper { .. }) && atom[1].arguments().is_empty();
-        is_helper.then(|| heads.map(|head| constant(&head[2]).cloned()).collect())?
+        is_helper.then(|| heads.map(|head| head[2].constant().map(str::to_owned)).collect())?
     }
-}
-
-fn constant(slot: &Slot) -> Option<&String> {
-    if let Slot::Constant(text) = slot { Some(text) } else { None }
 }

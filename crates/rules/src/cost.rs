@@ -9,17 +9,17 @@ use tessera_sandbox::{Ended, Parent, Sandbox, Task, Usage};
 
 use crate::{RuleFile, RuleSet};
 
-/// Terse facts cost about 50 times their text, and rules less.
+/// How many bytes of memory each byte of text may take. Short facts take about 50, and rules fewer.
 const EXPANSION_MAX: usize = 128;
 const FREE_BYTES: usize = 64 << 20;
-/// For any files, and again for each mebibyte.
+/// Reading may take this long, and as long again for each mebibyte of text.
 const CPU_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The task of reading rule files, only to see what that takes.
 #[derive(Serialize, Deserialize)]
-pub struct Trial(Vec<RuleFile>);
+pub struct CostCheck(Vec<RuleFile>);
 
-impl Task for Trial {
+impl Task for CostCheck {
     const NAME: &'static str = "rules";
     type Call = ();
     type Outcome = ();
@@ -40,7 +40,7 @@ impl RuleFile {
         let time_max = CPU_TIME_MAX * (1 + (text_bytes >> 20) as u32);
         let bytes_max = bytes_max.clamp(FREE_BYTES, FREE_BYTES + EXPANSION_MAX * text_bytes);
         let mut sandbox = Sandbox::start()?;
-        sandbox.begin(&Trial(files.to_vec()))?;
-        sandbox.next::<Trial, _>(&mut |usage: Usage| usage.check(time_max, bytes_max)).map(drop)
+        sandbox.begin(&CostCheck(files.to_vec()))?;
+        sandbox.next::<CostCheck, _>(&mut |usage: Usage| usage.check(time_max, bytes_max)).map(drop)
     }
 }

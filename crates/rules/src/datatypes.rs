@@ -11,7 +11,7 @@ use oxsdatatypes::{
     YearMonthDuration,
 };
 use regex::RegexSet;
-use tessera_expression::{INTEGERS, Value as Term};
+use tessera_expression::{INTEGERS, Value};
 
 /// The kinds of string, each with its pattern. In names, any character beyond ASCII passes.
 const STRINGS: [(&str, &str); 6] = [
@@ -30,7 +30,7 @@ const DIGITS_MAX: usize = 12;
 
 /// What a literal stands for. Two are equal if they are the same value.
 #[derive(PartialEq)]
-pub(crate) enum Value {
+pub(crate) enum DataValue {
     String(String),
     /// With its language.
     Text(String, String),
@@ -60,13 +60,13 @@ pub(crate) enum Value {
     IllTyped,
 }
 
-impl Value {
+impl DataValue {
     /// `None` if that is not known.
-    pub fn of(literal: &Term) -> Option<Self> {
+    pub fn of(literal: &Value) -> Option<Self> {
         let (text, datatype) = (&*literal.lexical()?, literal.datatype()?);
         match literal {
-            Term::String { language, .. } if language.is_empty() => return Some(Self::String(text.into())),
-            Term::String { language, .. } => return Some(Self::Text(text.into(), language.to_string())),
+            Value::String { language, .. } if language.is_empty() => return Some(Self::String(text.into())),
+            Value::String { language, .. } => return Some(Self::Text(text.into(), language.to_string())),
             _ => {}
         }
         let datatype = datatype.strip_prefix("http://www.w3.org/2001/XMLSchema#")?;

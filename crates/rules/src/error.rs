@@ -11,34 +11,34 @@ pub enum RuleError {
         /// Why it could not be read.
         cause: std::io::Error,
     },
-    /// One statement spoils the whole file.
-    #[error("{file}:{line}: {refusal}")]
-    Refused {
+    /// A statement of a Notation3 file is not accepted, and so neither is the file.
+    #[error("{file}:{line}: {cause}")]
+    N3 {
         /// The file's name.
         file: String,
         /// Counted from 1.
         line: u64,
         /// What is wrong there.
-        refusal: Refusal,
+        cause: N3Error,
     },
-    /// One place spoils a SPARQL-RL file.
-    #[error("{place}: {mistake}\n{excerpt}")]
-    Mistaken {
+    /// A SPARQL-RL file has an error.
+    #[error("{place}: {cause}\n{excerpt}")]
+    Srl {
         /// The file's name, the line and the column.
         place: String,
         /// What is wrong there.
-        mistake: Mistake,
+        cause: SrlError,
         /// That line, and under it a caret.
         excerpt: String,
     },
-    /// A rule must wait for something that it helps to conclude. Has each step of the cycle.
+    /// A rule negates or aggregates something that depends on its own conclusions. Lists the steps of that cycle.
     #[error(
         "the rules cannot be stratified, because of this cycle:\n  {}\nconclude another predicate, or write GROUND \
          after NOT or WHERE to read only what was there before these rules",
         .0.join("\n  ")
     )]
     NotStratified(Vec<String>),
-    /// Reading the files takes too much.
+    /// Reading the files takes too much time or memory.
     #[error("reading the rules {0}")]
     TooCostly(#[from] tessera_sandbox::Ended),
     /// This rule tells terms apart, and others make terms equal.
@@ -49,10 +49,10 @@ pub enum RuleError {
     TellsEqualTermsApart(String),
 }
 
-/// What is wrong with a statement, and what to do about it.
+/// What is wrong with a statement of a Notation3 file, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum Refusal {
+pub enum N3Error {
     #[error("{0}; a rule looks like `{{ ?a :p ?b . ?b :q ?c }} => {{ ?a :r ?c }} .`")]
     Syntax(String),
     #[error("the rule is unsafe: nothing gives {0} a value; use it in a triple pattern of the body")]
@@ -95,7 +95,7 @@ pub enum Refusal {
 /// What is wrong at a place in a SPARQL-RL file, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum Mistake {
+pub enum SrlError {
     #[error("expected {wanted}, but found {found}")]
     Expected { wanted: String, found: String },
     #[error("the expression is not valid here; check its operators, and the number of arguments")]

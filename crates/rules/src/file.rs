@@ -2,9 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::helpers::Helpers;
-use crate::{Rule, RuleError, n3, srl};
-
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
 const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
 const OWL_HORST: (&str, &str) = ("owl-horst", include_str!("../sets/owl-horst.n3"));
@@ -38,16 +35,6 @@ impl RuleFile {
         "owl-el",
     ];
 
-    /// The files that one `--rules` argument stands for: the name of a built-in set, or a path and what that imports.
-    pub fn resolve(argument: &str) -> Result<Vec<Self>, RuleError> {
-        if let Some(files) = Self::built_in_set(argument) {
-            return Ok(files);
-        }
-        let text = std::fs::read_to_string(argument)
-            .map_err(|cause| RuleError::Unreadable { name: argument.to_owned(), cause })?;
-        srl::with_imports(Self { name: argument.to_owned(), text })
-    }
-
     /// The files of the built-in set `name`, if there is one.
     pub fn built_in_set(name: &str) -> Option<Vec<Self>> {
         let files = match name {
@@ -64,43 +51,9 @@ impl RuleFile {
         Some(files.iter().copied().map(Self::built_in).collect())
     }
 
-    /// The files for all `--rules` arguments, each once. No arguments mean `owl-horst`.
-    pub fn resolve_all(arguments: &[impl AsRef<str>]) -> Result<Vec<Self>, RuleError> {
-        if arguments.is_empty() {
-            return Self::resolve("owl-horst");
-        }
-        let mut files = Vec::new();
-        for argument in arguments {
-            for file in Self::resolve(argument.as_ref())? {
-                if !files.contains(&file) {
-                    files.push(file);
-                }
-            }
-        }
-        if arguments.iter().any(|argument| Self::built_in_set(argument.as_ref()).is_none()) {
-            Self::check_cost(&files, usize::MAX)?;
-        }
-        Ok(files)
-    }
-
     /// Whether it is in SPARQL-RL, and so belongs to the upper layer.
     pub fn is_upper(&self) -> bool {
         self.name.ends_with(".srl")
-    }
-
-    /// The rules of a Notation3 file just as they are written, those of equality included.
-    pub fn rules(&self) -> Result<Vec<Rule>, RuleError> {
-        self.rules_after(&mut Helpers::default())
-    }
-
-    /// The same, numbering its helper relations after those of earlier files.
-    pub(crate) fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
-        helpers.begin_file();
-        n3::rules(self, helpers).map_err(|(line, refusal)| RuleError::Refused {
-            file: self.name.clone(),
-            line,
-            refusal,
-        })
     }
 
     /// The rules of `owl-rl` that read lists, but for contradictions.

@@ -5,17 +5,13 @@
 
 use std::collections::HashMap;
 
-use crate::Slot;
+use crate::{ASSERTED, Slot};
 
 /// Where the names of helper relations are.
 pub(crate) const NAMESPACE: &str = "urn:tessera:helper:";
 
 /// The name of the relation [`ASSERTED`].
 pub(crate) const ASSERTED_NAME: &str = "urn:tessera:asserted";
-
-/// The number of the relation that has `?s (tessera:asserted ?p) ?o` for each triple `?s ?p ?o` of the input. No rule
-/// concludes it: whoever loads a triple adds it. It lets rules tell their input from their own output.
-pub const ASSERTED: u32 = 1 << 31;
 
 /// Numbers the helper relations of a rule set, file by file.
 #[derive(Default)]

@@ -97,8 +97,8 @@ impl Lowering {
     }
 
     fn add_for_tuple(&mut self, position: usize, mut rule: Rule, mut head: Atom, tuple: usize) {
-        // A clique that splits takes its columns with it. The tuple is made again only if a premise about the clique comes
-        // back, so a constant gets a premise of its own.
+        // When a clique splits, the columns that name it are deleted. The tuple is made again only when a premise that names
+        // the clique is derived again. A constant in the head occurs in no premise, so it is given one.
         if let Slot::Constant(_) = &head[0] {
             let (premise, variable) = (binary(self.new_relation()), Slot::Variable(new_variable(&mut rule)));
             let fact = vec![[head[0].clone(), premise.clone(), head[0].clone()]];

@@ -1,63 +1,17 @@
 //! Safe positive Datalog over triples.
 
-use crate::{ASSERTED, Operator, UpperLayer, ValueTest};
-
-/// The predicate that equates terms.
-pub const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
-
-/// One position of an atom.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Slot {
-    /// A position in [`Rule::variables`].
-    Variable(usize),
-    /// An IRI or a literal, in canonical N-Triples text.
-    Constant(String),
-    /// In place of a predicate, a relation that only the atoms that name it can see. Its facts are no part of the
-    /// closure. Like any others they have no literal as subject, and equal terms replace each other in them.
-    Helper {
-        /// Counted from 0 across the rule set, or [`ASSERTED`].
-        relation: u32,
-        /// The variables in its further places. The first of them, like a predicate, holds only resources.
-        arguments: Vec<usize>,
-    },
-}
-
-impl Slot {
-    /// The arguments of a helper relation. Any other slot has none.
-    pub fn arguments(&self) -> &[usize] {
-        if let Self::Helper { arguments, .. } = self { arguments } else { &[] }
-    }
-
-    /// Its text, if it is a constant.
-    pub fn constant(&self) -> Option<&str> {
-        if let Self::Constant(text) = self { Some(text) } else { None }
-    }
-
-    /// Whether it is the relation [`ASSERTED`].
-    pub fn is_asserted(&self) -> bool {
-        matches!(self, Self::Helper { relation: ASSERTED, .. })
-    }
-
-    /// The variable that it is, or the arguments that it has.
-    pub fn variables(&self) -> &[usize] {
-        if let Self::Variable(variable) = self { std::slice::from_ref(variable) } else { self.arguments() }
-    }
-}
-
-/// A pattern for subject, predicate and object.
-pub type Atom = [Slot; 3];
+use crate::{Atom, BuiltIn, SAME_AS, Slot, UpperLayer, ValueTest};
 
 /// A condition on variables that the body's atoms bind.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Test {
     /// The variable is not a literal.
     Resource(usize),
-    /// The variable is an IRI. With [`RuleSet::equality`], only in `owl-el`, which is written for that.
+    /// The variable is an IRI. Under [`RuleSet::equality`] only `owl-el` may use it, since it could tell equal terms apart.
     Iri(usize),
-    /// The variable is a blank node. The same holds of it.
+    /// The variable is a blank node. It is restricted in the same way.
     Blank(usize),
-    /// The variables are two different terms. With [`RuleSet::equality`], only there, or where the head equates just
-    /// these two.
+    /// The variables are two different terms. It is restricted too, except in a rule whose head equates just these two.
     Different(usize, usize),
     /// Two literals have values that compare in a given way.
     Values(ValueTest),
@@ -94,7 +48,7 @@ impl Rule {
     }
 
     pub(crate) fn checks_datatypes(&self) -> bool {
-        let checks = |test: &ValueTest| Operator::ON_DATATYPES.contains(&test.operator);
+        let checks = |test: &ValueTest| BuiltIn::ON_DATATYPES.contains(&test.operator);
         self.tests.iter().any(|test| matches!(test, Test::Values(test) if checks(test)))
     }
 
@@ -126,7 +80,8 @@ pub struct RuleSet {
 }
 
 impl RuleSet {
-    /// The position that stands for the upper layer's `DATA`. Before it come the `rules`, and then that layer's.
+    /// Statistics name rules by position: first the lower layer's `rules`, then the upper layer's, and last its `DATA`, which
+    /// has this one.
     pub fn position_of_data(&self) -> usize {
         self.rules.len() + self.upper.strata.iter().map(Vec::len).sum::<usize>()
     }
@@ -138,7 +93,7 @@ impl RuleSet {
         self.rules.get(position).map_or_else(upper, |rule| &rule.name)
     }
 
-    /// Whether the relation [`ASSERTED`] must be filled. That is never so with `equality`.
+    /// Whether the relation [`ASSERTED`](crate::ASSERTED) must be filled. That is never so with `equality`.
     pub fn reads_asserted(&self) -> bool {
         self.rules.iter().any(Rule::reads_asserted)
     }

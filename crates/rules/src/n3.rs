@@ -11,7 +11,7 @@ use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
 use crate::helpers::{self, Helpers};
-use crate::{Atom, Operator, Refusal, Rule, RuleFile, Slot, Test, ValueTest};
+use crate::{Atom, BuiltIn, N3Error, Rule, RuleFile, Slot, Test, ValueTest};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
 const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
@@ -35,10 +35,10 @@ pub(crate) const HEAD_ATOMS_MAX: usize = 1024;
 
 type KindTest = fn(usize) -> Test;
 
-/// A result whose refusal comes with its line.
-type Located<T> = Result<T, (u64, Refusal)>;
+/// A result whose error comes with its line.
+type Located<T> = Result<T, (u64, N3Error)>;
 
-struct Statement {
+struct N3Statement {
     terms: [N3Term; 3],
     line: u64,
     /// How many statements came before it.
@@ -46,9 +46,9 @@ struct Statement {
 }
 
 #[derive(Default)]
-struct Document {
-    top_level: Vec<Statement>,
-    formulas: HashMap<N3Term, Vec<Statement>>,
+struct N3Document {
+    top_level: Vec<N3Statement>,
+    formulas: HashMap<N3Term, Vec<N3Statement>>,
     /// The members of each predicate `(helper:name ?a ?b)`, by the list's first cell.
     helper_lists: HashMap<N3Term, Vec<N3Term>>,
     /// Whether a head may have a [Skolem term](Rule::skolem_variable). Nothing checks that such rules come to an end.
@@ -57,14 +57,14 @@ struct Document {
 
 /// The rules of a file. A plain fact is a rule with an empty body.
 pub(crate) fn rules(file: &RuleFile, helpers: &mut Helpers) -> Located<Vec<Rule>> {
-    let document = Document { allows_skolem_terms: file.is_el(), ..Document::read(&file.text)? };
+    let document = N3Document { allows_skolem_terms: file.is_el(), ..N3Document::read(&file.text)? };
     let implications = || document.top_level.iter().filter(|statement| is(&statement.terms[1], IMPLIES));
     let bodies: HashSet<&N3Term> = implications().map(|statement| &statement.terms[0]).collect();
-    let is_label = |statement: &&Statement| {
+    let is_label = |statement: &&N3Statement| {
         is(&statement.terms[1], rdfs::LABEL.as_str()) && bodies.contains(&statement.terms[0])
     };
     let mut labels = HashMap::new();
-    for Statement { terms: [body, _, label], .. } in document.top_level.iter().filter(is_label) {
+    for N3Statement { terms: [body, _, label], .. } in document.top_level.iter().filter(is_label) {
         if let N3Term::Literal(label) = label {
             labels.insert(body, label.value());
         }
@@ -82,12 +82,12 @@ pub(crate) fn rules(file: &RuleFile, helpers: &mut Helpers) -> Located<Vec<Rule>
     let sides: HashSet<&N3Term> = implications().map(|statement| &statement.terms[2]).chain(bodies).collect();
     let strays = document.formulas.iter().filter(|(formula, _)| !sides.contains(formula));
     match strays.map(|(_, statements)| statements[0].line).min() {
-        Some(line) => Err((line, Refusal::MisplacedFormula)),
+        Some(line) => Err((line, N3Error::MisplacedFormula)),
         None => Ok(rules),
     }
 }
 
-impl Document {
+impl N3Document {
     fn read(text: &str) -> Located<Self> {
         let mut document = Self::default();
         let mut parser = N3Parser::new().low_level();
@@ -100,14 +100,14 @@ impl Document {
             }
             while let Some(quad) = parser.parse_next() {
                 let quad = quad.map_err(|error| {
-                    (error.location().start.line + 1, Refusal::Syntax(error.message().to_owned()))
+                    (error.location().start.line + 1, N3Error::Syntax(error.message().to_owned()))
                 })?;
                 let statements = match quad.graph_name {
                     GraphName::BlankNode(formula) => document.formulas.entry(formula.into()).or_default(),
                     _ => &mut document.top_level,
                 };
                 let statement =
-                    Statement { terms: [quad.subject, quad.predicate, quad.object], line, position };
+                    N3Statement { terms: [quad.subject, quad.predicate, quad.object], line, position };
                 statements.push(statement);
                 position += 1;
             }
@@ -120,22 +120,22 @@ impl Document {
     }
 
     /// The body and the head that a top-level statement stands for.
-    fn sides<'a>(&'a self, statement: &'a Statement) -> Located<(&'a [Statement], &'a [Statement])> {
+    fn sides<'a>(&'a self, statement: &'a N3Statement) -> Located<(&'a [N3Statement], &'a [N3Statement])> {
         let [body, predicate, head] = &statement.terms;
         if is(predicate, IMPLIED_BY) {
-            return Err((statement.line, Refusal::Backward));
+            return Err((statement.line, N3Error::Backward));
         }
         if !is(predicate, IMPLIES) {
             return Ok((&[], std::slice::from_ref(statement)));
         }
         let body_is_formula = matches!(body, N3Term::BlankNode(_)) || body.to_string() == TRUE;
         let Some(head) = self.formulas.get(head).filter(|_| body_is_formula) else {
-            return Err((statement.line, Refusal::NotAnImplication));
+            return Err((statement.line, N3Error::NotAnImplication));
         };
         let body = self.formulas.get(body).map_or(&[][..], Vec::as_slice);
         // The parser turns `<=` round, so only the order of the two sides gives it away.
         if body.first().is_some_and(|first| first.position > head[0].position) {
-            return Err((head[0].line, Refusal::Backward));
+            return Err((head[0].line, N3Error::Backward));
         }
         Ok((body, head))
     }
@@ -143,23 +143,23 @@ impl Document {
     fn rule(
         &self,
         name: String,
-        body: &[Statement],
-        head: &[Statement],
+        body: &[N3Statement],
+        head: &[N3Statement],
         helpers: &mut Helpers,
     ) -> Located<Rule> {
         // An argument is stored like a triple, and costs as much to plan.
-        let size = |statement: &Statement| self.members(&statement.terms[1]).len();
+        let size = |statement: &N3Statement| self.members(&statement.terms[1]).len();
         for (side, statements, most) in [("body", body, BODY_ATOMS_MAX), ("head", head, HEAD_ATOMS_MAX)] {
             let mut sum = 0;
             if let Some(beyond) = statements.iter().find(|statement| {
                 sum += size(statement);
                 sum > most
             }) {
-                return Err((beyond.line, Refusal::TooLong(side, most)));
+                return Err((beyond.line, N3Error::TooLong(side, most)));
             }
         }
         for statement in body.iter().chain(head) {
-            self.check_supported(&statement.terms).map_err(|refusal| (statement.line, refusal))?;
+            self.check_supported(&statement.terms).map_err(|cause| (statement.line, cause))?;
         }
         let mut rule = Rule { name, variables: vec![], body: vec![], tests: vec![], head: vec![] };
         let (tests, patterns): (Vec<_>, Vec<_>) =
@@ -172,7 +172,7 @@ impl Document {
                 variables.push(term);
             }
         }
-        if let [Statement { terms: [_, predicate, object @ N3Term::Variable(_)], .. }] = head
+        if let [N3Statement { terms: [_, predicate, object @ N3Term::Variable(_)], .. }] = head
             && self.allows_skolem_terms
             && self.members(predicate).len() > 2
             && !variables.contains(&object)
@@ -187,7 +187,7 @@ impl Document {
             {
                 let triple = match relation.arguments() {
                     &[predicate] => Ok([subject.clone(), Slot::Variable(predicate), object.clone()]),
-                    _ => Err(Refusal::MisplacedAsserted),
+                    _ => Err(N3Error::MisplacedAsserted),
                 };
                 push_new(&mut rule.body, triple, statement.line)?;
             }
@@ -217,13 +217,13 @@ impl Document {
         variables: &[&N3Term],
         terms: &[N3Term; 3],
         helpers: &mut Helpers,
-    ) -> Result<Atom, Refusal> {
+    ) -> Result<Atom, N3Error> {
         let [subject, predicate, object] = terms;
         let (name, arguments) = self.members(predicate).split_first().expect("a list starts with a name");
         let Some(name) = helper_name(name) else { return atom(variables, terms) };
         let variable = |argument| match slot(variables, argument)? {
             Slot::Variable(variable) => Ok(variable),
-            _ => Err(Refusal::MisplacedHelper),
+            _ => Err(N3Error::MisplacedHelper),
         };
         let arguments = arguments.iter().map(variable).collect::<Result<_, _>>()?;
         Ok([slot(variables, subject)?, helpers.slot(name, arguments), slot(variables, object)?])
@@ -234,39 +234,39 @@ impl Document {
         self.helper_lists.get(term).map_or(std::slice::from_ref(term), Vec::as_slice)
     }
 
-    fn check_conclusion(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
+    fn check_conclusion(&self, terms: &[N3Term; 3]) -> Result<(), N3Error> {
         // A label's scope is its formula, so one that the body uses too still asks for a new node.
         if terms.iter().flat_map(|term| self.members(term)).any(|term| matches!(term, N3Term::BlankNode(_))) {
-            Err(Refusal::InventsTerm)
+            Err(N3Error::InventsTerm)
         } else if is(&self.members(&terms[1])[0], helpers::ASSERTED_NAME) {
-            Err(Refusal::MisplacedAsserted)
+            Err(N3Error::MisplacedAsserted)
         } else if is(&terms[1], NOT_EQUAL_TO) {
-            Err(Refusal::MisplacedDifferent)
+            Err(N3Error::MisplacedDifferent)
         } else if kind_test(terms).is_some() {
-            Err(Refusal::MisplacedTest(terms[2].to_string()))
+            Err(N3Error::MisplacedTest(terms[2].to_string()))
         } else if is_test(terms) {
-            Err(Refusal::MisplacedTest(terms[1].to_string()))
+            Err(N3Error::MisplacedTest(terms[1].to_string()))
         } else {
             Ok(())
         }
     }
 
-    fn check_supported(&self, terms: &[N3Term; 3]) -> Result<(), Refusal> {
+    fn check_supported(&self, terms: &[N3Term; 3]) -> Result<(), N3Error> {
         if [&terms[0], &terms[2]].iter().any(|term| helper_name(&self.members(term)[0]).is_some()) {
-            return Err(Refusal::MisplacedHelper);
+            return Err(N3Error::MisplacedHelper);
         }
         if let N3Term::NamedNode(predicate) = &terms[1] {
             let iri = predicate.as_str();
             let is_built_in = BUILT_IN_NAMESPACES.iter().any(|namespace| iri.starts_with(namespace));
             if is_built_in && NEGATIONS.iter().any(|negation| iri.ends_with(negation)) {
-                return Err(Refusal::Negation(predicate.to_string()));
+                return Err(N3Error::Negation(predicate.to_string()));
             }
             if is_built_in && !is_test(terms) && iri != IMPLIES {
-                return Err(Refusal::BuiltIn(predicate.to_string()));
+                return Err(N3Error::BuiltIn(predicate.to_string()));
             }
         }
         if is(&terms[1], IMPLIES) || terms.iter().any(|term| self.formulas.contains_key(term)) {
-            return Err(Refusal::MisplacedFormula);
+            return Err(N3Error::MisplacedFormula);
         }
         Ok(())
     }
@@ -283,7 +283,7 @@ fn helper_name(term: &N3Term) -> Option<&str> {
 }
 
 /// Removes the cells of each list `(helper:name ?a ?b)`. Returns its members, by its first cell.
-fn take_helper_lists(statements: &mut Vec<Statement>) -> Vec<(N3Term, Vec<N3Term>)> {
+fn take_helper_lists(statements: &mut Vec<N3Statement>) -> Vec<(N3Term, Vec<N3Term>)> {
     let links = |link: &str| -> HashMap<&N3Term, &N3Term> {
         let terms = statements.iter().map(|statement| &statement.terms);
         let links = terms.filter(|terms| matches!(terms[0], N3Term::BlankNode(_)) && is(&terms[1], link));
@@ -306,7 +306,7 @@ fn take_helper_lists(statements: &mut Vec<Statement>) -> Vec<(N3Term, Vec<N3Term
     let is_link = |term| is(term, rdf::FIRST.as_str()) || is(term, rdf::REST.as_str());
     let kept: Vec<bool> = statements
         .iter()
-        .map(|Statement { terms, .. }| !cells.contains(&terms[0]) || !is_link(&terms[1]))
+        .map(|N3Statement { terms, .. }| !cells.contains(&terms[0]) || !is_link(&terms[1]))
         .collect();
     // A formula with nothing else in it keeps them, and is refused for it.
     if kept.contains(&true) {
@@ -328,45 +328,42 @@ fn kind_test([_, predicate, object]: &[N3Term; 3]) -> Option<KindTest> {
     is(predicate, rdf::TYPE.as_str()).then_some(test)
 }
 
-fn operator(predicate: &N3Term) -> Option<Operator> {
-    Operator::STANDARD
-        .into_iter()
-        .chain(Operator::ON_DATATYPES)
-        .find(|operator| is(predicate, operator.iri()))
+fn operator(predicate: &N3Term) -> Option<BuiltIn> {
+    BuiltIn::STANDARD.into_iter().chain(BuiltIn::ON_DATATYPES).find(|operator| is(predicate, operator.iri()))
 }
 
-fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, Refusal>, line: u64) -> Located<()> {
-    let item = item.map_err(|refusal| (line, refusal))?;
+fn push_new<T: PartialEq>(list: &mut Vec<T>, item: Result<T, N3Error>, line: u64) -> Located<()> {
+    let item = item.map_err(|cause| (line, cause))?;
     if !list.contains(&item) {
         list.push(item);
     }
     Ok(())
 }
 
-fn slot(variables: &[&N3Term], term: &N3Term) -> Result<Slot, Refusal> {
+fn slot(variables: &[&N3Term], term: &N3Term) -> Result<Slot, N3Error> {
     match (term, variables.iter().position(|&variable| variable == term)) {
         (_, Some(position)) => Ok(Slot::Variable(position)),
         (N3Term::NamedNode(_) | N3Term::Literal(_), None) => Ok(Slot::Constant(term.to_string())),
-        (_, None) => Err(Refusal::Unsafe(term.to_string())),
+        (_, None) => Err(N3Error::Unsafe(term.to_string())),
     }
 }
 
-fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Result<Atom, Refusal> {
+fn atom(variables: &[&N3Term], [subject, predicate, object]: &[N3Term; 3]) -> Result<Atom, N3Error> {
     Ok([slot(variables, subject)?, slot(variables, predicate)?, slot(variables, object)?])
 }
 
-fn test(variables: &[&N3Term], terms: &[N3Term; 3], rule: &Rule) -> Result<Test, Refusal> {
+fn test(variables: &[&N3Term], terms: &[N3Term; 3], rule: &Rule) -> Result<Test, N3Error> {
     let [left, _, right] = atom(variables, terms)?;
     if let Some(operator) = operator(&terms[1]) {
         return ValueTest::new(left, operator, right).map(Test::Values);
     }
     match (left, kind_test(terms), right) {
         (Slot::Variable(variable), Some(test), _) => Ok(test(variable)),
-        (_, Some(_), _) => Err(Refusal::MisplacedTest(terms[2].to_string())),
+        (_, Some(_), _) => Err(N3Error::MisplacedTest(terms[2].to_string())),
         (Slot::Variable(a), _, Slot::Variable(b)) if is(&terms[1], NOT_SAME_TERM) || rule.equates(a, b) => {
             Ok(Test::Different(a, b))
         }
-        _ if is(&terms[1], NOT_SAME_TERM) => Err(Refusal::MisplacedTest(terms[1].to_string())),
-        _ => Err(Refusal::MisplacedDifferent),
+        _ if is(&terms[1], NOT_SAME_TERM) => Err(N3Error::MisplacedTest(terms[1].to_string())),
+        _ => Err(N3Error::MisplacedDifferent),
     }
 }

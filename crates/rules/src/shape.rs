@@ -1,4 +1,6 @@
-//! Recognises one rule in two spellings. It never says "same" of rules that derive different facts.
+//! Recognises two rules that differ only in the names of their variables and the order of their atoms.
+//!
+//! It may miss such a pair, but it never takes two rules for the same if they derive different facts.
 
 use std::collections::HashSet;
 
@@ -31,9 +33,8 @@ impl Rule {
 
     /// Its constants, sorted, which rules of the same shape share.
     pub(crate) fn constants(&self) -> Vec<String> {
-        let constant = |slot: &Slot| if let Slot::Constant(text) = slot { Some(text.clone()) } else { None };
-        let mut constants: Vec<_> =
-            self.head.iter().chain(&self.body).flatten().filter_map(constant).collect();
+        let slots = self.head.iter().chain(&self.body).flatten();
+        let mut constants = Vec::from_iter(slots.filter_map(Slot::constant).map(str::to_owned));
         constants.sort_unstable();
         constants
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tessera_expression::{Aggregate, Formula};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Atom, Slot, srl::can_match};
+use crate::{Atom, Slot, atom::can_unify};
 
 /// What all the SPARQL-RL files of a rule set say together.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,8 +43,9 @@ impl UpperLayer {
             .chain(self.rules().flat_map(|(_, rule)| rule.constants()))
     }
 
-    /// `None` if, even with each constant replaced by its `representative`, no atom can match what is concluded too late for it
-    /// to read. Else the pairs of equal constants that are the cause, the atom's first.
+    /// Finds the atoms that, once each constant is replaced by its `representative`, can match a conclusion of a stratum that
+    /// they must not read. Returns `None` if there are none, and otherwise the pairs of equal constants that cause it: first
+    /// the atom's, and then the conclusion's.
     pub fn read_too_early(&self, representative: impl Fn(&str) -> String) -> Option<BTreeSet<[String; 2]>> {
         let represented = |atom: &Atom| {
             atom.each_ref()
@@ -60,7 +61,7 @@ impl UpperLayer {
                 let (pattern, first_unread) =
                     (represented(atom), stratum + usize::from(reads == Reads::OwnStratum));
                 for (_, writer, head, concluded) in heads.iter().filter(|head| head.0 >= first_unread) {
-                    if can_match(&pattern, concluded, &writer.blank_nodes) {
+                    if can_unify(&pattern, concluded, &writer.blank_nodes) {
                         let both = atom.iter().zip(*head).filter(|(read, written)| read != written);
                         let both = both.filter_map(|(read, written)| {
                             Some([read.constant()?, written.constant()?].map(String::from))
@@ -90,7 +91,7 @@ pub struct UpperRule {
     pub blank_nodes: Vec<usize>,
     /// The conclusions.
     pub head: Vec<Atom>,
-    /// Tells the rule from all others of its set, and does not depend on where it is written.
+    /// A hash that is different for each rule of a set. It does not depend on the file or the line.
     pub identity: u128,
 }
 
@@ -99,7 +100,7 @@ pub struct UpperRule {
 pub enum Reads {
     /// No others: `GROUND`.
     Base,
-    /// `DATA` and what lower strata conclude. So reads a `NOT`, and a rule with `SET`, `GROUP` or a new blank node.
+    /// `DATA` and what lower strata conclude. That is for a `NOT`, and for a rule with `SET`, `GROUP` or a new blank node.
     LowerStrata,
     /// Those, and what its own stratum concludes.
     OwnStratum,
@@ -198,7 +199,7 @@ impl UpperRule {
     /// The terms that it names, each once, but for the literals in expressions.
     pub fn constants(&self) -> BTreeSet<&str> {
         let slots = self.body.iter().flat_map(Element::slots).chain(self.head.iter().flatten());
-        slots.filter_map(|slot| if let Slot::Constant(text) = slot { Some(&**text) } else { None }).collect()
+        slots.filter_map(Slot::constant).collect()
     }
 
     /// The variables that a solution of the body binds, in ascending order.

@@ -11,10 +11,10 @@ use std::ops::Deref;
 use regex::{Regex, RegexBuilder};
 use tessera_expression::{OverLimit, Value};
 
-use crate::datatypes;
-use crate::{Refusal, Slot};
+use crate::datatypes::DataValue;
+use crate::{N3Error, Slot};
 
-/// A pattern from the data is compiled in a process that nobody watches.
+/// A pattern from the data is compiled outside any sandbox, so it needs a limit.
 const COMPILED_BYTES_MAX: usize = 1_000_000;
 /// Hardly any longer one fits that limit, and finding out can take thousands of times its length in memory.
 const PATTERN_FROM_DATA_BYTES_MAX: usize = 64 << 10;
@@ -24,7 +24,7 @@ const CACHED_PATTERNS_MAX: usize = 64;
 /// A built-in that tests two literals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "each is named after its built-in")]
-pub enum Operator {
+pub enum BuiltIn {
     GreaterThan,
     LessThan,
     NotGreaterThan,
@@ -40,7 +40,7 @@ pub enum Operator {
     NotInDatatype,
 }
 
-impl Operator {
+impl BuiltIn {
     /// tessera's own, which go by the value spaces of OWL 2.
     pub const ON_DATATYPES: [Self; 3] = [Self::DifferentValue, Self::InDatatype, Self::NotInDatatype];
 
@@ -126,7 +126,7 @@ pub struct ValueTest {
     /// The subject of the built-in.
     pub left: Slot,
     /// Its predicate.
-    pub operator: Operator,
+    pub operator: BuiltIn,
     /// Its object.
     pub right: Slot,
     /// `right` compiled, if it is a constant regular expression.
@@ -135,12 +135,12 @@ pub struct ValueTest {
 
 impl ValueTest {
     /// Fails on a constant regular expression that is invalid or too large.
-    pub fn new(left: Slot, operator: Operator, right: Slot) -> Result<Self, Refusal> {
+    pub fn new(left: Slot, operator: BuiltIn, right: Slot) -> Result<Self, N3Error> {
         let pattern = match (operator, &right) {
-            (Operator::Matches, Slot::Constant(text)) => literal(text.as_bytes()).and_then(|it| it.lexical()),
+            (BuiltIn::Matches, Slot::Constant(text)) => literal(text.as_bytes()).and_then(|it| it.lexical()),
             _ => None,
         };
-        let pattern = pattern.map(|pattern| compile(&pattern)).transpose().map_err(refusal)?;
+        let pattern = pattern.map(|pattern| compile(&pattern)).transpose().map_err(bad_pattern)?;
         Ok(Self { left, operator, right, pattern })
     }
 
@@ -151,23 +151,23 @@ impl ValueTest {
         let by_texts = |test: &dyn Fn(&str, &str) -> bool| {
             left.lexical().zip(right.lexical()).is_some_and(|(text, part)| test(&text, &part))
         };
-        let is_in_datatype = || Some(datatypes::Value::of(&left)?.is_in(&right.lexical()?));
+        let is_in_datatype = || Some(DataValue::of(&left)?.is_in(&right.lexical()?));
         Ok(match self.operator {
-            Operator::Contains => by_texts(&|text, part| text.contains(part)),
-            Operator::StartsWith => by_texts(&|text, part| text.starts_with(part)),
-            Operator::EndsWith => by_texts(&|text, part| text.ends_with(part)),
-            Operator::Matches => match &self.pattern {
+            BuiltIn::Contains => by_texts(&|text, part| text.contains(part)),
+            BuiltIn::StartsWith => by_texts(&|text, part| text.starts_with(part)),
+            BuiltIn::EndsWith => by_texts(&|text, part| text.ends_with(part)),
+            BuiltIn::Matches => match &self.pattern {
                 Some(pattern) => by_texts(&|text, _| pattern.is_match(text)),
                 None => match left.lexical().zip(right.lexical()) {
                     Some((text, pattern)) => matches_pattern_from_data(&text, &pattern)?,
                     None => false,
                 },
             },
-            Operator::DifferentValue => datatypes::Value::of(&left)
-                .zip(datatypes::Value::of(&right))
+            BuiltIn::DifferentValue => DataValue::of(&left)
+                .zip(DataValue::of(&right))
                 .is_some_and(|(one, other)| one.differs_from(&other)),
-            Operator::InDatatype => is_in_datatype() == Some(true),
-            Operator::NotInDatatype => is_in_datatype() == Some(false),
+            BuiltIn::InDatatype => is_in_datatype() == Some(true),
+            BuiltIn::NotInDatatype => is_in_datatype() == Some(false),
             order => order.by_values(&left, &right) == Some(true),
         })
     }
@@ -175,7 +175,7 @@ impl ValueTest {
     /// The same for terms that are tested again and again.
     pub fn holds_between(&self, left: &Operand, right: &Operand) -> Result<bool, OverLimit> {
         match self.operator {
-            Operator::Contains | Operator::StartsWith | Operator::EndsWith | Operator::Matches => None,
+            BuiltIn::Contains | BuiltIn::StartsWith | BuiltIn::EndsWith | BuiltIn::Matches => None,
             other => left.value().zip(right.value()).and_then(|(left, right)| other.by_values(left, right)),
         }
         .map_or_else(|| self.holds(left, right), Ok)
@@ -199,7 +199,7 @@ impl ValueTest {
         })
     }
 
-    fn key(&self) -> (&Slot, Operator, &Slot) {
+    fn key(&self) -> (&Slot, BuiltIn, &Slot) {
         (&self.left, self.operator, &self.right)
     }
 }
@@ -227,11 +227,11 @@ fn compile(pattern: &str) -> Result<Regex, regex::Error> {
     RegexBuilder::new(pattern).size_limit(COMPILED_BYTES_MAX).build()
 }
 
-fn refusal(error: regex::Error) -> Refusal {
+fn bad_pattern(error: regex::Error) -> N3Error {
     // The lines before the last only point into the pattern.
     let message = error.to_string();
     let reason = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
-    Refusal::BadPattern(reason.trim_end_matches('.').to_owned())
+    N3Error::BadPattern(reason.trim_end_matches('.').to_owned())
 }
 
 /// An invalid pattern matches nothing, as in a SPARQL filter.

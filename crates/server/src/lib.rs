@@ -27,7 +27,7 @@ pub fn run_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture
 
 /// The whole life of `tessera sandbox`, which does for its parent whatever depends on untrusted text.
 pub fn serve_as_sandbox() -> std::io::Result<()> {
-    let parsers = [entry::<tessera_rdf::Parse>(), entry::<tessera_rules::Trial>()];
+    let parsers = [entry::<tessera_rdf::Parse>(), entry::<tessera_rules::CostCheck>()];
     tessera_sandbox::serve(parsers.into_iter().chain(tessera_read::sandbox_entries()).collect())
 }
 

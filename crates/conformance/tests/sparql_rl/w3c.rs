@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use oxrdf::Triple;
 use tessera_conformance::{agreed_closure, compare, naive};
 use tessera_rdf::{Chunk, Format, parse_document};
-use tessera_rules::{Mistake, RuleError, RuleFile, RuleSet};
+use tessera_rules::{RuleError, RuleFile, RuleSet, SrlError};
 use tessera_testkit::Suite;
 
 use crate::{relabelled, triple};
@@ -52,8 +52,8 @@ fn files_that_import_each_other_are_read_once() {
 }
 
 fn check(Test { kind, rules, graphs }: &Test) -> Result<(), String> {
-    let is_about_scope = |mistake: &Mistake| {
-        matches!(mistake, Mistake::Unbound(_) | Mistake::AssignedTwice(_) | Mistake::Reused(_))
+    let is_about_scope = |cause: &SrlError| {
+        matches!(cause, SrlError::Unbound(_) | SrlError::AssignedTwice(_) | SrlError::Reused(_))
     };
     // A test of one stage says nothing of the later ones.
     let rules = match (kind.as_str(), parse(rules)) {
@@ -63,12 +63,12 @@ fn check(Test { kind, rules, graphs }: &Test) -> Result<(), String> {
         ) => {
             return Ok(());
         }
-        ("NegativeWellFormednessTest" | "PositiveSyntaxTest", Err(RuleError::Mistaken { mistake, .. }))
-            if is_about_scope(&mistake) =>
+        ("NegativeWellFormednessTest" | "PositiveSyntaxTest", Err(RuleError::Srl { cause, .. }))
+            if is_about_scope(&cause) =>
         {
             return Ok(());
         }
-        ("NegativeSyntaxTest", Err(RuleError::Mistaken { mistake, .. })) if !is_about_scope(&mistake) => {
+        ("NegativeSyntaxTest", Err(RuleError::Srl { cause, .. })) if !is_about_scope(&cause) => {
             return Ok(());
         }
         (_, Ok(_)) if kind.starts_with("Negative") => return Err("it is accepted".into()),

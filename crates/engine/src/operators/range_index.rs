@@ -13,7 +13,7 @@
 
 use std::collections::BTreeSet;
 
-use tessera_rules::{Operand, Operator};
+use tessera_rules::{BuiltIn, Operand};
 use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -192,11 +192,11 @@ fn group_number(group: Option<Id>) -> u64 {
 
 /// The least and the greatest key that a literal may have. They are the first bits of its [range](Operator::range).
 fn keys(literal: &Operand) -> [u64; 2] {
-    Operator::EqualTo.range(0, literal).map(|key| first_bytes(&key, 0) >> (u64::BITS - Id::BITS))
+    BuiltIn::EqualTo.range(0, literal).map(|key| first_bytes(&key, 0) >> (u64::BITS - Id::BITS))
 }
 
 fn text(literal: &Operand) -> tessera_rules::SortKey {
-    let [text, _] = Operator::StartsWith.range(0, literal);
+    let [text, _] = BuiltIn::StartsWith.range(0, literal);
     text
 }
 

@@ -276,10 +276,10 @@ pub(crate) struct IndexKey {
     pub is_replicated: bool,
 }
 
-/// A comparison between a variable in an index and one that is given, by their [ranges](tessera_rules::Operator::range).
+/// A comparison between a variable in an index and one that is given, by their [ranges](tessera_rules::BuiltIn::range).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bound {
-    pub operator: tessera_rules::Operator,
+    pub operator: tessera_rules::BuiltIn,
     /// The side of the operator that `indexed` is on.
     pub side: usize,
     pub indexed: Register,

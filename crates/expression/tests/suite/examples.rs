@@ -1,6 +1,6 @@
 //! What the comparison with Oxigraph cannot show: forms of literals, and the cases in which the two differ.
 
-use tessera_expression::{Context, Formula, Rank, Reads, Refusal};
+use tessera_expression::{CompileError, CompileOptions, Formula, Needs, OrderKey, OverLimit, Value};
 
 use crate::{constant, formula, parse};
 
@@ -67,18 +67,18 @@ fn a_formula_tells_what_it_needs() {
     let test = formula("isBlank(?s) || BOUND(?p) && isIRI(COALESCE(?g, ?o)) && STRLEN(?o) > 1");
     assert_eq!(test.variables(), ["s", "p", "g", "o"]);
     let reads = [0, 1, 2, 3].map(|position| test.reads(position));
-    assert_eq!(reads, [Reads::Kinds, Reads::Literality, Reads::Kinds, Reads::Values]);
+    assert_eq!(reads, [Needs::Kinds, Needs::Literality, Needs::Kinds, Needs::Values]);
     assert_eq!(test.volatile_function(), None);
     assert_eq!(formula("(?a + ?b) * -ABS(?c)").to_string(), "((?a + ?b) * -(ABS(?c)))");
     assert_ne!(formula("(?a + ?b) * ?c"), formula("?a + ?b * ?c"));
     let volatile = formula("CONCAT(STRUUID(), STR(1))");
     assert_eq!(volatile.volatile_function(), Some("STRUUID"));
     assert_ne!(volatile.evaluate(&[]), volatile.evaluate(&[]));
-    let refusal = |text| Formula::compile(&parse(text), &Context::default()).unwrap_err();
-    assert_eq!(refusal("NOW()"), Refusal::Now);
-    assert_eq!(refusal("EXISTS {}"), Refusal::Exists);
-    assert!(matches!(refusal("xsd:STR(1)"), Refusal::UnknownFunction(_)));
-    assert!(matches!(refusal("xsd:integer(1, 2)"), Refusal::WrongArity { .. }));
+    let refusal = |text| Formula::compile(&parse(text), &CompileOptions::default()).unwrap_err();
+    assert_eq!(refusal("NOW()"), CompileError::Now);
+    assert_eq!(refusal("EXISTS {}"), CompileError::Exists);
+    assert!(matches!(refusal("xsd:STR(1)"), CompileError::UnknownFunction(_)));
+    assert!(matches!(refusal("xsd:integer(1, 2)"), CompileError::WrongArity { .. }));
 }
 
 #[test]
@@ -104,11 +104,27 @@ fn terms_are_ranked_by_class_and_then_by_value() {
         &[r#""a""#],
         &[r#""b"@en"#],
     ];
-    let rank = |text: &str| Rank::of(constant(text).as_ref());
+    let rank = |text: &str| OrderKey::of(constant(text).as_ref());
     for ties in ascending {
         assert!(ties.iter().all(|text| rank(text) == rank(ties[0])), "{ties:?}");
     }
     for pair in ascending.windows(2) {
         assert!(rank(pair[0][0]) < rank(pair[1][0]), "{pair:?}");
+    }
+}
+
+#[test]
+fn a_limited_formula_stops_at_a_text_of_over_16_mib() {
+    let options = CompileOptions { is_limited: true, ..CompileOptions::default() };
+    let arguments = [Some(Value::string("a".repeat(8000)))];
+    let long = "REPLACE(?t, '.{4}', ?t)";
+    let cases = [
+        (format!("STRLEN({long})"), Ok(Some(Value::Integer(16_000_000)))),
+        ("STRLEN(REPLACE(?t, '.', ?t))".to_owned(), Err(OverLimit::Text)),
+        (format!("CONCAT({long}, {long})"), Err(OverLimit::Text)),
+    ];
+    for (text, expected) in cases {
+        let formula = Formula::compile(&parse(&text), &options).unwrap();
+        assert!(formula.evaluate(&arguments) == expected, "{text}");
     }
 }

@@ -5,7 +5,7 @@ mod examples;
 mod oracle;
 
 use spargebra::{Query, SparqlParser, algebra::GraphPattern};
-use tessera_expression::{Context, Expression, Formula, Value};
+use tessera_expression::{CompileOptions, Expression, Formula, Value};
 
 fn parse(text: &str) -> Expression {
     let query = format!("PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> SELECT * {{ FILTER({text}) }}");
@@ -20,7 +20,7 @@ fn parse(text: &str) -> Expression {
 
 /// It has been through serialization, as if it had come from another node.
 fn formula(text: &str) -> Formula {
-    let formula = Formula::compile(&parse(text), &Context::default()).expect(text);
+    let formula = Formula::compile(&parse(text), &CompileOptions::default()).expect(text);
     postcard::from_bytes(&postcard::to_stdvec(&formula).unwrap()).unwrap()
 }
 

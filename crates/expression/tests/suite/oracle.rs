@@ -3,7 +3,7 @@
 use oxrdf::{Dataset, Term};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::SparqlParser;
-use tessera_expression::{Rank, Value};
+use tessera_expression::{OrderKey, Value};
 
 use crate::{constant, formula};
 
@@ -71,7 +71,7 @@ fn nothing_panics_or_hangs_at_the_ends_of_a_datatype() {
         }
     }
     let values = Vec::from_iter(terms.iter().map(|term| constant(term)));
-    let written = |value: Option<Value>| (Rank::of(value.as_ref()), value.map(|it| it.to_text()));
+    let written = |value: Option<Value>| (OrderKey::of(value.as_ref()), value.map(|it| it.to_text()));
     for formula in expressions().map(|text| formula(&text)) {
         for (a, b) in values.iter().flat_map(|a| values.iter().map(move |b| (a, b))) {
             written(formula.evaluate(&[a.clone(), b.clone()]).unwrap());

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tessera_api::IgnoredConstruct;
-use tessera_rules::{Construct, Reading, RuleSet};
+use tessera_rules::{Construct, Coverage, RuleSet};
 use tessera_store::Id;
 
 use super::BUILT_IN_SETS;
@@ -26,7 +26,7 @@ impl Closure {
         let terms = constructs.iter().map(|it| it.object.as_ref().unwrap_or(&it.predicate).as_bytes());
         let keys = self.keys(View::Stored, &Vec::from_iter(terms))?;
         for (construct, _) in constructs.into_iter().zip(keys).filter(|(_, key)| key.is_some()) {
-            let Reading::Only(read) = rules.reading(&construct) else { continue };
+            let Coverage::Only(read) = rules.coverage(&construct) else { continue };
             let all = self.count_with(&construct.predicate, construct.object.as_ref())?;
             if all == 0 {
                 continue;
@@ -41,9 +41,9 @@ impl Closure {
             }
             let mut used_by = Vec::new();
             for (name, set) in BUILT_IN_SETS.iter() {
-                let reads_more = match set.reading(&construct) {
-                    Reading::All => true,
-                    Reading::Only(objects) => count_of(&mut objects.difference(&read))? > 0,
+                let reads_more = match set.coverage(&construct) {
+                    Coverage::All => true,
+                    Coverage::Only(objects) => count_of(&mut objects.difference(&read))? > 0,
                 };
                 used_by.extend(reads_more.then(|| (*name).to_owned()));
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_query::View;
-use tessera_rules::{Operator, Slot, ValueTest};
+use tessera_rules::{BuiltIn, Slot, ValueTest};
 
 use crate::fixture::{LIMITS, Metered, ask, chunk};
 
@@ -17,18 +17,18 @@ const TERMS: &str = r#":iri, [], "", "a", "ab", "b", "a\"\\", "a\n", "a#", "é",
     "10:00:00"^^xsd:time, "11:00:00"^^xsd:time, "11:00:00Z"^^xsd:time, "P1M"^^xsd:duration, "P30D"^^xsd:duration,
     "P1Y"^^xsd:yearMonthDuration, "P12M"^^xsd:duration, "PT720H"^^xsd:dayTimeDuration"#;
 
-fn filter(operator: Operator) -> &'static str {
+fn filter(operator: BuiltIn) -> &'static str {
     match operator {
-        Operator::GreaterThan => "?a > ?b",
-        Operator::LessThan => "?a < ?b",
-        Operator::NotGreaterThan => "?a <= ?b",
-        Operator::NotLessThan => "?a >= ?b",
-        Operator::EqualTo => "?a = ?b",
-        Operator::NotEqualTo => "?a != ?b",
-        Operator::Contains => "CONTAINS(STR(?a), STR(?b))",
-        Operator::StartsWith => "STRSTARTS(STR(?a), STR(?b))",
-        Operator::EndsWith => "STRENDS(STR(?a), STR(?b))",
-        Operator::Matches => "REGEX(STR(?a), STR(?b))",
+        BuiltIn::GreaterThan => "?a > ?b",
+        BuiltIn::LessThan => "?a < ?b",
+        BuiltIn::NotGreaterThan => "?a <= ?b",
+        BuiltIn::NotLessThan => "?a >= ?b",
+        BuiltIn::EqualTo => "?a = ?b",
+        BuiltIn::NotEqualTo => "?a != ?b",
+        BuiltIn::Contains => "CONTAINS(STR(?a), STR(?b))",
+        BuiltIn::StartsWith => "STRSTARTS(STR(?a), STR(?b))",
+        BuiltIn::EndsWith => "STRENDS(STR(?a), STR(?b))",
+        BuiltIn::Matches => "REGEX(STR(?a), STR(?b))",
         other => unreachable!("SPARQL has no {other:?}"),
     }
 }
@@ -39,7 +39,7 @@ fn each_operator_agrees_with_its_filter() {
     let terms = Vec::from_iter(graph.iter().map(|triple| str::from_utf8(triple[2]).unwrap()));
     let numbered = terms.iter().enumerate().map(|(number, term)| format!(":t{number} :is {term} .\n"));
     let closure = Metered::build(&[chunk(&String::from_iter(numbered))], 1, usize::MAX).reader();
-    for operator in Operator::STANDARD {
+    for operator in BuiltIn::STANDARD {
         let condition = filter(operator);
         let query = format!(
             "SELECT ?x ?y {{ ?x :is ?a . ?y :is ?b FILTER(isLiteral(?a) && isLiteral(?b) && {condition}) }}"
@@ -79,9 +79,9 @@ fn booleans_are_ordered_and_nan_is_not() {
         let test = ValueTest::new(Slot::Variable(0), operator, Slot::Variable(1)).unwrap();
         test.holds(left.as_bytes(), right.as_bytes()).unwrap()
     };
-    assert!(holds("false", Operator::LessThan, "1", "boolean"));
-    assert!(!holds("false", Operator::NotLessThan, "true", "boolean"));
-    assert!(!holds("NaN", Operator::NotLessThan, "NaN", "double"));
+    assert!(holds("false", BuiltIn::LessThan, "1", "boolean"));
+    assert!(!holds("false", BuiltIn::NotLessThan, "true", "boolean"));
+    assert!(!holds("NaN", BuiltIn::NotLessThan, "NaN", "double"));
 }
 
 /// A filter cannot tell false from an error, so these look at the value.

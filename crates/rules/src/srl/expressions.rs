@@ -1,15 +1,14 @@
-//! Expressions, which the parser of SPARQL queries reads.
+//! Expressions. They are not parsed here, but by the parser of SPARQL queries.
 //!
-//! It gets the tokens of one expression, with numbered variables in place of the rule's variables and IRIs.
+//! Each is rewritten to a small query for that parser, with numbered variables in place of the rule's variables and IRIs.
 
 use spargebra::algebra::GraphPattern;
 use spargebra::{Query, SparqlParser};
-use tessera_expression::{Context, Formula};
+use tessera_expression::{CompileOptions, Formula};
 
-use super::rules::Parser;
-use super::tokens::{Kind, Token, token_at};
-use super::{Mistake, Parsed};
-use crate::{Element, Expression, Slot};
+use super::parser::SrlParser;
+use super::tokens::{Parsed, Token, TokenKind, token_at};
+use crate::{Element, Expression, Slot, SrlError};
 
 /// The keywords that the grammar has in expressions, but for those below.
 const WORDS: &str = "ABS CEIL CONCAT CONTAINS DAY ENCODE_FOR_URI FLOOR HOURS IF IN ISBLANK ISIRI ISLITERAL ISNUMERIC ISURI \
@@ -23,14 +22,14 @@ const OPERATORS: &str = "! + - * / = != < > <= >= && ||";
 /// Each operator may make the tree one deeper, and it is walked by recursion.
 const OPERATORS_MAX: usize = 256;
 
-/// Goes between tokens. An error is reported up to a keyword's length after the token that is at fault.
+/// Goes between tokens. It is wide because the parser may report an error up to a keyword's length after the wrong token.
 const SPACE: &str = "                ";
 
 fn is_among(token: Token, list: &str) -> bool {
     list.split(' ').any(|word| token.is(word))
 }
 
-/// An expression as it is handed over.
+/// An expression as the parser of queries gets it.
 #[derive(Default)]
 struct Rewritten<'a> {
     /// What is written for each token.
@@ -49,11 +48,11 @@ impl Rewritten<'_> {
     }
 }
 
-impl<'a> Parser<'a> {
+impl<'a> SrlParser<'a> {
     /// Takes what follows `FILTER`: an expression in brackets, or a call. `body` gets what must be computed first.
     pub(super) fn condition(&mut self, body: &mut Vec<Element>) -> Parsed<Expression> {
         let (start, mut rewritten) = (self.reader.next, Rewritten::default());
-        let is_call = start.kind == Kind::Word || start.is_iri();
+        let is_call = start.kind == TokenKind::Word || start.is_iri();
         if !(if is_call { token_at(self.reader.text, start.offset + start.text.len()) } else { start })
             .is("(")
         {
@@ -95,25 +94,27 @@ impl<'a> Parser<'a> {
         }
         let mut is_function = false;
         let piece = match token.kind {
-            Kind::Variable => rewritten.input(Slot::Variable(self.variables.read(self.reader.take())?)),
-            Kind::Iri | Kind::PrefixedName => {
+            TokenKind::Variable => rewritten.input(Slot::Variable(self.variables.read(self.reader.take())?)),
+            TokenKind::Iri | TokenKind::PrefixedName => {
                 let iri = self.reader.iri()?.to_string();
                 is_function = self.reader.next.is("(");
                 if is_function { iri } else { rewritten.input(Slot::Constant(iri)) }
             }
             // Its sign may turn out to be an operator.
-            Kind::Number => self.reader.take().text.to_owned(),
-            Kind::Sign if token.is(",") || is_among(token, OPERATORS) => self.reader.take().text.to_owned(),
-            Kind::Word if is_among(token, WORDS) => {
+            TokenKind::Number => self.reader.take().text.to_owned(),
+            TokenKind::Sign if token.is(",") || is_among(token, OPERATORS) => {
+                self.reader.take().text.to_owned()
+            }
+            TokenKind::Word if is_among(token, WORDS) => {
                 self.reader.take();
                 is_function = self.reader.next.is("(");
                 token.text.to_owned()
             }
             _ if is_among(token, VOLATILE) => {
-                return Err(token.fault(Mistake::Volatile(token.text.to_owned())));
+                return Err(token.error(SrlError::Volatile(token.text.to_owned())));
             }
             _ if is_among(token, RDF_12) => {
-                return Err(token.fault(Mistake::Rdf12(format!("{}()", token.text))));
+                return Err(token.error(SrlError::Rdf12(format!("{}()", token.text))));
             }
             _ => match self.reader.accept_literal()? {
                 Some(literal) => literal.to_string(),
@@ -121,10 +122,10 @@ impl<'a> Parser<'a> {
             },
         };
         let follows_operand = rewritten.pieces.last().is_some_and(|(_, last)| !last.is(","));
-        let is_signed = token.kind == Kind::Number && token.text.starts_with(['+', '-']);
+        let is_signed = token.kind == TokenKind::Number && token.text.starts_with(['+', '-']);
         rewritten.operators += usize::from(is_among(token, OPERATORS) || is_signed && follows_operand);
         if rewritten.operators > OPERATORS_MAX {
-            return Err(token.fault(Mistake::TooMany("operators in an expression", OPERATORS_MAX)));
+            return Err(token.error(SrlError::TooMany("operators in an expression", OPERATORS_MAX)));
         }
         rewritten.pieces.push((piece, token));
         if is_function { self.brackets(rewritten, body) } else { Ok(()) }
@@ -184,15 +185,15 @@ impl<'a> Parser<'a> {
             let at =
                 message.split([' ', ':']).filter_map(|word| word.parse().ok()).nth(1).unwrap_or(usize::MAX);
             let token = starts.iter().rfind(|(start, _)| *start <= at && at < column + SPACE.len());
-            token.map_or(self.reader.next, |(_, token)| *token).fault(Mistake::Expression)
+            token.map_or(self.reader.next, |(_, token)| *token).error(SrlError::Expression)
         })?;
         let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else {
             unreachable!("an ASK")
         };
         let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
-        let formula = Formula::compile(&tree, &Context { base_iri, now: None, is_limited: true })
-            .map_err(|refusal| start.fault(Mistake::Invalid("expression", refusal.to_string())))?;
+        let formula = Formula::compile(&tree, &CompileOptions { base_iri, now: None, is_limited: true })
+            .map_err(|refusal| start.error(SrlError::Invalid("expression", refusal.to_string())))?;
         let input = |name: &String| inputs[name.parse::<usize>().expect("a number")].clone();
         let inputs = formula.variables().iter().map(input).collect();
         Ok(Expression { formula, inputs, text: self.reader.text[start.offset..self.reader.end].to_owned() })

@@ -2,24 +2,23 @@
 
 use std::path::{Component, Path, PathBuf};
 
-use super::terms::Reader;
-use super::tokens::Kind;
-use super::{Fault, Mistake};
-use crate::{RuleError, RuleFile};
+use super::terms::TokenReader;
+use super::tokens::{LocatedError, TokenKind};
+use crate::{RuleError, RuleFile, SrlError};
 
 /// `file`, and the local files that it imports, directly or not.
 pub(crate) fn with_imports(file: RuleFile) -> Result<Vec<RuleFile>, RuleError> {
     let (mut files, mut done) = (vec![file], 0);
     while let Some(importer) = files.get(done).cloned() {
         done += 1;
-        for (target, offset) in imports(&importer).map_err(|fault| fault.in_file(&importer))? {
+        for (target, offset) in imports(&importer).map_err(|error| error.in_file(&importer))? {
             let name = name_of(&importer, &target);
             // What is not read here may still be given separately.
             if is_remote(&name) || is_among(&name, &files) {
                 continue;
             }
             let text = std::fs::read_to_string(&name).map_err(|cause| {
-                Fault { offset, mistake: Mistake::Invalid("import", format!("{name}: {cause}")) }
+                LocatedError { offset, cause: SrlError::Invalid("import", format!("{name}: {cause}")) }
                     .in_file(&importer)
             })?;
             files.push(RuleFile { name, text });
@@ -29,9 +28,9 @@ pub(crate) fn with_imports(file: RuleFile) -> Result<Vec<RuleFile>, RuleError> {
 }
 
 /// Reads only the declarations, since this runs in no sandbox.
-fn imports(file: &RuleFile) -> Result<Vec<(String, usize)>, Fault> {
-    let mut reader = Reader::new(&file.text);
-    while file.is_upper() && reader.next.kind != Kind::End {
+fn imports(file: &RuleFile) -> Result<Vec<(String, usize)>, LocatedError> {
+    let mut reader = TokenReader::new(&file.text);
+    while file.is_upper() && reader.next.kind != TokenKind::End {
         if !reader.accept_declaration()? {
             reader.take();
         }

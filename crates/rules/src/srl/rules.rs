@@ -5,42 +5,34 @@ use std::mem::take;
 use tessera_expression::Aggregate;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-use super::terms::Reader;
-use super::tokens::{Kind, Token};
-use super::triples::Part;
+use super::parser::SrlParser;
+use super::terms::TokenReader;
+use super::tokens::{Parsed, TokenKind};
+use super::triples::Section;
 use super::variables::Variables;
-use super::{Document, Mistake, Parsed};
 use crate::n3::{BODY_ATOMS_MAX, HEAD_ATOMS_MAX};
-use crate::{Aggregation, Element, Group, Reads, RuleFile, Slot, UpperRule};
+use crate::{Aggregation, Element, Group, Reads, RuleFile, Slot, SrlError, UpperRule};
 
-/// How deep brackets may nest, so that reading fits on any thread's stack.
-const DEPTH_MAX: usize = 32;
-
-pub(super) struct Parser<'a> {
-    pub reader: Reader<'a>,
-    /// Those of the rule, or the blank nodes of the `DATA`, that is being read.
-    pub variables: Variables,
-    /// Where its head has variables.
-    pub head_variables: Vec<Token<'a>>,
-    /// Whether it has a `SET` or a `GROUP`.
-    computes: bool,
-    /// How many elements its body has, at any depth.
-    elements: usize,
-    depth: usize,
+/// What one file says.
+pub(super) struct SrlDocument {
+    pub data: Vec<[String; 3]>,
+    pub rules: Vec<UpperRule>,
+    /// Each with its offset.
+    pub imports: Vec<(String, usize)>,
 }
 
 /// Whose elements are being read. Only a rule's may be of any kind.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Within {
+enum Enclosing {
     Rule,
     Not,
     Group,
 }
 
 /// Reads a whole file. The identities of its rules are still those of their texts alone.
-pub(super) fn read(file: &RuleFile) -> Parsed<Document> {
-    let mut parser = Parser {
-        reader: Reader::new(&file.text),
+pub(super) fn read(file: &RuleFile) -> Parsed<SrlDocument> {
+    let mut parser = SrlParser {
+        reader: TokenReader::new(&file.text),
         variables: Variables::default(),
         head_variables: Vec::new(),
         computes: false,
@@ -51,7 +43,7 @@ pub(super) fn read(file: &RuleFile) -> Parsed<Document> {
     // A label means one node in all the file's blocks.
     let mut data_nodes = Variables::default();
     let (mut line, mut counted) = (1, 0);
-    while parser.reader.next.kind != Kind::End {
+    while parser.reader.next.kind != TokenKind::End {
         let start = parser.reader.next.offset;
         if parser.reader.accept("RULE") {
             line += file.text[counted..start].matches('\n').count();
@@ -59,7 +51,7 @@ pub(super) fn read(file: &RuleFile) -> Parsed<Document> {
             rules.push(parser.rule(format!("{}:{line}", file.name), start)?);
         } else if parser.reader.accept("DATA") {
             parser.variables = data_nodes;
-            data.append(&mut parser.triples_in_braces(Part::Data)?);
+            data.append(&mut parser.triples_in_braces(Section::Data)?);
             data_nodes = take(&mut parser.variables);
         } else if !parser.reader.accept_declaration()? {
             return Err(parser.reader.next.instead_of("RULE, DATA, PREFIX, BASE, IMPORTS or VERSION"));
@@ -71,32 +63,21 @@ pub(super) fn read(file: &RuleFile) -> Parsed<Document> {
         node => format!("_:tsrd{:032x}", xxh3_128_with_seed(&file_hash, node.variables()[0] as u64)),
     };
     let data = data.into_iter().map(|atom| atom.map(text)).collect();
-    Ok(Document { data, rules, imports: parser.reader.imports })
+    Ok(SrlDocument { data, rules, imports: parser.reader.imports })
 }
 
-impl Parser<'_> {
-    /// Reads what is inside one more pair of brackets.
-    pub(super) fn nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Parsed<T>) -> Parsed<T> {
-        if self.depth == DEPTH_MAX {
-            return Err(self.reader.next.fault(Mistake::TooMany("brackets around one place", DEPTH_MAX)));
-        }
-        self.depth += 1;
-        let inside = read(self);
-        self.depth -= 1;
-        inside
-    }
-
+impl SrlParser<'_> {
     fn rule(&mut self, place: String, start: usize) -> Parsed<UpperRule> {
         let name = if self.reader.next.is_iri() { self.reader.iri()?.into_string() } else { place };
         let brace = self.reader.next;
-        let head = self.triples_in_braces(Part::Head)?;
+        let head = self.triples_in_braces(Section::Head)?;
         if head.len() > HEAD_ATOMS_MAX {
-            return Err(brace.fault(Mistake::TooMany("triples in a head", HEAD_ATOMS_MAX)));
+            return Err(brace.error(SrlError::TooMany("triples in a head", HEAD_ATOMS_MAX)));
         }
         let blank_nodes = self.variables.take_blank_nodes();
         self.reader.expect("WHERE")?;
         let is_ground = self.reader.accept("GROUND");
-        let body = self.elements(Within::Rule, is_ground)?;
+        let body = self.elements(Enclosing::Rule, is_ground)?;
         for token in take(&mut self.head_variables) {
             self.variables.read(token)?;
         }
@@ -120,7 +101,7 @@ impl Parser<'_> {
     }
 
     /// Takes elements, with their braces.
-    fn elements(&mut self, within: Within, is_ground: bool) -> Parsed<Vec<Element>> {
+    fn elements(&mut self, within: Enclosing, is_ground: bool) -> Parsed<Vec<Element>> {
         let mut body = Vec::new();
         self.reader.expect("{")?;
         // Two subjects need a full stop between them.
@@ -128,12 +109,12 @@ impl Parser<'_> {
         while !self.reader.accept("}") {
             let (token, before) = (self.reader.next, body.len());
             let is_misplaced = match within {
-                Within::Rule => false,
-                Within::Not => token.is("NOT") || token.is("GROUP") || token.is("SET"),
-                Within::Group => token.is("NOT") || token.is("GROUP"),
+                Enclosing::Rule => false,
+                Enclosing::Not => token.is("NOT") || token.is("GROUP") || token.is("SET"),
+                Enclosing::Group => token.is("NOT") || token.is("GROUP"),
             };
             if is_misplaced {
-                return Err(token.fault(Mistake::Nested(token.text.to_owned())));
+                return Err(token.error(SrlError::Nested(token.text.to_owned())));
             } else if self.reader.accept("FILTER") {
                 let condition = self.condition(&mut body)?;
                 body.push(Element::Filter(condition));
@@ -143,9 +124,11 @@ impl Parser<'_> {
                 body.push(self.not(is_ground)?);
             } else if self.reader.accept("GROUP") {
                 body.push(Element::Group(self.group()?));
-            } else if may_be_subject && (token.kind != Kind::Word || token.is("true") || token.is("false")) {
+            } else if may_be_subject
+                && (token.kind != TokenKind::Word || token.is("true") || token.is("false"))
+            {
                 let mut atoms = Vec::new();
-                self.triples(Part::Body, &mut atoms)?;
+                self.triples(Section::Body, &mut atoms)?;
                 body.extend(atoms.into_iter().map(Element::Atom));
             } else {
                 let other = if may_be_subject { "a triple pattern" } else { "`.`" };
@@ -155,7 +138,7 @@ impl Parser<'_> {
             self.elements += body.len() - before;
             if self.elements > BODY_ATOMS_MAX {
                 return Err(
-                    token.fault(Mistake::TooMany("patterns and conditions in a body", BODY_ATOMS_MAX))
+                    token.error(SrlError::TooMany("patterns and conditions in a body", BODY_ATOMS_MAX))
                 );
             }
         }
@@ -165,7 +148,7 @@ impl Parser<'_> {
     fn set(&mut self, body: &mut Vec<Element>) -> Parsed<()> {
         self.computes = true;
         self.reader.expect("(")?;
-        let variable = self.reader.expect_kind(Kind::Variable, "a variable")?;
+        let variable = self.reader.expect_kind(TokenKind::Variable, "a variable")?;
         self.reader.expect(":=")?;
         let value = self.value(body)?;
         body.push(Element::Set(self.variables.assigned(variable)?, value));
@@ -175,7 +158,7 @@ impl Parser<'_> {
     fn not(&mut self, is_ground: bool) -> Parsed<Element> {
         let reads = if self.reader.accept("GROUND") || is_ground { Reads::Base } else { Reads::LowerStrata };
         let before = self.variables.states.clone();
-        let body = self.elements(Within::Not, is_ground)?;
+        let body = self.elements(Enclosing::Not, is_ground)?;
         self.variables.leave(&before, &[]);
         Ok(Element::Not(reads, body))
     }
@@ -184,8 +167,8 @@ impl Parser<'_> {
         self.computes = true;
         let mut written_keys = Vec::new();
         if self.reader.accept("BY") {
-            while written_keys.is_empty() || self.reader.next.kind == Kind::Variable {
-                written_keys.push(self.reader.expect_kind(Kind::Variable, "a variable")?);
+            while written_keys.is_empty() || self.reader.next.kind == TokenKind::Variable {
+                written_keys.push(self.reader.expect_kind(TokenKind::Variable, "a variable")?);
             }
         }
         let mut keys = Vec::from_iter(written_keys.iter().map(|&key| self.variables.named(key)));
@@ -193,7 +176,7 @@ impl Parser<'_> {
         keys.dedup();
         let before = self.variables.states.clone();
         self.variables.hide_all_but(&keys);
-        let body = self.elements(Within::Group, false)?;
+        let body = self.elements(Enclosing::Group, false)?;
         written_keys.into_iter().try_for_each(|key| self.variables.read(key).map(drop))?;
 
         let mut written = Vec::new();
@@ -202,7 +185,7 @@ impl Parser<'_> {
             if !written.is_empty() && !self.reader.accept(",") {
                 return Err(self.reader.next.instead_of("`,` or `]`"));
             }
-            let variable = self.reader.expect_kind(Kind::Variable, "a variable")?;
+            let variable = self.reader.expect_kind(TokenKind::Variable, "a variable")?;
             self.reader.expect(":=")?;
             written.push((variable, self.aggregate()?));
         }
@@ -229,7 +212,7 @@ impl Parser<'_> {
         let argument = if name.is("COUNT") && self.reader.accept("*") {
             None
         } else {
-            let variable = self.reader.expect_kind(Kind::Variable, "a variable")?;
+            let variable = self.reader.expect_kind(TokenKind::Variable, "a variable")?;
             Some(self.variables.read(variable)?).filter(|_| uses_variable)
         };
         self.reader.expect(")").map(|()| (function, argument))

@@ -6,12 +6,12 @@ use petgraph::algo::{astar, kosaraju_scc};
 use petgraph::graph::{DiGraph, NodeIndex};
 use petgraph::visit::EdgeRef;
 
-use crate::{Atom, Reads, RuleError, Slot, UpperRule};
+use crate::{Atom, Reads, RuleError, UpperRule, atom::can_unify};
 
 /// An atom of one rule's body can match what another concludes.
 struct Dependency<'a> {
     atom: &'a Atom,
-    /// Whether the other must have finished first.
+    /// Whether the other must be in a lower stratum. The W3C calls that a *closed* dependency.
     is_closed: bool,
 }
 
@@ -41,7 +41,7 @@ pub(super) fn stratify(rules: Vec<UpperRule>) -> Result<Vec<Vec<UpperRule>>, Rul
 fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
     let mut graph = Dependencies::default();
     let (mut heads, mut by_predicate) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-    let predicate = |atom: &Atom| if let Slot::Constant(iri) = &atom[1] { Some(iri.clone()) } else { None };
+    let predicate = |atom: &Atom| atom[1].constant().map(str::to_owned);
     for rule in rules {
         let node = graph.add_node(rule);
         for atom in &rule.head {
@@ -56,7 +56,7 @@ fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
                 named => [by_predicate.get(&named), by_predicate.get(&None)],
             };
             for &(writer, head) in candidates.into_iter().flatten().flatten() {
-                if can_match(atom, head, &graph[writer].blank_nodes) {
+                if can_unify(atom, head, &graph[writer].blank_nodes) {
                     graph.add_edge(
                         reader,
                         writer,
@@ -67,20 +67,6 @@ fn dependencies(rules: &[UpperRule]) -> Dependencies<'_> {
         }
     }
     graph
-}
-
-/// Whether some triple is an instance of both atoms. The head's `blank_nodes` equal no constant, nor each other.
-pub(crate) fn can_match(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
-    let are_tied = |a: usize, b: usize| pattern[a] == pattern[b] || head[a] == head[b];
-    let must_be_equal =
-        |a: usize, b: usize| (0..3).any(|between| are_tied(a, between) && are_tied(between, b));
-    let fixed = |position: usize| {
-        let in_head = !matches!(head[position], Slot::Variable(variable) if !blank_nodes.contains(&variable));
-        let in_pattern = matches!(pattern[position], Slot::Constant(_));
-        [in_head.then_some(&head[position]), in_pattern.then_some(&pattern[position])].into_iter().flatten()
-    };
-    let agree = |a: usize, b: usize| fixed(a).all(|one| fixed(b).all(|other| one == other));
-    (0..3).all(|a| (a..3).all(|b| agree(a, b) || !must_be_equal(a, b)))
 }
 
 /// Describes the shortest cycle through a `closed` dependency.

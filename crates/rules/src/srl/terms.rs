@@ -6,11 +6,11 @@ use oxiri::Iri;
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNode};
 
-use super::tokens::{Kind, Token, token_at, unescape};
-use super::{Mistake, Parsed};
+use super::tokens::{Parsed, Token, TokenKind, token_at, unescape};
+use crate::SrlError;
 
 /// A place in a file, and the declarations before it.
-pub(super) struct Reader<'a> {
+pub(super) struct TokenReader<'a> {
     pub text: &'a str,
     /// Not yet taken.
     pub next: Token<'a>,
@@ -22,7 +22,7 @@ pub(super) struct Reader<'a> {
     pub imports: Vec<(String, usize)>,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> TokenReader<'a> {
     pub fn new(text: &'a str) -> Self {
         Self {
             text,
@@ -48,7 +48,7 @@ impl<'a> Reader<'a> {
         if self.accept(wanted) { Ok(()) } else { Err(self.next.instead_of(&format!("`{wanted}`"))) }
     }
 
-    pub fn expect_kind(&mut self, kind: Kind, wanted: &str) -> Parsed<Token<'a>> {
+    pub fn expect_kind(&mut self, kind: TokenKind, wanted: &str) -> Parsed<Token<'a>> {
         if self.next.kind == kind { Ok(self.take()) } else { Err(self.next.instead_of(wanted)) }
     }
 
@@ -63,10 +63,10 @@ impl<'a> Reader<'a> {
             let iri = self.iri_in_brackets()?;
             self.prefixes.insert(prefix, iri.into_string());
         } else if self.accept("VERSION") {
-            self.expect_kind(Kind::String, "a version in quotes")?;
+            self.expect_kind(TokenKind::String, "a version in quotes")?;
         } else if self.accept("IMPORTS") {
             let token = self.next;
-            let is_as_written = token.kind == Kind::Iri && self.base.is_none();
+            let is_as_written = token.kind == TokenKind::Iri && self.base.is_none();
             let target = if is_as_written { inside(self.take(), 1)? } else { self.iri()?.into_string() };
             self.imports.push((target, token.offset));
         } else {
@@ -76,7 +76,7 @@ impl<'a> Reader<'a> {
     }
 
     fn iri_in_brackets(&mut self) -> Parsed<NamedNode> {
-        if self.next.kind == Kind::Iri {
+        if self.next.kind == TokenKind::Iri {
             self.iri()
         } else {
             Err(self.next.instead_of("an IRI in angle brackets"))
@@ -86,15 +86,15 @@ impl<'a> Reader<'a> {
     pub fn iri(&mut self) -> Parsed<NamedNode> {
         let token = self.take();
         let iri = match (token.kind, token.text.split_once(':'), &self.base) {
-            (Kind::Iri, _, Some(base)) => base.resolve(&inside(token, 1)?),
-            (Kind::Iri, _, None) => Iri::parse(inside(token, 1)?),
-            (Kind::PrefixedName, Some((prefix, local)), _) => match self.prefixes.get(prefix) {
+            (TokenKind::Iri, _, Some(base)) => base.resolve(&inside(token, 1)?),
+            (TokenKind::Iri, _, None) => Iri::parse(inside(token, 1)?),
+            (TokenKind::PrefixedName, Some((prefix, local)), _) => match self.prefixes.get(prefix) {
                 Some(namespace) => Iri::parse(namespace.clone() + &local.replace('\\', "")),
-                None => return Err(token.fault(Mistake::UnknownPrefix(prefix.to_owned()))),
+                None => return Err(token.error(SrlError::UnknownPrefix(prefix.to_owned()))),
             },
             _ => return Err(token.instead_of("an IRI")),
         };
-        let iri = iri.map_err(|error| token.fault(Mistake::Invalid("IRI", error.to_string())))?;
+        let iri = iri.map_err(|error| token.error(SrlError::Invalid("IRI", error.to_string())))?;
         Ok(NamedNode::new_unchecked(iri.into_inner()))
     }
 
@@ -102,12 +102,12 @@ impl<'a> Reader<'a> {
     pub fn accept_literal(&mut self) -> Parsed<Option<Literal>> {
         let Token { kind, text, .. } = self.next;
         let (text, datatype) = match kind {
-            Kind::String => return self.quoted_literal().map(Some),
-            Kind::Number if text.contains(['e', 'E']) => (text, xsd::DOUBLE),
-            Kind::Number if text.contains('.') => (text, xsd::DECIMAL),
-            Kind::Number => (text, xsd::INTEGER),
-            Kind::Word if self.next.is("true") => ("true", xsd::BOOLEAN),
-            Kind::Word if self.next.is("false") => ("false", xsd::BOOLEAN),
+            TokenKind::String => return self.quoted_literal().map(Some),
+            TokenKind::Number if text.contains(['e', 'E']) => (text, xsd::DOUBLE),
+            TokenKind::Number if text.contains('.') => (text, xsd::DECIMAL),
+            TokenKind::Number => (text, xsd::INTEGER),
+            TokenKind::Word if self.next.is("true") => ("true", xsd::BOOLEAN),
+            TokenKind::Word if self.next.is("false") => ("false", xsd::BOOLEAN),
             _ => return Ok(None),
         };
         self.take();
@@ -121,21 +121,21 @@ impl<'a> Reader<'a> {
         if self.accept("^^") {
             return Ok(Literal::new_typed_literal(value, self.iri()?));
         }
-        if self.next.kind != Kind::Language {
+        if self.next.kind != TokenKind::Language {
             return Ok(Literal::new_simple_literal(value));
         }
         let tag = self.take();
         if tag.text.contains("--") {
-            return Err(tag.fault(Mistake::Rdf12("directions of text".to_owned())));
+            return Err(tag.error(SrlError::Rdf12("directions of text".to_owned())));
         }
         Literal::new_language_tagged_literal(value, &tag.text[1..])
-            .map_err(|error| tag.fault(Mistake::Invalid("language tag", error.to_string())))
+            .map_err(|error| tag.error(SrlError::Invalid("language tag", error.to_string())))
     }
 }
 
 /// What is between the quotes or brackets of `token`, of which it has `marks` at each end.
 fn inside(token: Token, marks: usize) -> Parsed<String> {
     let bad_escape =
-        || token.fault(Mistake::Invalid("text", "a backslash begins no known escape".to_owned()));
+        || token.error(SrlError::Invalid("text", "a backslash begins no known escape".to_owned()));
     unescape(&token.text[marks..token.text.len() - marks]).ok_or_else(bad_escape)
 }

@@ -1,13 +1,42 @@
-//! Cuts the text into the terminals of the grammar.
+//! Cuts the text into the terminals of the grammar, and points at the one where an error is.
 
 use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::{Fault, Mistake};
+use crate::{RuleError, RuleFile, SrlError};
+
+/// How many characters of a line are shown on each side of an error.
+const CONTEXT_MAX: usize = 100;
+
+/// An error, and how many bytes of its file come before it.
+pub(super) struct LocatedError {
+    pub offset: usize,
+    pub cause: SrlError,
+}
+
+pub(super) type Parsed<T> = Result<T, LocatedError>;
+
+impl LocatedError {
+    pub fn in_file(self, file: &RuleFile) -> RuleError {
+        let (before, after) = file.text.split_at(self.offset);
+        let left = before.rsplit('\n').next().unwrap_or_default();
+        let right = after.lines().next().unwrap_or_default();
+        let column = left.chars().count();
+        let shown =
+            left.chars().skip(column.saturating_sub(CONTEXT_MAX)).chain(right.chars().take(CONTEXT_MAX));
+        let shown =
+            String::from_iter(shown.map(|character| if character.is_control() { ' ' } else { character }));
+        RuleError::Srl {
+            place: format!("{}:{}:{}", file.name, 1 + before.matches('\n').count(), 1 + column),
+            cause: self.cause,
+            excerpt: format!("  {shown}\n  {}^", " ".repeat(column.min(CONTEXT_MAX))),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum TokenKind {
     Iri,
     Blank,
     PrefixedName,
@@ -22,7 +51,7 @@ pub(super) enum Kind {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Token<'a> {
-    pub kind: Kind,
+    pub kind: TokenKind,
     pub text: &'a str,
     /// In bytes from the start of the file.
     pub offset: usize,
@@ -35,21 +64,21 @@ impl Token<'_> {
     }
 
     pub fn is_iri(&self) -> bool {
-        matches!(self.kind, Kind::Iri | Kind::PrefixedName)
+        matches!(self.kind, TokenKind::Iri | TokenKind::PrefixedName)
     }
 
-    pub fn fault(&self, mistake: Mistake) -> Fault {
-        Fault { offset: self.offset, mistake }
+    pub fn error(&self, cause: SrlError) -> LocatedError {
+        LocatedError { offset: self.offset, cause }
     }
 
-    /// The fault of standing in the place of `wanted`.
-    pub fn instead_of(&self, wanted: &str) -> Fault {
+    /// The error for finding this token where `wanted` was expected.
+    pub fn instead_of(&self, wanted: &str) -> LocatedError {
         let found = match self.text {
             "" => "the end of the file".to_owned(),
-            "<<" | "~" | "{|" => return self.fault(Mistake::Rdf12("triple terms and reifiers".to_owned())),
+            "<<" | "~" | "{|" => return self.error(SrlError::Rdf12("triple terms and reifiers".to_owned())),
             text => format!("`{:.40}`", text),
         };
-        self.fault(Mistake::Expected { wanted: wanted.to_owned(), found })
+        self.error(SrlError::Expected { wanted: wanted.to_owned(), found })
     }
 }
 
@@ -57,7 +86,7 @@ impl Token<'_> {
 static SPACE: LazyLock<Regex> = LazyLock::new(|| anchored(r"([ \t\r\n\x{FEFF}]|#[^\r\n]*)*"));
 
 /// The first that matches counts.
-static TERMINALS: LazyLock<[(Kind, Regex); 9]> = LazyLock::new(|| {
+static TERMINALS: LazyLock<[(TokenKind, Regex); 9]> = LazyLock::new(|| {
     let letter = r"A-Za-z\xC0-\xD6\xD8-\xF6\xF8-\x{2FF}\x{370}-\x{37D}\x{37F}-\x{1FFF}\x{200C}\x{200D}\x{2070}-\x{218F}\x{2C00}-\x{2FEF}\x{3001}-\x{D7FF}\x{F900}-\x{FDCF}\x{FDF0}-\x{FFFD}\x{10000}-\x{EFFFF}";
     let first = format!("{letter}_0-9");
     let further = format!(r"{first}\xB7\x{{300}}-\x{{36F}}\x{{203F}}\x{{2040}}");
@@ -66,15 +95,18 @@ static TERMINALS: LazyLock<[(Kind, Regex); 9]> = LazyLock::new(|| {
     let local = format!("([{first}:]|{escape})(([{further}.:-]|{escape})*([{further}:-]|{escape}))?");
     let string = |q: char| format!(r"{q}{{3}}({q}{{0,2}}([^{q}\\]|\\.))*{q}{{3}}|{q}([^{q}\\\r\n]|\\.)*{q}");
     [
-        (Kind::Iri, r#"<([^<>"{}|^`\\\x00-\x20]|\\[uU])*>"#.to_owned()),
-        (Kind::Blank, format!("_:[{first}]{rest}")),
-        (Kind::Sign, ":=".to_owned()),
-        (Kind::PrefixedName, format!("([{letter}]{rest})?:({local})?")),
-        (Kind::Variable, format!("[?$][{first}][{further}]*")),
-        (Kind::String, format!("{}|{}", string('"'), string('\''))),
-        (Kind::Language, "@[a-zA-Z]+(--?[a-zA-Z0-9]+)*".to_owned()),
-        (Kind::Number, r"[+-]?(([0-9]+\.?[0-9]*|\.[0-9]+)[eE][+-]?[0-9]+|[0-9]*\.[0-9]+|[0-9]+)".to_owned()),
-        (Kind::Word, "[a-zA-Z][a-zA-Z0-9_]*".to_owned()),
+        (TokenKind::Iri, r#"<([^<>"{}|^`\\\x00-\x20]|\\[uU])*>"#.to_owned()),
+        (TokenKind::Blank, format!("_:[{first}]{rest}")),
+        (TokenKind::Sign, ":=".to_owned()),
+        (TokenKind::PrefixedName, format!("([{letter}]{rest})?:({local})?")),
+        (TokenKind::Variable, format!("[?$][{first}][{further}]*")),
+        (TokenKind::String, format!("{}|{}", string('"'), string('\''))),
+        (TokenKind::Language, "@[a-zA-Z]+(--?[a-zA-Z0-9]+)*".to_owned()),
+        (
+            TokenKind::Number,
+            r"[+-]?(([0-9]+\.?[0-9]*|\.[0-9]+)[eE][+-]?[0-9]+|[0-9]*\.[0-9]+|[0-9]+)".to_owned(),
+        ),
+        (TokenKind::Word, "[a-zA-Z][a-zA-Z0-9_]*".to_owned()),
     ]
     .map(|(kind, pattern)| (kind, anchored(&pattern)))
 });
@@ -92,9 +124,9 @@ pub(super) fn token_at(text: &str, offset: usize) -> Token<'_> {
     let rest = &text[offset..];
     let terminal = TERMINALS.iter().find_map(|(kind, pattern)| Some((*kind, pattern.find(rest)?.len())));
     let (kind, length) = terminal.unwrap_or_else(|| match rest.chars().next() {
-        None => (Kind::End, 0),
-        Some(_) if LONG_SIGNS.iter().any(|sign| rest.starts_with(sign)) => (Kind::Sign, 2),
-        Some(sign) => (Kind::Sign, sign.len_utf8()),
+        None => (TokenKind::End, 0),
+        Some(_) if LONG_SIGNS.iter().any(|sign| rest.starts_with(sign)) => (TokenKind::Sign, 2),
+        Some(sign) => (TokenKind::Sign, sign.len_utf8()),
     });
     Token { kind, text: &rest[..length], offset }
 }

@@ -3,21 +3,20 @@
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::rdf;
 
-use super::rules::Parser;
-use super::tokens::Kind;
-use super::{Mistake, Parsed};
-use crate::{Atom, SAME_AS, Slot};
+use super::parser::SrlParser;
+use super::tokens::{Parsed, TokenKind};
+use crate::{Atom, SAME_AS, Slot, SrlError};
 
 /// Where triples are written. Only a body may have paths, and `DATA` has no variables.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Part {
+pub(super) enum Section {
     Data,
     Head,
     Body,
 }
 
 /// One step of a path.
-struct Step {
+struct PathStep {
     predicate: Slot,
     is_inverse: bool,
 }
@@ -26,9 +25,9 @@ fn constant(iri: NamedNodeRef) -> Slot {
     Slot::Constant(iri.to_string())
 }
 
-impl Parser<'_> {
+impl SrlParser<'_> {
     /// Takes the triples of `DATA` or of a head, with their braces.
-    pub(super) fn triples_in_braces(&mut self, part: Part) -> Parsed<Vec<Atom>> {
+    pub(super) fn triples_in_braces(&mut self, part: Section) -> Parsed<Vec<Atom>> {
         let mut atoms = Vec::new();
         self.reader.expect("{")?;
         while !self.reader.next.is("}") {
@@ -41,7 +40,7 @@ impl Parser<'_> {
     }
 
     /// Takes a subject and all that is said of it.
-    pub(super) fn triples(&mut self, part: Part, atoms: &mut Vec<Atom>) -> Parsed<()> {
+    pub(super) fn triples(&mut self, part: Section, atoms: &mut Vec<Atom>) -> Parsed<()> {
         let before = atoms.len();
         let subject = self.node(part, atoms)?;
         if atoms.len() == before || self.is_at_verb() {
@@ -53,10 +52,10 @@ impl Parser<'_> {
 
     fn is_at_verb(&self) -> bool {
         let next = self.reader.next;
-        next.is_iri() || next.kind == Kind::Variable || ["a", "^", "("].contains(&next.text)
+        next.is_iri() || next.kind == TokenKind::Variable || ["a", "^", "("].contains(&next.text)
     }
 
-    fn properties(&mut self, subject: &Slot, part: Part, atoms: &mut Vec<Atom>) -> Parsed<()> {
+    fn properties(&mut self, subject: &Slot, part: Section, atoms: &mut Vec<Atom>) -> Parsed<()> {
         loop {
             let path = self.verb(part)?;
             loop {
@@ -83,17 +82,17 @@ impl Parser<'_> {
         }
     }
 
-    fn verb(&mut self, part: Part) -> Parsed<Vec<Step>> {
+    fn verb(&mut self, part: Section) -> Parsed<Vec<PathStep>> {
         let token = self.reader.next;
         let predicate = match part {
-            _ if token.kind == Kind::Variable => self.node(part, &mut Vec::new())?,
-            Part::Body => return self.path(),
-            Part::Data | Part::Head => self.predicate()?,
+            _ if token.kind == TokenKind::Variable => self.node(part, &mut Vec::new())?,
+            Section::Body => return self.path(),
+            Section::Data | Section::Head => self.predicate()?,
         };
         if matches!(&predicate, Slot::Constant(iri) if iri == SAME_AS) {
-            return Err(token.fault(Mistake::Equates));
+            return Err(token.error(SrlError::Equates));
         }
-        Ok(vec![Step { predicate, is_inverse: false }])
+        Ok(vec![PathStep { predicate, is_inverse: false }])
     }
 
     fn predicate(&mut self) -> Parsed<Slot> {
@@ -104,7 +103,7 @@ impl Parser<'_> {
         }
     }
 
-    fn path(&mut self) -> Parsed<Vec<Step>> {
+    fn path(&mut self) -> Parsed<Vec<PathStep>> {
         let mut path = Vec::new();
         loop {
             let is_inverse = self.reader.accept("^");
@@ -113,7 +112,7 @@ impl Parser<'_> {
                 self.reader.expect(")")?;
                 steps
             } else {
-                vec![Step { predicate: self.predicate()?, is_inverse: false }]
+                vec![PathStep { predicate: self.predicate()?, is_inverse: false }]
             };
             if is_inverse {
                 steps.reverse();
@@ -121,7 +120,7 @@ impl Parser<'_> {
             }
             path.append(&mut steps);
             if ["*", "+", "?", "|"].contains(&self.reader.next.text) {
-                return Err(self.reader.next.fault(Mistake::Path));
+                return Err(self.reader.next.error(SrlError::Path));
             }
             if !self.reader.accept("/") {
                 return Ok(path);
@@ -130,7 +129,7 @@ impl Parser<'_> {
     }
 
     /// Takes a subject or an object. What `[ … ]` or `( … )` says of it goes to `atoms`.
-    fn node(&mut self, part: Part, atoms: &mut Vec<Atom>) -> Parsed<Slot> {
+    fn node(&mut self, part: Section, atoms: &mut Vec<Atom>) -> Parsed<Slot> {
         let token = self.reader.next;
         if let Some(literal) = self.reader.accept_literal()? {
             return Ok(Slot::Constant(literal.to_string()));
@@ -140,13 +139,17 @@ impl Parser<'_> {
         }
         self.reader.take();
         match (token.kind, part) {
-            (Kind::Variable | Kind::Blank, Part::Body) => self.variables.matched(token).map(Slot::Variable),
-            (Kind::Blank, _) => Ok(Slot::Variable(self.variables.named(token))),
-            (Kind::Variable, Part::Head) => {
+            (TokenKind::Variable | TokenKind::Blank, Section::Body) => {
+                self.variables.matched(token).map(Slot::Variable)
+            }
+            (TokenKind::Blank, _) => Ok(Slot::Variable(self.variables.named(token))),
+            (TokenKind::Variable, Section::Head) => {
                 self.head_variables.push(token);
                 Ok(Slot::Variable(self.variables.named(token)))
             }
-            (Kind::Variable, Part::Data) => Err(token.instead_of("an IRI, a blank node or a literal")),
+            (TokenKind::Variable, Section::Data) => {
+                Err(token.instead_of("an IRI, a blank node or a literal"))
+            }
             _ if token.is("(") => self.nested(|parser| parser.list(part, atoms)),
             _ if token.is("[") => {
                 let node = self.anonymous();
@@ -159,7 +162,7 @@ impl Parser<'_> {
         }
     }
 
-    fn list(&mut self, part: Part, atoms: &mut Vec<Atom>) -> Parsed<Slot> {
+    fn list(&mut self, part: Section, atoms: &mut Vec<Atom>) -> Parsed<Slot> {
         let cell = |parser: &mut Self| {
             if parser.reader.accept(")") { constant(rdf::NIL) } else { parser.anonymous() }
         };

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use super::tokens::Token;
-use super::{Mistake, Parsed};
+use super::tokens::{Parsed, Token};
+use crate::SrlError;
 
 /// What is known of a variable at some place in a body.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum State {
+pub(super) enum VariableState {
     Unused,
     Bound,
     /// It is bound on the other side of the braces of a `NOT` or a `GROUP`.
@@ -18,7 +18,7 @@ pub(super) enum State {
 pub(super) struct Variables {
     /// Without the `?`. Those that stand for blank nodes, or were not written at all, begin with `_:`.
     pub names: Vec<String>,
-    pub states: Vec<State>,
+    pub states: Vec<VariableState>,
     numbers: HashMap<String, usize>,
 }
 
@@ -28,16 +28,16 @@ impl Variables {
         let name = token.text.trim_start_matches(['?', '$']);
         self.numbers.get(name).copied().unwrap_or_else(|| {
             self.numbers.insert(name.to_owned(), self.names.len());
-            self.add(name.to_owned(), State::Unused)
+            self.add(name.to_owned(), VariableState::Unused)
         })
     }
 
     /// A bound variable that nothing can name.
     pub fn anonymous(&mut self) -> usize {
-        self.add(format!("_:{}", self.names.len()), State::Bound)
+        self.add(format!("_:{}", self.names.len()), VariableState::Bound)
     }
 
-    fn add(&mut self, name: String, state: State) -> usize {
+    fn add(&mut self, name: String, state: VariableState) -> usize {
         self.names.push(name);
         self.states.push(state);
         self.names.len() - 1
@@ -52,18 +52,18 @@ impl Variables {
     /// For a triple pattern, which binds a variable or compares it.
     pub fn matched(&mut self, token: Token) -> Parsed<usize> {
         let variable = self.named(token);
-        if self.states[variable] == State::Elsewhere {
-            return Err(token.fault(Mistake::Reused(token.text.to_owned())));
+        if self.states[variable] == VariableState::Elsewhere {
+            return Err(token.error(SrlError::Reused(token.text.to_owned())));
         }
-        self.states[variable] = State::Bound;
+        self.states[variable] = VariableState::Bound;
         Ok(variable)
     }
 
     /// For what gives a variable its value.
     pub fn assigned(&mut self, token: Token) -> Parsed<usize> {
         let variable = self.named(token);
-        if self.states[variable] == State::Bound {
-            return Err(token.fault(Mistake::AssignedTwice(token.text.to_owned())));
+        if self.states[variable] == VariableState::Bound {
+            return Err(token.error(SrlError::AssignedTwice(token.text.to_owned())));
         }
         self.matched(token)
     }
@@ -72,26 +72,28 @@ impl Variables {
     pub fn read(&mut self, token: Token) -> Parsed<usize> {
         let variable = self.named(token);
         match self.states[variable] {
-            State::Bound => Ok(variable),
-            State::Unused => Err(token.fault(Mistake::Unbound(token.text.to_owned()))),
-            State::Elsewhere => Err(token.fault(Mistake::Reused(token.text.to_owned()))),
+            VariableState::Bound => Ok(variable),
+            VariableState::Unused => Err(token.error(SrlError::Unbound(token.text.to_owned()))),
+            VariableState::Elsewhere => Err(token.error(SrlError::Reused(token.text.to_owned()))),
         }
     }
 
     /// Puts every bound variable but `keys` out of reach.
     pub fn hide_all_but(&mut self, keys: &[usize]) {
         for (variable, state) in self.states.iter_mut().enumerate() {
-            if *state == State::Bound && !keys.contains(&variable) {
-                *state = State::Elsewhere;
+            if *state == VariableState::Bound && !keys.contains(&variable) {
+                *state = VariableState::Elsewhere;
             }
         }
     }
 
     /// At a closing brace: only `keys` stay bound, and those that were so at the opening one, in `before`.
-    pub fn leave(&mut self, before: &[State], keys: &[usize]) {
+    pub fn leave(&mut self, before: &[VariableState], keys: &[usize]) {
         self.hide_all_but(keys);
-        for (state, _) in self.states.iter_mut().zip(before).filter(|(_, before)| **before == State::Bound) {
-            *state = State::Bound;
+        for (state, _) in
+            self.states.iter_mut().zip(before).filter(|(_, before)| **before == VariableState::Bound)
+        {
+            *state = VariableState::Bound;
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use tessera_rules::Operator::StartsWith;
+use tessera_rules::BuiltIn::StartsWith;
 use tessera_store::Order;
 
 use super::{

@@ -1,6 +1,6 @@
 //! Finds what a rule's comparisons can be searched by.
 
-use tessera_rules::Operator;
+use tessera_rules::BuiltIn;
 use tessera_store::Id;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,7 +33,7 @@ impl RangeAtoms {
         RangeIndex {
             ends: self.ends.map(|atom| registers[atom.predicate]),
             group: self.group.map(|atom| registers[atom.predicate]),
-            is_by_prefix: self.bounds[0].operator == Operator::StartsWith,
+            is_by_prefix: self.bounds[0].operator == BuiltIn::StartsWith,
         }
     }
 }
@@ -98,7 +98,7 @@ impl Template {
             };
             let (group, is_one_value) =
                 (atoms().find(|atom| !ends.contains(atom) && is_shared(atom)), start.indexed == end.indexed);
-            let is_indexed = match bounds.map(|bound| bound.operator == Operator::StartsWith) {
+            let is_indexed = match bounds.map(|bound| bound.operator == BuiltIn::StartsWith) {
                 [true, true] => is_one_value && start.side == 0,
                 [false, false] => !is_one_value || group.is_some(),
                 _ => false,

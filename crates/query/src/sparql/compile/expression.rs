@@ -2,7 +2,7 @@
 
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function};
-use tessera_expression::{Context, Formula, Reads};
+use tessera_expression::{CompileOptions, Formula, Needs};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
@@ -82,7 +82,7 @@ impl Compiler<'_> {
         self.extract(plan, &mut plain, &mut extracted)?;
         let base_iri = self.base_iri.as_ref().map(|iri| iri.as_str().to_owned());
         let formula =
-            Formula::compile(&plain, &Context { base_iri, now: Some(self.now), is_limited: false })?;
+            Formula::compile(&plain, &CompileOptions { base_iri, now: Some(self.now), is_limited: false })?;
 
         let (mut inputs, compared) =
             (Vec::new(), compared(expression).map(|pair| pair.map(|it| self.variable(it))));
@@ -93,8 +93,8 @@ impl Compiler<'_> {
             }
             let variable = self.variable(&Variable::new_unchecked(name));
             inputs.push(match formula.reads(position) {
-                Reads::Literality => Input::Kind(variable),
-                Reads::Kinds if self.keys_tell_kinds(plan)? => Input::Kind(variable),
+                Needs::Literality => Input::Kind(variable),
+                Needs::Kinds if self.keys_tell_kinds(plan)? => Input::Kind(variable),
                 _ if compared.is_some() => Input::Compared(variable),
                 _ => {
                     extracted.decoded.insert(variable);
@@ -210,6 +210,6 @@ fn skip_other_kinds(steps: &mut [Step], variable: Var, test: &Formula) {
 }
 
 fn of_one(make: fn(Variable) -> Expression, only: Input, text: String) -> Computation {
-    let formula = Formula::compile(&make(Variable::new_unchecked("it")), &Context::default());
+    let formula = Formula::compile(&make(Variable::new_unchecked("it")), &CompileOptions::default());
     Computation { inputs: vec![only], formula: formula.expect("it calls no function"), text }
 }

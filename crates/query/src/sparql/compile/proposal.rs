@@ -6,7 +6,7 @@ use oxrdf::Variable;
 use oxrdf::vocab::{rdf, xsd};
 use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::GroundTerm;
-use tessera_expression::{Context, Formula, ValueRange};
+use tessera_expression::{CompileOptions, Formula, ValueRange};
 
 use super::Compiler;
 use super::builder::PlanBuilder;
@@ -105,7 +105,7 @@ impl Compiler<'_> {
 
     /// The range around the value of `expression`, if that is a constant which has one.
     fn range_of(&self, expression: &Expression) -> Option<ValueRange> {
-        let context = Context { now: Some(self.now), ..Context::default() };
+        let context = CompileOptions { now: Some(self.now), ..CompileOptions::default() };
         let formula = Formula::compile(expression, &context).ok().filter(|it| it.variables().is_empty())?;
         formula.evaluate(&[]).ok()??.range()
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 
 use hashbrown::HashSet;
-use tessera_expression::Rank;
+use tessera_expression::OrderKey;
 
 use super::{Evaluator, Sink};
 use crate::Error;
@@ -145,13 +145,13 @@ type SortKey = Vec<DirectedRank>;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum DirectedRank {
-    Ascending(Rank),
-    Descending(Reverse<Rank>),
+    Ascending(OrderKey),
+    Descending(Reverse<OrderKey>),
 }
 
 pub(super) fn sort_key(row: &Row, keys: &[(Var, bool)]) -> SortKey {
     let directed = |&(key, descends): &(Var, bool)| {
-        let rank = Rank::of(row.values[key].term().map(Term::value).as_ref());
+        let rank = OrderKey::of(row.values[key].term().map(Term::value).as_ref());
         if descends { DirectedRank::Descending(Reverse(rank)) } else { DirectedRank::Ascending(rank) }
     };
     keys.iter().map(directed).collect()

@@ -15,9 +15,7 @@ use std::{collections::BTreeSet, mem, rc::Rc};
 use hashbrown::HashMap;
 use tessera_expression::Aggregate as Function;
 use tessera_rdf::Kind;
-use tessera_rules::{
-    Element, Expression, Operator as Comparing, Reads, RuleSet, SAME_AS, Slot, UpperRule, ValueTest,
-};
+use tessera_rules::{BuiltIn, Element, Expression, Reads, RuleSet, SAME_AS, Slot, UpperRule, ValueTest};
 use tessera_store::Id;
 
 use super::{Body, Clause, Component, Groups, Relation, Scope, Timing};
@@ -180,11 +178,11 @@ impl Lowering {
         for (left, name, right) in expression.formula.comparisons().into_iter().filter(|_| output.is_none()) {
             let sides = [inputs[left], inputs[right]];
             let operator = match name {
-                "<" => Comparing::LessThan,
-                "<=" => Comparing::NotGreaterThan,
-                ">" => Comparing::GreaterThan,
-                ">=" => Comparing::NotLessThan,
-                _ => Comparing::EqualTo,
+                "<" => BuiltIn::LessThan,
+                "<=" => BuiltIn::NotGreaterThan,
+                ">" => BuiltIn::GreaterThan,
+                ">=" => BuiltIn::NotLessThan,
+                _ => BuiltIn::EqualTo,
             };
             if sides.iter().all(|&side| self.scope.is_variable(side) && body.computing(side).is_none()) {
                 let test = ValueTest::new(Slot::Variable(sides[0]), operator, Slot::Variable(sides[1]));

@@ -1,21 +1,21 @@
 //! A set of facts, sorted three ways so that the matches of any pattern lie side by side.
 
-use crate::{Fact, Term};
+use crate::{Term, Triple};
 
 /// The terms that a fact must have; `None` matches any.
 pub(crate) type Pattern = [Option<Term>; 3];
 
 #[derive(Default)]
-pub(crate) struct Facts {
+pub(crate) struct TripleSet {
     /// Order `n` holds each fact rotated to start at position `n`: spo, pos and osp.
-    orders: [Vec<Fact>; 3],
+    orders: [Vec<Triple>; 3],
 }
 
-impl Facts {
+impl TripleSet {
     /// The set of `facts`, which must not repeat.
-    pub fn new(facts: &[Fact]) -> Self {
+    pub fn new(facts: &[Triple]) -> Self {
         let order = |start| {
-            let mut order: Vec<Fact> = facts.iter().map(|&fact| rotate(fact, start)).collect();
+            let mut order: Vec<Triple> = facts.iter().map(|&fact| rotate(fact, start)).collect();
             order.sort_unstable_by_key(sort_key);
             order
         };
@@ -32,7 +32,7 @@ impl Facts {
     }
 
     /// Removes and returns the facts that are `unwanted`, which must not depend on the order of their terms.
-    pub fn extract(&mut self, unwanted: impl Fn(Fact) -> bool) -> Vec<Fact> {
+    pub fn extract(&mut self, unwanted: impl Fn(Triple) -> bool) -> Vec<Triple> {
         let [spo, pos, osp] = &mut self.orders;
         pos.retain(|&fact| !unwanted(fact));
         osp.retain(|&fact| !unwanted(fact));
@@ -40,7 +40,7 @@ impl Facts {
     }
 
     /// The facts that match. Their number is known without reading them.
-    pub fn matching(&self, pattern: Pattern) -> impl ExactSizeIterator<Item = Fact> + use<'_> {
+    pub fn matching(&self, pattern: Pattern) -> impl ExactSizeIterator<Item = Triple> + use<'_> {
         // The order in which the given terms come first.
         let start = match pattern {
             [None, Some(_), _] => 1,
@@ -55,17 +55,17 @@ impl Facts {
         order[from..to].iter().map(move |&fact| rotate(fact, 3 - start))
     }
 
-    pub fn into_vec(self) -> Vec<Fact> {
+    pub fn into_vec(self) -> Vec<Triple> {
         let [spo, ..] = self.orders;
         spo
     }
 }
 
-fn rotate(fact: Fact, start: usize) -> Fact {
+fn rotate(fact: Triple, start: usize) -> Triple {
     [0, 1, 2].map(|position| fact[(start + position) % 3])
 }
 
 /// Orders facts as arrays are ordered, only faster.
-fn sort_key(&[a, b, c]: &Fact) -> u128 {
+fn sort_key(&[a, b, c]: &Triple) -> u128 {
     u128::from(a) << 64 | u128::from(b) << 32 | u128::from(c)
 }

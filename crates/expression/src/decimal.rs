@@ -1,0 +1,69 @@
+//! `xsd:decimal`, where `oxsdatatypes` is too slow or gives up too soon.
+
+use oxsdatatypes::Decimal;
+
+/// A decimal is a whole number of 10^-18, and this many of those make one.
+pub(crate) const ONE: i128 = 1_000_000_000_000_000_000;
+
+pub(crate) fn units(decimal: Decimal) -> i128 {
+    i128::from_be_bytes(decimal.to_be_bytes())
+}
+
+pub(crate) fn of_units(units: i128) -> Decimal {
+    Decimal::from_be_bytes(units.to_be_bytes())
+}
+
+/// Parses short, plain decimals itself. The library takes a multiplication of 128 bits for each of the 18 places.
+pub(crate) fn parse_decimal(text: &str) -> Option<Decimal> {
+    let (mut number, mut places) = (0, None);
+    for byte in text.bytes() {
+        match (byte, &mut places) {
+            (b'0'..=b'9', places) if text.len() <= 18 => {
+                number = number * 10 + u64::from(byte - b'0');
+                *places = places.map(|places: u32| places + 1);
+            }
+            (b'.', None) if text.len() > 1 => places = Some(0),
+            _ => return text.parse().ok(),
+        }
+    }
+    (!text.is_empty())
+        .then(|| of_units(i128::from(number) * i128::from(10_u64.pow(18 - places.unwrap_or(0)))))
+}
+
+/// In XSD's canonical form.
+pub(crate) fn write_decimal(decimal: Decimal) -> String {
+    let (size, sign) = (units(decimal).unsigned_abs(), if decimal.is_negative() { "-" } else { "" });
+    let (whole, mut buffers) = (size / ONE as u128, [itoa::Buffer::new(); 2]);
+    let [for_whole, for_fraction] = &mut buffers;
+    // A leading 1 keeps the zeros after the point.
+    let fraction =
+        for_fraction.format((size - whole * ONE as u128) as u64 + ONE as u64)[1..].trim_end_matches('0');
+    [sign, for_whole.format(whole), if fraction.is_empty() { "" } else { "." }, fraction].concat()
+}
+
+/// The nearest double, if `decimal` has so few digits that it can be read back from that. Most have.
+pub(crate) fn short_as_double(decimal: Decimal) -> Option<f64> {
+    const STEP: i128 = ONE / 1_000_000;
+    let millionths = units(decimal) / STEP;
+    (millionths * STEP == units(decimal) && millionths.abs() < 10i128.pow(15))
+        .then(|| millionths as i64 as f64 / 1e6)
+}
+
+/// Cut off after 18 decimal places, as XPath allows. `oxsdatatypes` makes an error of a product that has more.
+pub(crate) fn product(left: Decimal, right: Decimal) -> Option<Decimal> {
+    let (left, right) = (units(left), units(right));
+    let (whole, fraction) = (right / ONE, right % ONE);
+    let by_fraction = (left / ONE).checked_mul(fraction)?.checked_add(left % ONE * fraction / ONE)?;
+    left.checked_mul(whole)?.checked_add(by_fraction).map(of_units)
+}
+
+/// Cut off after 18 decimal places. `oxsdatatypes` fails if the divisor has many of those.
+pub(crate) fn quotient(dividend: i128, divisor: i128) -> Option<Decimal> {
+    if let Some(scaled) = dividend.checked_mul(ONE) {
+        return scaled.checked_div(divisor).map(of_units);
+    }
+    if divisor % ONE == 0 {
+        return dividend.checked_div(divisor / ONE).map(of_units);
+    }
+    (num_bigint::BigInt::from(dividend) * ONE / divisor).try_into().ok().map(of_units)
+}

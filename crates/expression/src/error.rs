@@ -1,0 +1,48 @@
+//! Why an expression cannot be compiled, or has no value for a row.
+
+/// The longest text that a [limited](crate::Context::is_limited) formula gives. The input has no longer terms either.
+pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
+
+/// A [limited](crate::Context::is_limited) formula would cost too much for some row. Its value for that row is unknown, so
+/// whatever needed that value must fail.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverLimit {
+    /// A regular expression is too large. This is how it begins.
+    #[error("a regular expression in the data is too large to compile: \"{0}...\"")]
+    Pattern(String),
+    /// A text is too long, or a `REPLACE` could make it so.
+    #[error("an expression gives a text of over {} MiB", VALUE_BYTES_MAX >> 20)]
+    Text,
+}
+
+impl OverLimit {
+    /// For a regular expression.
+    pub fn pattern(text: &str) -> Self {
+        Self::Pattern(text.chars().take(100).collect())
+    }
+}
+
+/// Why a part of a formula has no value.
+pub(crate) enum NoValue {
+    /// What SPARQL calls an error. `COALESCE` tries its next argument, and a `FILTER` drops the row.
+    Error,
+    OverLimit(Box<OverLimit>),
+}
+
+pub(crate) type Evaluated<T> = Result<T, NoValue>;
+
+/// Why an expression cannot be evaluated on any row.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum CompileError {
+    #[error("the function {0} is not supported")]
+    UnknownFunction(String),
+    #[error("the function {name} cannot take {arguments} arguments")]
+    WrongArity { name: String, arguments: usize },
+    #[error("EXISTS cannot be used here")]
+    Exists,
+    #[error("NOW cannot be used here, since the same input must give the same result")]
+    Now,
+    #[error("a regular expression in it has over 64 KiB, or takes over 10 MiB once compiled")]
+    LargePattern,
+}
