@@ -79,6 +79,12 @@ impl Case {
         };
         let body = format!("?x <v:p> ?v . ?y <v:p> ?w . {}{}{tests}", group("?x"), group("?y"));
         case.rules.insert(self.rules.len(), format!("{{ {body} }} => {{ ?x <v:meets> ?y }} ."));
+        // Where nearly everything follows, that rule has so many matches that the reference would take hours.
+        let mut reasoner = tessera_reference::Reasoner::new(&case.rule_set());
+        reasoner.load(&crate::chunk(&case.triples()));
+        if reasoner.costly_rules(1_000_000).contains(&true) {
+            case.rules.remove(self.rules.len());
+        }
         case
     }
 }
