@@ -42,6 +42,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [One loop for what comes and what goes](one-loop.md)
 - [Ranges, records that agree, and schemas that are data](join-indexes.md)
 - [One plan language, and what each of the join's mechanisms earns](plan-language.md)
+- [A stored index of periods and prefixes](range-indexes.md)
+- [The engine's rooms, its ports, and why it is not smaller](ports-and-rooms.md)
 - [The upper layer: where its facts lie, and how it follows a change](upper-layer.md)
 
 ## Input and rules

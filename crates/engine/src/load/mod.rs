@@ -1,6 +1,6 @@
 //! Turns the input into candidates.
 //!
-//! Its chunks get their ids from [`numbering`](crate::load::numbering), and are then changes to [`graphs`](crate::load::graphs). Only a
+//! Its chunks get their ids from [`numbering`], and are then changes to [`graphs`]. Only a
 //! triple that gains its first graph is a candidate, or, when a closure is computed anew, each that a graph holds.
 
 mod graphs;

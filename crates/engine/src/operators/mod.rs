@@ -1,7 +1,7 @@
 //! The operators that a round is made of. Each runs on all workers at once.
 //!
-//! A [`join`] carries out plans, and ships partial matches as [`rows`]. It yields [`candidates`], or the [`members`] of groups if it
-//! aggregates. [`insert`] stores the candidates that are new. [`components`] finds the connected components of a graph.
+//! A [`join()`] carries out plans, and ships partial matches as [`rows`]. It yields [`candidates`], or the [`members`] of groups if it
+//! aggregates. [`insert()`] stores the candidates that are new. [`components`] finds the connected components of a graph.
 //! A [`range_index`] lets a join of a few rows find the ranges that meet theirs.
 
 mod candidates;

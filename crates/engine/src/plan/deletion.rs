@@ -1,4 +1,4 @@
-//! The joins of a [deletion](crate::maintain::deletion). Each starts from triples that it is [given](crate::state::Age::Given), and is planned like any
+//! The joins of a [deletion](crate::maintain::Deletion). Each starts from triples that it is [given](crate::state::Age::Given), and is planned like any
 //! other.
 
 use std::{ops::Range, rc::Rc};

@@ -34,7 +34,7 @@ pub(super) enum Strategy {
     Plain,
     /// It skips them: the first atom reads only [`DIRECT`](crate::state::DIRECT) triples, and the output lacks that flag.
     Linear,
-    /// The same for transitivity, which may also [double its paths](crate::operators::join::Doubling).
+    /// The same for transitivity, which may also [double its paths](crate::operators::Doubling).
     Transitive,
 }
 

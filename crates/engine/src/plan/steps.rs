@@ -185,7 +185,7 @@ pub(crate) enum Take {
     Older(Register),
     /// All at once, as the set for one end of the head.
     AsSet(Side),
-    /// As a set, of all paths while there is credit for [doubling](crate::operators::join::Doubling), and after that of only
+    /// As a set, of all paths while there is credit for [doubling](crate::operators::Doubling), and after that of only
     /// the direct triples.
     DoubledPaths(Side),
 }

@@ -6,7 +6,7 @@
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
 //!
-//! If all this takes more than its [`Allowance`](super::Allowance), it fails, and the closure is rebuilt instead.
+//! If all this takes more than its [`Allowance`], it fails, and the closure is rebuilt instead.
 //!
 //! A retirement is an entry in an ordinary segment, and the old closure is the segments before those. So a checkpoint needs
 //! only the generation between the two: [`Header::deleting_from`](crate::Header::deleting_from).
