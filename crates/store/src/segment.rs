@@ -22,8 +22,9 @@ use crate::{
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 const FOOTER_BYTES: u64 = 24;
+const ITEMS_BETWEEN_PAUSES: usize = 1 << 16;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +57,17 @@ impl Segment {
     /// One segment that can stand in for `segments`, which follow one another in a partition. If they
     /// are more than `memory_bytes` together, it is built in nameless files in `scratch`.
     pub fn merge(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path) -> Self {
+        Self::merge_with_pauses(segments, memory_bytes, scratch, &|| {})
+    }
+
+    /// The same, but that `pause` is called every few milliseconds.
+    pub fn merge_with_pauses(
+        segments: &[Arc<Self>],
+        memory_bytes: u64,
+        scratch: &Path,
+        pause: &dyn Fn(),
+    ) -> Self {
+        let pause_after = |items: usize| items.is_multiple_of(ITEMS_BETWEEN_PAUSES).then(pause);
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
         let retracts = segments.iter().any(|segment| segment.retracts);
@@ -63,8 +75,10 @@ impl Segment {
         let is_oldest = segments.first().is_some_and(|first| first.dictionary.sequences().contains(&0));
         let retracts = retracts && !is_oldest;
         let merged = |order| {
-            let mut writer = SortedRunWriter::new(scratch);
+            let (mut writer, mut entries) = (SortedRunWriter::new(scratch), 0);
             births::merge(segments.iter().map(|it| (it.run(order), it.generation)), |entry, birth| {
+                entries += 1;
+                pause_after(entries);
                 // A retired triple is worth keeping only as input, or to override an older entry.
                 let overrides = retracts || entry.flags().has(Flags::AMENDS);
                 if entry.is_live() || entry.flags().has(Flags::ASSERTED) || overrides {
@@ -76,12 +90,13 @@ impl Segment {
         let mut ranges =
             SortedRunWriter::new(scratch.filter(|_| segments.iter().any(|it| !it.ranges.is_empty())));
         Reader::new(segments.iter().map(|it| &it.ranges)).for_each(Span::ALL, |entry| ranges.push(entry));
+        let quads = QuadReader::new(segments.iter().map(|it| &it.quads)).enumerate();
         let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
         Self {
             by_subject: merged(Order::BySubject),
             by_object: merged(Order::ByObject),
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
-            quads: QuadRun::of_sorted(QuadReader::new(segments.iter().map(|it| &it.quads)), scratch),
+            quads: QuadRun::of_sorted(quads.inspect(|it| _ = pause_after(it.0)).map(|it| it.1), scratch),
             ranges: ranges.finish(),
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,

@@ -60,6 +60,11 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
     merges
 }
 
+/// Whether a merge that has begun may go on. It would take a core from one of a run's workers, and all wait for the slowest.
+pub fn may_go_on(catalog: &Catalog, me: NodeId) -> bool {
+    catalog.run.is_none() || !next_merges(catalog, me, 0).is_empty()
+}
+
 /// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only
 /// when little is left of the parts of earlier merges.
 fn affordable(sizes: impl Iterator<Item = u64>, spare: u64, uncollected: u64, is_urgent: bool) -> usize {

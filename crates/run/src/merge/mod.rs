@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::{executor::block_on, future::try_join_all};
 use tessera_catalog::{Command, FileId, Label, NewFile, NodeId, Purpose};
 use tessera_failpoints::failpoint;
 use tessera_node::files::{FileError, FileStore};
@@ -19,7 +19,7 @@ use tessera_store::{Segment, guarded};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use self::choice::{Merge, next_merges};
+use self::choice::{Merge, may_go_on, next_merges};
 use super::{file_error, stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -69,14 +69,17 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
         let (id, parts) = (FileId { job: job.id(), number }, parts.collect::<Result<Vec<_>, _>>()?);
         let (config, store, (sender, written)) =
             (node.config.clone(), node.files.store.clone(), oneshot::channel());
+        let catalogs = node.consensus.watch();
         thread::spawn(move || {
             tessera_node::priority::lower();
-            sender.send(write_merged(&config, &store, &parts, id))
+            let pause = || drop(block_on(catalogs.clone().wait_for(|catalog| may_go_on(catalog, me))));
+            sender.send(write_merged(&config, &store, &parts, id, &pause))
         });
         let label = written.await.map_err(Error::internal)??;
         backups.iter().for_each(|backup| by_backup.entry(*backup).or_default().push(label));
         done.push((replaced, NewFile { label, holders }));
     }
+    _ = node.consensus.watch().wait_for(|catalog| may_go_on(catalog, me)).await;
     failpoint("merge-before-copies");
     let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
         let address = &catalog.nodes.get(&backup).ok_or(FileError::Missing(labels[0].id))?.profile.address;
@@ -92,9 +95,15 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     Ok(())
 }
 
-fn write_merged(config: &Config, store: &FileStore, parts: &[Label], id: FileId) -> Result<Label, FileError> {
+fn write_merged(
+    config: &Config,
+    store: &FileStore,
+    parts: &[Label],
+    id: FileId,
+    pause: &dyn Fn(),
+) -> Result<Label, FileError> {
     let parts = parts.iter().map(|part| store.open_segment(*part)).collect::<Result<Vec<_>, _>>()?;
-    let merged = guarded(|| Segment::merge(&parts, config.memory().merge(), &config.data))
+    let merged = guarded(|| Segment::merge_with_pauses(&parts, config.memory().merge(), &config.data, pause))
         .map_err(|error| file_error(store, &error))?;
     let label = stage(store, id, &merged)?;
     failpoint("merge-before-sync");
