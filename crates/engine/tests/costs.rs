@@ -90,6 +90,18 @@ fn a_chain_of_dependent_equalities_is_merged_at_once() {
     assert!(sum(&rounds, |round| round.exchanges) < 500, "{rounds:?}");
 }
 
+/// Some terms are replaced in a row and others far apart, so their triples are read in both ways.
+#[test]
+fn terms_that_share_a_key_are_merged_before_anything_is_derived_for_them() {
+    let schema = ":key a owl:InverseFunctionalProperty ; rdfs:domain :Thing .".to_owned();
+    let key = |n: u32| if n < 20_000 || n % 100 < 2 { n / 2 } else { n };
+    let record = |n| format!(":t{n} :key {} ; :cites :t{} .\n", key(n), n * 7 % 40_000);
+    let chunk = turtle((0..40_000).map(record).chain([schema]));
+    let (closure, rounds) = extend(StoredClosure::empty(4), &chunk, Tuning::default());
+    assert_exact(&closure, &[chunk], "shared keys");
+    assert_eq!((rounds[0].merged, sum(&rounds, |round| round.merged)), (10_200, 10_200));
+}
+
 #[test]
 fn a_small_merge_adds_three_exchanges_to_a_round() {
     let rule = "{ ?u <t:next> ?v . ?u <t:other> ?w } => { ?v = ?w } .";

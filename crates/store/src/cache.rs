@@ -1,6 +1,6 @@
 //! Keeps the blocks of a file in memory once they have been read again and again, for as long as there is room.
 //!
-//! Fresh memory costs more than one read from the page cache, so a block that is read only once is not worth keeping.
+//! Fresh memory costs as much as several reads from the page cache, so a block that is seldom read is not worth keeping.
 //! Nothing is ever evicted: a cache is meant to end with its run.
 
 use std::{
@@ -12,10 +12,10 @@ use std::{
 };
 
 /// So many consecutive blocks are counted, read and kept together.
-const EXTENT_BLOCKS: usize = 16;
+const EXTENT_BLOCKS: usize = 8;
 
-/// An extent is kept once it has been read more often than one pass over its blocks would explain.
-const UNCACHED_READS_MAX: u32 = EXTENT_BLOCKS as u32;
+/// An extent is kept once it has been read more often than four passes over its blocks would explain.
+const UNCACHED_READS_MAX: u32 = 4 * EXTENT_BLOCKS as u32;
 
 /// The memory that the caches of some segments share.
 #[derive(Clone, Debug)]

@@ -33,5 +33,5 @@ pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
 pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
-pub use run::{HASHES_PER_SEARCH, SortedRun, SortedRunWriter, births::Births, gallop};
+pub use run::{SortedRun, SortedRunWriter, births::Births, gallop};
 pub use segment::Segment;

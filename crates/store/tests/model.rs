@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{
-    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Segment, Span, guarded,
+    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span,
+    guarded,
 };
 
 type Model = BTreeMap<Entry, Flags>;
@@ -97,6 +98,15 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn a_few_values_take_a_few_bits_wherever_their_ids_lie() {
+    let class = |n: u32| Id::new(Kind::Iri, n as usize % 7 * 500, n % 7 * 1_000_003);
+    let entries = Vec::from_iter((0..5000).map(|n| Entry::new(Id::MIN, Id::new(Kind::Iri, 0, n), class(n))));
+    let (run, mut read) = (SortedRun::of_sorted(&entries), Vec::new());
+    Reader::new([&run]).for_each(Span::ALL, |entry| read.push(entry));
+    assert!(read == entries && run.memory_bytes() < 2 * 5000, "{} bytes", run.memory_bytes());
 }
 
 fn terms(numbers: std::ops::Range<u32>) -> Terms {

@@ -60,7 +60,7 @@ impl Cardinalities {
     ) -> Self {
         let mut cardinalities = Self::default();
         for segment in partitions.into_iter().flat_map(|partition| &partition.segments) {
-            for (predicate, entries) in segment.by_subject.block_sizes() {
+            for (predicate, entries) in segment.by_subject.predicate_sizes() {
                 let count = cardinalities.counted.entry(predicate).or_default();
                 *(if segment.generation < generation { &mut count.old } else { &mut count.delta }) += entries;
             }

@@ -13,8 +13,8 @@ use std::{
 use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
-    Dictionary, Entry, Flags, HASHES_PER_SEARCH, Id, Layout, Order, Partition, QuadRun, Reader, Segment,
-    SortedRun, segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
+    segments_to_merge,
 };
 
 use super::made_terms::{MadeTerms, SPILLED_BYTES_MIN};
@@ -27,12 +27,14 @@ use crate::{
 /// many searches for each of their entries. That is about what it costs to make one.
 const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
+/// However many triples are wanted from a segment, one pass over it costs no more than a search for so many of its entries.
+const ENTRIES_PER_SEARCH_MIN: u64 = 4;
 /// While a filter lets at most one in so many triples pass, the segments are seldom searched. Merging then waits for so many
 /// times more of them.
 const STOPPED_PER_PASSED_MIN: i64 = 4;
 const FILTERED_FAN_IN_FACTOR: usize = 3;
-/// So many triples are found by one pass over the segments, however many those are. The new ones then count as stopped.
-const DENSE_ENTRIES_MIN: usize = 1 << 16;
+/// Few rounds fill larger segments than this, so merging them during an execution seldom pays.
+const SMALL_BYTES_MAX: u64 = 512 << 10;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,23 +98,14 @@ impl OwnedPartition {
     /// The same as [`Partition::find_stored`]. With a filter, a new triple is not searched for in each of a long execution's segments.
     pub fn find(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
         self.spared_searches.update(|spared| spared - entries.len() as i64);
-        let note_passed = |passed: usize| {
-            self.stopped_surplus
-                .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * passed as i64)
-        };
-        let Some((first, filter)) = &self.filter else {
-            let found = self.stored.find_stored(entries);
-            if entries.len() >= DENSE_ENTRIES_MIN {
-                note_passed(found.iter().flatten().count());
-            }
-            return found;
-        };
+        let Some((first, filter)) = &self.filter else { return self.stored.find_stored(entries) };
         let (index, segments) = (self.stored.index, self.stored.segments[..*first].to_vec());
         let mut found = Partition::new(index, segments).find_stored(entries);
         // The triples of hub subjects are found by object.
         let passes = |entry: Entry| filter.may_have(entry) || entry.key().partition() != index;
         let positions = Vec::from_iter((0..entries.len()).filter(|&position| passes(entries[position])));
-        note_passed(positions.len());
+        self.stopped_surplus
+            .update(|it| it + entries.len() as i64 - STOPPED_PER_PASSED_MIN * positions.len() as i64);
         let passed = Vec::from_iter(positions.iter().map(|&position| entries[position]));
         positions
             .into_iter()
@@ -285,9 +278,8 @@ impl<'a> Store<'a> {
     pub fn push(&mut self, place: usize, segment: Segment) {
         let owned = &mut self.partitions[place];
         let height = owned.stored.segments.len() - owned.inherited;
-        // Where the new triples lie close together in a segment, it is not searched but hashed.
         let searches = |older: &Arc<Segment>| {
-            segment.by_subject.len().min(older.by_subject.len() / HASHES_PER_SEARCH as u64)
+            segment.by_subject.len().min(older.by_subject.len() / ENTRIES_PER_SEARCH_MIN)
         };
         *owned.spared_searches.get_mut() +=
             owned.stored.segments[owned.inherited..].iter().map(searches).sum::<u64>() as i64;
@@ -343,9 +335,10 @@ impl<'a> Store<'a> {
             let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
             let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
             let fan_in = factor * self.execution.tuning.merge_fan_in;
-            let small = SPILLED_BYTES_MIN.max(4 * delta.iter().map(|segment| segment.bytes()).sum::<u64>());
+            let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
+            let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
             let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-            let spared = if bytes.len() > 4 * fan_in { 0 } else { large };
+            let spared = if large > 4 * fan_in { 0 } else { large };
             if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
                 self.merge(place, owned.inherited + spared + range.start..older.len());
             }

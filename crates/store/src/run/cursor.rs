@@ -8,7 +8,7 @@ use super::{
 use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
 /// One search takes as long as it does to hash about this many entries.
-pub const HASHES_PER_SEARCH: usize = 16;
+const HASHES_PER_SEARCH: usize = 16;
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]

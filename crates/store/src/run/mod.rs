@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, BlockHeader};
-pub use self::{block::gallop, cursor::HASHES_PER_SEARCH, writer::SortedRunWriter};
+pub use self::{block::gallop, writer::SortedRunWriter};
 pub(crate) use self::{
     cursor::Cursor,
     wanted::{WANTED_MAX, WantedTriples},
@@ -72,12 +72,11 @@ impl SortedRun {
         writer.finish()
     }
 
-    /// The predicate of each block and its number of entries, live or not. Reads no block.
-    pub fn block_sizes(&self) -> impl Iterator<Item = (Id, u64)> {
-        self.firsts
-            .iter()
-            .zip(&self.headers)
-            .map(|(first, header)| (first.predicate(), header.entries.into()))
+    /// Each predicate and its number of entries, live or not. Reads no block.
+    pub fn predicate_sizes(&self) -> impl Iterator<Item = (Id, u64)> {
+        let mut headers = self.headers.iter().map(|header| u64::from(header.entries));
+        let predicates = self.firsts.chunk_by(|a, b| a.predicate() == b.predicate());
+        predicates.map(move |firsts| (firsts[0].predicate(), headers.by_ref().take(firsts.len()).sum()))
     }
 
     /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`

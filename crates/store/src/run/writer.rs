@@ -9,9 +9,9 @@ use super::{
 };
 use crate::{Entry, Flags, blocks::Blocks};
 
-/// If a block's first so many values all differ, the rest are not looked at.
+/// A block gets no list of values unless it has so many entries, and some value comes twice among those.
 const TRIED_VALUES: usize = 40;
-const SLOTS: usize = 2048;
+const SLOTS: usize = 1024;
 
 /// Packs a [`SortedRun`].
 #[derive(Debug, Default)]
@@ -81,7 +81,8 @@ impl SortedRunWriter {
     fn write_blocks(&mut self, mut entries: &[Entry]) {
         while let Some(first) = entries.first() {
             let next = &entries[..entries.len().min(BLOCK_ENTRIES)];
-            let alike = next.partition_point(|entry| entry.predicate() == first.predicate());
+            // A binary search would be the first to read these entries, and miss the cache at each step.
+            let alike = next.iter().take_while(|entry| entry.predicate() == first.predicate()).count();
             self.write_block(entries.split_off(..alike).expect("a place among them"));
         }
     }
@@ -197,9 +198,12 @@ impl FewValues {
     fn of(&mut self, entries: &[Entry], width: usize) -> &Self {
         let saved_bits = entries.len() * width.saturating_sub(u8::BITS as usize);
         let listed_max = (saved_bits / 2 / width.max(1)).min(u8::MAX.into());
+        self.listed.clear();
+        if entries.len() < TRIED_VALUES {
+            return self;
+        }
         // A hash table, whose slots have one more than a place.
         let mut slots = [0_u8; SLOTS];
-        self.listed.clear();
         self.places.resize(entries.len(), 0);
         for (position, (entry, place)) in entries.iter().zip(&mut self.places).enumerate() {
             let value = entry.value().bits();
