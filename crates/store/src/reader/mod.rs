@@ -146,7 +146,7 @@ impl<'a> Reader<'a> {
         u64::try_from(weights.sum::<i64>()).expect("each amendment follows the entry that it amends")
     }
 
-    /// How many entries, live or not, `span` has before its last block, roughly, or 0 if they are few. Reads only its first block.
+    /// How many entries, live or not, `span` has at least, roughly, or 0 if they are few. Reads only its first block in each run.
     pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.cursors.iter_mut().map(|cursor| cursor.entries_at_least(span)).sum()
     }

@@ -9,6 +9,8 @@ use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
 /// One search takes as long as it does to hash about this many entries.
 const HASHES_PER_SEARCH: usize = 16;
+/// Fewer entries than this are not worth counting without reading them.
+const FEW_ENTRIES: usize = 128;
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
@@ -155,9 +157,12 @@ impl<'a> Cursor<'a> {
     pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.seek(span.start);
         let ahead = &self.run.firsts[self.blocks_begun..];
-        let whole_blocks = gallop(0, ahead.len(), |block| ahead[block] < span.end).checked_sub(1);
-        let entries = whole_blocks.map_or(0, |it| it * BLOCK_ENTRIES + self.block.entries - self.index);
-        if entries < BLOCK_ENTRIES / 2 { 0 } else { entries }
+        let is_inside = |index| self.block.entry(index) < span.end;
+        let entries = match gallop(0, ahead.len(), |block| ahead[block] < span.end).checked_sub(1) {
+            Some(whole_blocks) => self.block.entries + whole_blocks * BLOCK_ENTRIES,
+            None => gallop(self.index + FEW_ENTRIES - 1, self.block.entries, is_inside),
+        } - self.index;
+        if entries < FEW_ENTRIES { 0 } else { entries }
     }
 
     /// The sum of [`Entry::weight`] over the entries before the bare `target`.
