@@ -16,6 +16,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Five trade-offs, built both ways](trade-offs.md)
 - [Giving the peers their best form](peers.md)
 - [What many machines lose, and giving slow ones less](slow-machines.md)
+- [What a night waits for](thin-rounds.md)
 - [Switching mechanisms off](what-pays.md)
 
 ## The engine

@@ -51,3 +51,6 @@ In a night's small rounds on 16 machines, checkpoints took twice as much process
 files. cef1088 kept a small segment in its bundle and in memory, and made a file of it only when it was opened, had lasted two seconds, or was about to be published.
 Nights took 3.40 s on average against 3.52 with the files made at once, four of each in turn, and the median round was 28 ms in both. Two thirds of the cores are idle in such a round, so
 what it saved was not what the round waits for. eeeff3b took it out again.
+
+## Since
+A bundle [is no longer a second copy](thin-rounds.md#one-file-in-place-of-32), but the checkpoint itself.
