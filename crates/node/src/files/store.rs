@@ -224,6 +224,12 @@ impl FileStore {
         self.part_of(&file, label, offset, transfer)
     }
 
+    /// Checks a whole file that this node has made, and may not have adopted yet.
+    pub(super) fn verify_own(&self, label: Label) -> Result<(), FileError> {
+        let Ok(staged) = disk::open(&self.path(STAGING, label.id)) else { return self.verify(label) };
+        has_content(&staged, label)?.then_some(()).ok_or(FileError::Corrupt(label.id))
+    }
+
     fn part_of(&self, file: &File, label: Label, offset: u64, transfer: u64) -> Result<Part, FileError> {
         let length = label.bytes.saturating_sub(offset).min(PART_BYTES_MAX);
         let bytes = disk::read(file, offset, length as usize).map_err(|it| self.unreadable(label.id, it))?;

@@ -11,6 +11,7 @@ use tessera_peer::Network;
 use tessera_store::{Entry, Id, Segment};
 
 use super::stored::PART_BYTES_MAX;
+use super::transfer::Write;
 use super::{FileError, FileStore, Files, label_of};
 
 async fn node(reserve_bytes: u64) -> (Files, TempDir) {
@@ -161,6 +162,19 @@ fn a_file_that_is_damaged_in_staging_is_not_adopted() {
             assert!(matches!(store.adopt(&labels), Err(FileError::Io(_))) && !store.has(labels[0].id));
         }
     }
+}
+
+#[tokio::test]
+async fn a_bad_copy_of_a_staged_file_is_blamed_on_the_disk_that_spoilt_it() {
+    let ((a, _a), (b, _b)) = (node(0).await, node(0).await);
+    let labels = stage(&a.store, &[file(1000)]);
+    let id = labels[0].id;
+    b.network.handle(move |_: Write| async move { Err(FileError::Corrupt(id)) });
+    let outcome = a.copy(&b.address, labels.clone()).await;
+    assert!(matches!(outcome, Err(FileError::Io(_))), "{outcome:?}");
+
+    edit(&a.store.path("staging", id), |staged| staged[7] ^= 1);
+    assert!(matches!(a.copy(&b.address, labels).await, Err(FileError::Corrupt(_))));
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(30);
 const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
-struct Write(Vec<Part>);
+pub(super) struct Write(Vec<Part>);
 
 impl Call for Write {
     const NAME: &'static str = "files.write";
@@ -82,7 +82,7 @@ impl Files {
             if let Err(FileError::Corrupt(id)) = written
                 && let Some(&label) = labels.iter().find(|label| label.id == id)
             {
-                self.on_disk(move |store| store.verify(label)).await?;
+                self.on_disk(move |store| store.verify_own(label)).await?;
             }
             written.map_err(FileError::blaming_the_disk)?;
         }
