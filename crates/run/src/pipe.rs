@@ -29,6 +29,8 @@ pub struct AttemptSpec {
     pub rules: Rules,
     pub start: Header,
     pub first_round: u32,
+    /// Whether the run computes its closure anew, in this attempt or since an earlier one.
+    pub is_rebuild: bool,
     /// How many workers each process has.
     pub workers: usize,
     /// The worker that owns each partition.

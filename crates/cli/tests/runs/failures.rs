@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
+use rustix::process::{Pid, kill_process};
 use tessera_api::{Run, RunState};
+use tessera_generate::{Graph, Part};
 use tessera_testkit::cluster::{Signal, wait_until};
 
 use crate::Site;
@@ -320,6 +322,50 @@ fn torn_bundles_cost_the_checkpoint_only_if_no_copy_is_left() {
         assert_eq!(went_on, torn_nodes == 1, "{:?}", report.attempts);
         site.assert_exact(2, 2);
     }
+}
+
+/// Each attempt takes up the bundles of the one before. Nodes that crash twice are left out, so partitions move too.
+#[test]
+fn a_run_that_is_resumed_every_few_rounds_is_exact() {
+    let mut site = Site::before_a_night(3);
+    site.restart(|_| vec![(FAILPOINTS, "worker-after-round=crash@14")]);
+    let report = site.run(false);
+    assert!(!report.rebuild && report.attempts.len() > 4, "{:?}", report.attempts);
+    assert_few_rounds_redone(&report);
+    site.assert_exact(2, 2);
+}
+
+#[test]
+fn a_resumed_rebuild_still_yields_the_cores() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "checkpoint-after-commit=crash@3")]);
+    site.start_run(true);
+    site.wait_for_exit(0);
+    site.start_node(0, &[(FAILPOINTS, "worker-after-round=sleep:60000")]);
+    wait_until("the workers are back", || site.log(0).contains("failpoint worker-after-round"));
+    let children = site.family(0).split_off(1);
+    assert!(children.iter().any(|it| it.niceness.iter().any(|nice| *nice > it.niceness[0])), "{children:?}");
+}
+
+#[test]
+fn a_process_that_was_started_ahead_does_the_run_or_is_replaced_at_no_cost() {
+    let mut site = Site::start(1);
+    site.graph = Graph::new(100_000, 0);
+    site.restart(|_| vec![("TESSERA_MEMORY", "8GiB")]);
+    let ahead = |site: &Site| site.family(0).into_iter().skip(1).find(|it| it.memory_bytes > 32 << 20);
+    for (version, is_killed) in [(1, false), (2, true)] {
+        let mut text = Vec::new();
+        site.graph.write(0, Part::WHOLE, &mut text).unwrap();
+        site.save(&format!("large-{version}"), &text);
+        wait_until("a process has taken memory", || ahead(&site).is_some());
+        if is_killed {
+            kill_process(Pid::from_raw(ahead(&site).unwrap().id as i32).unwrap(), Signal::KILL).unwrap();
+            wait_until("it has died", || ahead(&site).is_none());
+        }
+        assert_eq!(site.run(false).attempts.len(), 1);
+        wait_until("no process is left", || ahead(&site).is_none());
+    }
+    site.assert_exact(1, 1);
 }
 
 /// Five nodes make two rows of two with one left over, and four a square.

@@ -63,7 +63,7 @@ impl ClusterHost {
         };
         let workers = (0..spec.workers).map(worker).collect();
         let meter = Meter::start(spec.member(), parent.clone(), store.clone());
-        let (is_rebuild, (input, reached)) = (spec.start.generation == 0, Default::default());
+        let (is_rebuild, (input, reached)) = (spec.is_rebuild, Default::default());
         Ok(Self { parent: parent.clone(), start, is_rebuild, input, reached, meter, workers })
     }
 

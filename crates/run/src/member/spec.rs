@@ -52,6 +52,7 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Attempt
         rules: closure.rules.clone(),
         start,
         first_round: catalog.next_round(),
+        is_rebuild: catalog.run.as_ref().is_some_and(|run| catalog.reports[&run.id].rebuild),
         workers,
         owners: homes.iter().map(owner).collect(),
         segments: closure.partitions.iter().zip(homes).map(own).collect(),
