@@ -86,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let connect = |number: usize| client.another_connection(number);
     let connections = (0..args.connections as usize).map(connect).collect::<Result<Vec<_>, _>>()?;
     let graph = Graph::new(args.triples, args.seed);
-    let heavy_queries = heavy_queries(&graph, args.nights);
+    let heavy_queries = if args.heavy > 0 { heavy_queries(&graph, args.nights) } else { Vec::new() };
     // Connecting is not part of the load.
     for connection in &connections {
         connection.version(None)?;
