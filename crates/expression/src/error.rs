@@ -1,9 +1,9 @@
 //! Why an expression cannot be compiled, or has no value for a row.
 
-/// The longest text that a [limited](crate::Context::is_limited) formula gives. The input has no longer terms either.
+/// The longest text that a [limited](crate::CompileOptions::is_limited) formula gives. The input has no longer terms either.
 pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
 
-/// A [limited](crate::Context::is_limited) formula would cost too much for some row. Its value for that row is unknown, so
+/// A [limited](crate::CompileOptions::is_limited) formula would cost too much for some row. Its value for that row is unknown, so
 /// whatever needed that value must fail.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverLimit {

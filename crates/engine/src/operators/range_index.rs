@@ -190,7 +190,7 @@ fn group_number(group: Option<Id>) -> u64 {
     group.map_or(0, |group| xxh3_64(&group.bits().to_le_bytes()) % GROUPS)
 }
 
-/// The least and the greatest key that a literal may have. They are the first bits of its [range](Operator::range).
+/// The least and the greatest key that a literal may have. They are the first bits of its [range](BuiltIn::range).
 fn keys(literal: &Operand) -> [u64; 2] {
     BuiltIn::EqualTo.range(0, literal).map(|key| first_bytes(&key, 0) >> (u64::BITS - Id::BITS))
 }

@@ -1,7 +1,7 @@
 //! The solutions of one part of a rule's body, indexed so that each solution of the other part finds its partners.
 //!
 //! They are hashed by the variables that the parts share. If the rule compares a value of one part with a value of the other,
-//! they are also sorted by the [ranges](Operator::range) of their values, so that not every pair has to be tried.
+//! they are also sorted by the [ranges](BuiltIn::range) of their values, so that not every pair has to be tried.
 
 use hashbrown::HashMap;
 use tessera_query::Error;
