@@ -126,10 +126,11 @@ impl Worker<'_> {
         changed
     }
 
-    /// Adds the delta to the range indexes. They serve only later changesets, so they are kept only if the graphs are.
+    /// Adds the delta to the range indexes. They serve only later changesets, so they are begun only if the graphs are kept.
+    /// Once begun they must be kept up, since plans may search them.
     pub(super) fn index_ranges(&mut self) {
-        let indexes =
-            if self.execution.tuning.keep_graphs { self.program.range_indexes() } else { Default::default() };
+        let is_wanted = self.execution.tuning.keep_graphs || !self.store.range_indexes.is_empty();
+        let indexes = if is_wanted { self.program.range_indexes() } else { Default::default() };
         let Self { store, replicated, exchange, statistics, .. } = self;
         statistics.work += range_index::update(indexes, store, &replicated.cardinalities, exchange);
     }

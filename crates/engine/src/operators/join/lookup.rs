@@ -25,7 +25,7 @@ pub(super) struct Site<'a> {
     pub progress: &'a JoinProgress<'a>,
 }
 
-/// What the sites of one join share.
+/// How far a join has got on this worker. All its sites share this.
 pub(super) struct JoinProgress<'a> {
     /// Entries read, look-ups made and rows taken up.
     pub work: Cell<u64>,

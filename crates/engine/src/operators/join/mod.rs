@@ -96,16 +96,7 @@ pub(crate) fn join(
         &JoinProgress::new(exchange, plans.iter().map(|plan| plan.buckets).fold(1.0, f64::max));
     let site = |(place, partition)| Site::new(partition, given.map(|all| &all[place]), input, progress);
     let sites = Vec::from_iter(store.stored().enumerate().map(site));
-    let (execution, budget) = (exchange.execution, exchange.budget);
-    // An exchange between machines is dear, so there each worker gets a whole process's minimum.
-    let floor =
-        execution.tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
-    let share = (cardinalities.total.all() as f64 * execution.tuning.join_cells_per_triple) as usize
-        / execution.owning_workers();
-    let quota = |floor: usize| floor.max(share).min(budget.sorted_entries / 4).max(1);
-    let has_sets = plans.iter().any(|plan| plan.buckets * BUCKET_CELLS_FACTOR as f64 > 1.0);
-    let (cells_max, quota) =
-        (quota(if has_sets { BUCKET_CELLS_FACTOR * floor } else { floor }), quota(floor));
+    let (execution, quotas) = (exchange.execution, Quotas::new(plans, cardinalities, exchange));
     let mut join = Join {
         plans,
         sites: &sites,
@@ -113,11 +104,10 @@ pub(crate) fn join(
         input,
         rows: RowOutbox::new(store.layout.partitions),
         members: MemberOutbox::new(exchange),
-        cells_max,
-        quota,
+        pause_at_size: 2 * quotas.candidates,
+        quotas,
         peak_cells: 0,
         derivations,
-        pause_at_size: 2 * quota,
         candidates: Candidates::none(store),
         doubling,
         texts: Default::default(),
@@ -146,6 +136,30 @@ pub(crate) fn join(
     }
 }
 
+/// How much a worker may send before it pauses. It grows with the closure, as far as the memory allows.
+struct Quotas {
+    /// Of rows, in one exchange.
+    cells_max: usize,
+    /// Twice this many may be sent before their duplicates are dropped, beyond those that are known to be new.
+    candidates: usize,
+}
+
+impl Quotas {
+    fn new(plans: &[&Plan], cardinalities: &Cardinalities, exchange: &Exchange) -> Self {
+        let (execution, tuning) = (exchange.execution, &exchange.execution.tuning);
+        // An exchange between machines is dear, so there each worker gets a whole process's minimum.
+        let floor = tuning.join_cells_min / if exchange.is_distributed() { 1 } else { execution.workers };
+        let share = (cardinalities.total.all() as f64 * tuning.join_cells_per_triple) as usize
+            / execution.owning_workers();
+        let quota = |floor: usize| floor.max(share).min(exchange.budget.sorted_entries / 4).max(1);
+        let has_sets = plans.iter().any(|plan| plan.buckets * BUCKET_CELLS_FACTOR as f64 > 1.0);
+        Self {
+            cells_max: quota(if has_sets { BUCKET_CELLS_FACTOR * floor } else { floor }),
+            candidates: quota(floor),
+        }
+    }
+}
+
 struct Join<'a, 'd, 'e> {
     plans: &'a [&'a Plan],
     sites: &'a [Site<'a>],
@@ -153,10 +167,7 @@ struct Join<'a, 'd, 'e> {
     input: JoinInput<'a>,
     rows: RowOutbox<'a, StepId>,
     members: MemberOutbox,
-    /// How many cells of rows a worker may send in one exchange.
-    cells_max: usize,
-    /// The join pauses to drop duplicates when it has sent twice this many candidates, beyond those known to be new.
-    quota: usize,
+    quotas: Quotas,
     /// The most cells that all workers together have sent in one exchange, for the present bucket.
     peak_cells: u64,
     derivations: Derivations<'d>,
@@ -224,7 +235,7 @@ impl Join<'_, '_, '_> {
         if any_flooding {
             let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
             let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
-            self.pause_at_size = self.derivations.size() + 2 * (self.quota + left);
+            self.pause_at_size = self.derivations.size() + 2 * (self.quotas.candidates + left);
         }
         if cells > 0 {
             let brought = requests.map(|it| texts::answer(it, self.store, self.exchange)).unwrap_or_default();
@@ -253,7 +264,7 @@ impl Join<'_, '_, '_> {
     #[cold]
     fn pause_unless_rows_repeat(&mut self) {
         self.rows.deduplicate();
-        if self.rows.size() > self.cells_max / 2 {
+        if self.rows.size() > self.quotas.cells_max / 2 {
             self.trade_rows(true);
         }
     }
@@ -275,7 +286,7 @@ impl Sink for Join<'_, '_, '_> {
     #[inline]
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
         // In portions, in case the triples have to go one by one.
-        for subjects in subjects.chunks((4 * self.quota / objects.len().max(1)).max(1)) {
+        for subjects in subjects.chunks((4 * self.quotas.candidates / objects.len().max(1)).max(1)) {
             self.derivations.derive_all(self.exchange, rule, like, subjects, objects);
             self.pause_if_flooding();
         }
@@ -299,7 +310,7 @@ impl Sink for Join<'_, '_, '_> {
                 }
             }
         }
-        if self.rows.size() >= self.cells_max {
+        if self.rows.size() >= self.quotas.cells_max {
             self.pause_unless_rows_repeat();
         }
     }
