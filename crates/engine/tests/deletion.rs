@@ -164,18 +164,14 @@ fn a_triple_about_a_clique_is_spared_only_if_it_is_younger_than_the_clique() {
     let staying = ":a owl:sameAs :b . :p rdfs:domain :K . :K rdfs:subClassOf :L . :a :p 1 .";
     assert_eq!(delete(staying, ":b :p 2 .").unwrap().retired, 1);
 
-    // Rewriting makes `:a a :K` younger than `:y a :K`, which followed from it and now seems to be its reason.
-    let staying =
-        ":K owl:onProperty :to ; owl:allValuesFrom :K . :p rdfs:domain :K . :b :to :y . :y :to :b .";
-    let (closure, _) = extend(StoredClosure::empty(5), turtle([":a :name 1 .".to_owned()])).unwrap();
-    let (closure, _) = extend(closure, turtle([staying, ":b :p 1 ."].map(String::from))).unwrap();
-    let (closure, _) = extend(closure, turtle([":a owl:sameAs :b .".to_owned()])).unwrap();
-    let (closure, _) = extend(closure, deletion_of(":b :p 1 .")).unwrap();
-    assert_exact(
-        &closure,
-        &[turtle([staying, ":a :name 1 . :a owl:sameAs :b ."].map(String::from))],
-        "rewritten",
-    );
+    // `:b a :K` leads to `:y a :K`, and that to `:a a :K`. Once the two are one, `:y a :K` seems to be an older reason for both.
+    let cycle = ":K owl:onProperty :to ; owl:allValuesFrom :K . :p rdfs:domain :K . :b :to :y . :y :to :a .";
+    for steps in 0..6 {
+        let inverses = String::from_iter((0..steps).map(|it| format!(":q{it} owl:inverseOf :q{} .", it + 1)));
+        // `:a` has more aliases, and so stays.
+        let merge = format!(":a owl:sameAs :c . :a :q0 :b . :q{steps} owl:inverseOf owl:sameAs . {inverses}");
+        assert!(delete(&format!("{cycle} {merge}"), ":b :p 1 .").unwrap().retired > 1, "{steps} steps");
+    }
 }
 
 /// It would take 400 rounds, and give way to a rebuild.
