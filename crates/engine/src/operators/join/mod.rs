@@ -115,6 +115,7 @@ pub(crate) fn join(
         index_rows: IndexRows::default(),
         index: JoinIndex::default(),
         costs: Costs::new(work, plans.len()),
+        rows_made: 0,
         is_given_up: false,
         exchange,
         statistics,
@@ -182,6 +183,8 @@ struct Join<'a, 'd, 'e> {
     index_rows: IndexRows,
     index: JoinIndex,
     costs: Costs<'a>,
+    /// Duplicates included, which are dropped before anything else counts them.
+    rows_made: u64,
     is_given_up: bool,
     exchange: &'a mut Exchange<'e>,
     statistics: &'a mut Statistics,
@@ -295,6 +298,7 @@ impl Sink for Join<'_, '_, '_> {
     #[inline]
     fn ship(&mut self, step_id: StepId, to: Address, registers: &mut [Id], values: &mut SetValues) {
         let layout = step_id.row(self.plans);
+        self.rows_made += 1;
         match layout.registers.last().filter(|_| layout.merge == Merge::Unite) {
             None => self.rows.push(step_id, layout, to, registers),
             Some(&set) if values.members().len() >= self.store.execution.tuning.set_members_min => {
@@ -333,7 +337,7 @@ impl Sink for Join<'_, '_, '_> {
 
     #[inline]
     fn is_exhausted(&self) -> bool {
-        let work = self.statistics.work + self.costs.work() + self.derivations.total;
+        let work = self.statistics.work + self.costs.work() + self.derivations.total + self.rows_made;
         self.is_given_up || work >= self.input.work_max
     }
 }
