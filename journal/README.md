@@ -41,6 +41,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Ids and segments](segments.md)
 - [Which graphs hold a triple](graphs.md)
 - [One loop for what comes and what goes](one-loop.md)
+- [What a deletion costs on many shapes, and when it gives way](deletion-costs.md)
 - [Ranges, records that agree, and schemas that are data](join-indexes.md)
 - [One plan language, and what each of the join's mechanisms earns](plan-language.md)
 - [A stored index of periods and prefixes](range-indexes.md)

@@ -91,5 +91,5 @@ each of the later partitions, which takes over 8 billion terms, and more partiti
 - All rows that compute one value go to its owner to be numbered, so a `SET` with two outcomes works on two workers. Its nights are small, but its build is slow.
 - One aggregate's results are held in memory, whatever `--memory` says.
 - Chains, equivalences and running ahead are not used in this layer. A transitive rule that joins its own output twice is cubic here.
-- Retiring never gives way to a rebuild of the layer.
+- Retiring never gives way to a rebuild of the layer. It [now does](deletion-costs.md#the-worst-change) to one of the closure.
 - Each aggregate of a `GROUP` joins its body again.
