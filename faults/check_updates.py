@@ -1,4 +1,4 @@
-"""The checks of `check` that concern SPARQL updates, the graph store and the feed of changes."""
+"""The checks of `check` that concern SPARQL updates, the graph store and the changes between versions."""
 
 import itertools
 from collections import defaultdict

@@ -1,4 +1,4 @@
-//! Lets a fuzzer at what one process of the dataflow sends another.
+//! Gives the fuzzer access to the decoding of what one process of the dataflow sends another.
 
 use tessera_store::{Entry, Id};
 

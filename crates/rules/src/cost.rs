@@ -1,6 +1,7 @@
 //! Keeps the time and memory that rule files take in proportion to their size.
 //!
-//! They are read once in a sandbox. Reading always does the same work, so those that pass can be read anywhere.
+//! Files are first read in a sandbox, under limits. Reading the same files always takes the same work, so those that pass
+//! can afterwards be read without one.
 
 use std::time::Duration;
 

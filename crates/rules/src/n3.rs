@@ -2,7 +2,7 @@
 //! statement is ever silently ignored or taken to mean something else.
 //!
 //! The parser turns each `{ formula }` into a blank node that names a graph, and `=>` into a triple
-//! between two such nodes. It reports no positions, so we feed it one line at a time.
+//! between two such nodes. It reports no positions, so it is given one line at a time.
 
 use std::collections::{HashMap, HashSet};
 

@@ -1,7 +1,8 @@
-//! What `owl-el` becomes beside another built-in set.
+//! How `owl-el` changes when it is used together with another built-in set.
 //!
-//! It shows no edges there, since the other set would read them as facts about individuals. With no edges to be told
-//! from facts, it can read derived facts too.
+//! It then derives no *edges* (`C p D` between classes), since the other set would read them as facts about individuals.
+//! Alone, it reads only asserted facts about individuals, to tell them from its edges. Without edges it can read derived
+//! facts too.
 
 use crate::{Rule, SAME_AS, Slot, Test};
 

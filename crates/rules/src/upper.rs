@@ -1,4 +1,4 @@
-//! The upper layer: rules that negate, count and compute. It reads the closure and never feeds it.
+//! The upper layer: rules that negate, count and compute. They read what the other rules conclude, but not the reverse.
 //!
 //! The *base graph* is the closure's triples whose predicate is an IRI, with every term replaced by its canonical
 //! member. Each IRI that is named here, or that a [`Element::Set`] computes, stands for its canonical member too.

@@ -1,7 +1,9 @@
-//! Columns of numbers, each stored as its distance from the column's least, in as few bits as the largest needs.
+//! Columns of numbers. Each number is stored as its distance from the column's least, in as few bits as the largest
+//! needs.
 //!
-//! An id takes two columns, its partition and the rest, since each varies far less than the whole. Quads are stored in this
-//! way, and entries travel in it. It cannot be searched as a [run](crate::SortedRun) can, but is smaller, above all for few entries.
+//! An id takes two columns, its partition and the rest, since each varies far less than the whole. Quads are stored in
+//! this format, and entries are sent in it. Unlike a [`SortedRun`](crate::SortedRun) it cannot be searched, but it is
+//! smaller, above all for few entries.
 
 use std::mem;
 

@@ -1,11 +1,11 @@
 //! The terms that one segment added to its partition.
 //!
-//! Text lies in the order of the terms' sequence numbers. An index from part of a term's hash to its sequence number
-//! finds candidates, and the text decides: no answer rests on hashes being distinct. The same index lists the numbers, dates and
-//! other literals that have a value in the order of their values.
+//! The texts lie in the order of the terms' sequence numbers. An index leads from part of a term's hash to the sequence
+//! numbers that may be its own. The texts are then compared, so no answer rests on hashes being distinct. The same index
+//! lists the numbers, dates and other literals that have a value, in the order of their values.
 //!
-//! Each term of a block follows its length. They are [packed](crate::symbols) with the last table before that block, unless that
-//! table is empty.
+//! In a block, each term is preceded by its length. The terms are [packed](crate::symbols) with the last table of symbols
+//! before that block, unless that table is empty.
 
 use std::{ops::Range, path::Path};
 

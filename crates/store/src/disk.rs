@@ -1,7 +1,8 @@
 //! Notices a disk that hangs.
 //!
-//! A call to the disk cannot be given a timeout. So each thread shows when it is in one, and another thread counts
-//! how often it finds it still there. Looks are counted, not seconds, so a process that was paused blames no disk.
+//! A call to the disk cannot be given a timeout. So each thread sets a mark while it is in such a call. Another thread
+//! checks the marks at intervals, and counts how often it finds the same call still going on. It counts checks and not
+//! seconds, so that a process that was paused does not blame its disk.
 
 use std::{
     fs::{self, File},

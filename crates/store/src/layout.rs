@@ -1,12 +1,14 @@
 //! Where a triple's two entries lie, and which partition decides whether it is new.
 //!
-//! As a rule the subject's owner decides, files the entry by subject, and sends the other to the object's owner.
-//! Hubs are terms with too many triples for that. Their entries are [kept](crate::Flags::KEPT) at the other end:
-//! those of a hub object with the subjects, and those of a hub subject with the objects.
+//! Normally the subject's partition decides. It stores the entry by subject, and sends the entry by object to the
+//! object's partition. Hubs are terms with too many triples for that. The entries of a hub object are
+//! [kept](crate::Flags::KEPT) in the partitions of its subjects, and those of a hub subject in the partitions of its
+//! objects.
 //!
-//! Nothing moves when a term becomes a hub. So the partition that decides from then on must already have an entry for each
-//! of its earlier triples. For a new hub subject, the object's owner has, unless the object was a hub first. In that case
-//! the subject's owner simply goes on deciding. So the triples between two hubs lie with the one that became a hub later.
+//! No entry moves when a term becomes a hub. So a partition can take over the decision on a triple only if it would
+//! already have an entry for it. When a subject becomes a hub, the partitions of its objects have such entries, and take
+//! over. The exception is an object that was a hub first: its entries were kept with the subject, whose partition goes on
+//! deciding. So the triples between two hubs lie with the one that became a hub later.
 
 use std::collections::{BTreeMap, BTreeSet};
 

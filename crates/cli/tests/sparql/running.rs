@@ -65,7 +65,7 @@ fn a_query_is_seen_and_cancelled_by_its_sender_or_an_administrator_and_ends_at_a
     wait_until("both have gone", || listed(&root).is_empty());
     assert_eq!(cluster.tessera(&["batches", "--json"]).lines().count(), 1);
 
-    let doomed = start(
+    let outdated = start(
         &cluster,
         1,
         &alice,
@@ -74,6 +74,6 @@ fn a_query_is_seen_and_cancelled_by_its_sender_or_an_administrator_and_ends_at_a
     wait_until("it is listed", || listed(&root).len() == 1);
     cluster.tessera(&["admin", "purge"]);
     assert!(listed(&root).is_empty());
-    assert!(complaint_of(doomed).contains("dropped"));
+    assert!(complaint_of(outdated).contains("dropped"));
     assert!((0..3).all(|node| !cluster.log(node).contains("Jane")));
 }

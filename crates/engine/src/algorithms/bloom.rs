@@ -1,4 +1,4 @@
-//! A Bloom filter of triples. Each has all its bits in one word, so a test reads memory once.
+//! A Bloom filter of triples. All the bits of one triple are in one word, so a test reads memory once.
 
 use tessera_store::{Entry, Reader, SortedRun, Span};
 

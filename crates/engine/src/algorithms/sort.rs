@@ -1,7 +1,7 @@
-//! Puts candidates in order, which is how duplicates meet.
+//! Sorts candidates, which brings duplicates together.
 //!
 //! Ids are dense, so a few of an entry's bits nearly decide its place. A radix sort on those is quicker than comparing,
-//! as long as it stays in a core's own cache. Longer lists are first split in place, as in quicksort.
+//! as long as the list fits in a core's own cache. Longer lists are first split in place, as in quicksort.
 
 use std::mem;
 

@@ -1,11 +1,12 @@
 //! Carries messages between the workers of one process and the other processes.
 //!
-//! Between machines an exchange costs by the message, not by the byte. So only the routers are connected, and each
-//! passes on what it has in one piece, with the closings added up.
+//! Between machines, the cost of a small exchange depends on the number of messages and not on their size. So each
+//! process has one router, and only routers are connected. A router combines its workers' messages into packets, and adds
+//! up their [closings](super::tally).
 //!
-//! A packet goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The router
-//! never advances one of them past the frontier of the one before. So the frontier that a worker sees is still a promise
-//! about every worker's messages.
+//! A packet goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The
+//! router never advances one of them past the frontier of the one before. So when a worker sees the frontier pass a time,
+//! it has all earlier messages of all workers.
 
 use std::{
     mem::{self, ManuallyDrop},

@@ -1,8 +1,11 @@
 //! The second, independent check that an exchange is over. It only counts.
 //!
-//! Each worker closes an exchange by saying how much it sent to each. These closings are added up on their way to all
-//! workers. The exchange may end only if the sum is of all workers, and equals what was received. Since votes travel in
-//! the closings, every worker sees the same sums, and all take the same decisions.
+//! A worker that has sent all its messages also sends a [`Closing`], which says how much it sent to each worker. Closings
+//! are added up on their way, and every worker gets the total. An exchange may end only if that total includes all
+//! workers, and matches what was received.
+//!
+//! The numbers that workers give to a [`Sum`](super::Sum), their *votes*, travel in the closings too. So every worker
+//! sees the same sums, and all take the same decisions.
 
 use std::{mem, num::Wrapping};
 

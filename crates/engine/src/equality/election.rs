@@ -1,9 +1,12 @@
-//! Finds the new cliques, and elects a representative for each: the member that would cost most to replace. Only a term's
-//! owner knows that cost, which is its *rank*.
+//! Finds the new cliques, and elects a representative for each: the member that would cost most to replace. That cost is
+//! the term's *rank*, and only its owner knows it.
 //!
-//! If the links are few, all workers have them, and each works out every replacement. If they are many, nearly all form
-//! pairs and stars, which elect at their centres. The rest are usually few. If not, their components have to be searched
-//! for.
+//! A *link* is a new `sameAs` triple. There are three ways to get from links to cliques:
+//!
+//! 1. If the links are few, every worker gets them all, and works out every replacement.
+//! 2. If they are many, nearly all cliques are pairs or stars. The owner of a star's centre elects its representative.
+//! 3. The links that are then left are treated as in 1 if they are few, or else by a distributed search for
+//!    [`components`].
 
 use std::cmp::Reverse;
 

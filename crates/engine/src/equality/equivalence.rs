@@ -1,12 +1,12 @@
 //! Closes the predicates that are both symmetric and transitive, by finding connected components.
 //!
-//! Joining would derive each pair of a component once for every path between them. Instead the delta's triples are
-//! taken as links, and a component that they enlarge gets its new pairs at once. A component of n terms has n² pairs, so
-//! it is no burden for one worker to list its members.
+//! Joining would derive each pair of a component once for every path between them. Instead the delta's triples are taken
+//! as links, and a component that they enlarge gets its new pairs at once. One worker lists a component's n members,
+//! which is little work beside storing its n² pairs.
 //!
-//! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs.
-//! Retiring the triples of a replaced term keeps that so. Hence the old objects of any term are its whole old component,
-//! with the literals that any member has, and the first of them can stand for it.
+//! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs,
+//! also after the triples of a replaced term are retired. So the stored objects of any term are its whole component,
+//! including any literals that its members have as objects. The first of those objects serves as the component's name.
 
 use std::collections::BTreeSet;
 

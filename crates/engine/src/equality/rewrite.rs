@@ -1,7 +1,8 @@
-//! Retires each triple that mentions a replaced term, and proposes it again in the new terms.
+//! Retires each triple that mentions a replaced term, and makes a candidate of the same triple in the new terms.
 //!
-//! The holders of by-object entries replace the objects. Unless they know all the replacements, they tell the
-//! holders of the by-subject entries, who then replace subjects and predicates.
+//! Objects are replaced first, by the partitions that hold the entries by object. If every worker knows all the
+//! replacements, they replace subjects and predicates too. Otherwise they send the triples to the partitions that hold
+//! the entries by subject, which do that.
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 

@@ -1,7 +1,8 @@
-//! Notices the subjects that have too many triples in the input for one partition, before those are sent.
+//! Notices the subjects that have too many triples in the input for one partition, before those triples are sent.
 //!
-//! Workers send a sample of their subjects along with their terms. An owner announces those that are frequent along with the ids, and
-//! they become [`Layout::input_hubs`]. Quads that such a subject has from before [move](super::graphs::move_quads).
+//! When a worker sends terms to their owners to be numbered, it also sends a sample of its subjects. The owners reply
+//! with the ids, and announce the subjects that are frequent in the sample. Those become [`Layout::input_hubs`]. Any
+//! quads that such a subject already has are then [moved](super::graphs::move_quads) to the partitions of their objects.
 
 use tessera_rdf::{Chunk, Interner, Terms};
 use tessera_store::{Id, Layout};

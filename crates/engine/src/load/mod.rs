@@ -1,7 +1,8 @@
 //! Turns the input into candidates.
 //!
-//! Its chunks get their ids from [`numbering`], and are then changes to [`graphs`]. Only a
-//! triple that gains its first graph is a candidate, or, when a closure is computed anew, each that a graph holds.
+//! First [`numbering`] gives ids to the terms of each chunk. Then [`graphs`] applies the chunk's additions and deletions.
+//! A triple becomes a candidate only when it gains its first graph. In a rebuild, every triple that some graph holds is a
+//! candidate.
 
 mod graphs;
 mod hubs;

@@ -1,9 +1,11 @@
 //! Decides when a deletion should stop, and the closure be rebuilt instead.
 //!
-//! There is no telling in advance whether a deletion is nearly over or will go on for 40 rounds. So a changeset may spend a
-//! fixed share of a rebuild's work on retiring, in both layers together. That share is all that is lost if it does not
-//! finish. What it adds is not counted, since a rebuild would have to add that too. One worker that has used up its part
-//! stops all, since they would wait for it.
+//! There is no telling in advance whether a deletion is nearly over or will go on for 40 rounds. So a changeset may spend
+//! a fixed share of a rebuild's work on retiring, in both layers together. If it does not finish, only that share is
+//! wasted. The work of adding triples is not counted, since a rebuild would have to add them too.
+//!
+//! The share is divided among the workers. When one has used up its part, all stop, since the others would have to wait
+//! for it.
 
 use crate::state::{Cardinalities, Store};
 

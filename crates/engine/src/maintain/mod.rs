@@ -1,7 +1,8 @@
-//! Keeps a closure right when triples go as well as come: by [`deletion`] in the lower layer of rules, and by following that layer's
-//! net change in the [`upper`] one.
+//! Keeps a closure right when triples are removed as well as added.
 //!
-//! Both work on sets of [`Triples`], run their joins through a [`Context`], and give way to a rebuild when their [`Allowance`] is spent.
+//! [`deletion`] does that for the lower layer of rules. [`upper`] then updates the upper layer, from the net change of
+//! the lower. Both work on sets of [`Triples`], run their joins through a [`Context`], and give way to a rebuild when
+//! their [`Allowance`] is spent.
 
 mod allowance;
 mod context;

@@ -1,11 +1,11 @@
-//! Drops the candidates that are known, and files the rest in both orders as a new segment.
+//! Drops the candidates that are known, and stores the rest in both orders as a new segment.
 //!
-//! One partition alone decides whether a triple is new: its subject's owner or, for a hub subject, its object's (see
-//! [`Layout`](tessera_store::Layout)). It files both entries if one end is a hub, and else sends one to the other end.
+//! One partition alone decides whether a triple is new: its subject's or, for a hub subject, its object's (see
+//! [`Layout`](tessera_store::Layout)). If the subject or the object is a hub, that partition stores both entries.
+//! Otherwise it stores the entry by subject, and sends the entry by object to the object's partition.
 //!
-//! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the
-//! candidates are too many to be sorted at once, were withheld, or must be passed on because a subject has just
-//! become a hub.
+//! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the candidates
+//! are too many to be sorted at once, were withheld, or must be passed on because a subject has just become a hub.
 
 use std::mem;
 

@@ -1,8 +1,8 @@
 //! The members of groups, which [`Operator::Reduce`](crate::plan::Operator::Reduce) takes in.
 //!
-//! A single plan finds each match once, so its members are simply counted where they are found. After a change there is a
-//! plan for each atom that changed, and two may find the same match. Those members are sent to the partition that they hash
-//! to, where duplicates meet.
+//! A single plan finds each match once, so its members are simply counted where they are found. But after a change there
+//! is a plan for each atom that changed, and two of them may find the same match. Each such member is sent to the
+//! partition that it hashes to, which drops the duplicates.
 
 use std::mem;
 

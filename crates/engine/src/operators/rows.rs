@@ -1,11 +1,11 @@
-//! Rows: partial matches on their way to the partition that has their next atom, and conclusions with a set of objects on
-//! their way to their subject's.
+//! Rows: partial matches on their way to the partition that has their next atom. A conclusion with a set of objects also
+//! travels as a row, to its subject's partition.
 //!
-//! A row holds only the registers that later steps need, three to a cell, with the key to be looked up first. So sorting
-//! the cells both brings duplicates together and puts the look-ups in order.
+//! A row holds only the registers that later steps need, packed three to a *cell* of 128 bits. The key to be looked up
+//! comes first. So sorting the rows both brings duplicates together and puts the look-ups in order.
 //!
-//! A set comes last, so that rows that differ only in it are sorted together. In place of one value it may have
-//! a reference to one of the sets that the message brings along.
+//! A register that holds a set comes last, so that rows that differ only in it are sorted together. It has either one
+//! value, or a reference to one of the sets that the message carries.
 
 use std::{hash::Hash, mem, sync::Arc};
 

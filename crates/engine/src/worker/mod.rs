@@ -1,9 +1,11 @@
 //! The fixpoint loop.
 //!
-//! Between rounds no message is in flight and no work is deferred. Every stored live triple uses only
-//! representatives, and every settled rule has been applied to all triples but the delta. So the segments
-//! and the header are the whole state, and a round that changes nothing and leaves no rule unsettled is the
-//! fixpoint. All decisions here come from what every worker knows alike, so all take them alike.
+//! Between rounds no message is in flight and no work is deferred. Every stored live triple uses only representatives.
+//! Every *settled* rule has been applied to all triples but the delta; a rule is unsettled while it still has to be
+//! joined with everything. So the segments and the header are the whole state, and a round that changes nothing and
+//! leaves no rule unsettled is the fixpoint.
+//!
+//! Each decision here rests on data that is the same on all workers, so all take the same path.
 
 mod launch;
 mod solo;

@@ -1,4 +1,4 @@
-//! The steps of a round that adds triples, and how the rules keep up with them.
+//! The steps of a round that adds triples, and the updating of the rules' tables.
 
 use std::rc::Rc;
 
@@ -148,7 +148,7 @@ impl Worker<'_> {
     }
 }
 
-/// The plans for a round, which has the broadcast tables that they want afterwards.
+/// Makes the plans for a round, and fetches the broadcast tables that they need.
 fn plan(doubles: bool, runs_ahead: bool, worker: &mut Context) -> Vec<Rc<Plan>> {
     let (program, Replicated { cardinalities, broadcast }) = (worker.program, &mut *worker.replicated);
     // A rule without its schema's table looks up the predicate of every triple. So the frequent predicates are like hubs.

@@ -1,12 +1,12 @@
 //! Proves facts of the lower layer.
 //!
-//! The closure is stored between representatives, so a proof that the [search](crate::search) finds in it may take for granted
-//! the very equality that it is to show. The search therefore only *guesses* which asserted triples matter. A small reasoner
-//! then goes [`forward`] from just those, and records each step. Whatever is wrong with the closure or the guess, a proof that
-//! comes out is a real one.
+//! The closure is stored with representatives in place of their aliases. So a proof that the [search](crate::search)
+//! finds in it may assume the very equality that it is to show. The search therefore only *guesses* which asserted
+//! triples matter. A small reasoner then goes [`forward`] from just those, and records each step. So any proof that
+//! results is valid, even if the closure or the guess is wrong.
 //!
-//! If the goal does not come out, going forward shows which cliques were taken for granted. The search then also looks for
-//! all the derivations of their `owl:sameAs`.
+//! If that reasoner does not reach the goal, it shows which cliques were assumed. The search then also looks for all the
+//! derivations of their `owl:sameAs`.
 
 mod backward;
 mod forward;

@@ -1,9 +1,10 @@
-//! Turns records into steps that each apply one rule to the letter, replacing equal terms explicitly.
+//! Turns the records of [`forward`](super::forward) into steps that each apply one rule exactly as written. Replacing a
+//! term by an equal one is a step of its own.
 //!
-//! Two terms are shown to be equal by the path between them in the forest of links. It is the only path, so it
-//! was there already when a rule relied on it, and no step comes to rest on itself.
+//! The links between equal terms form a forest, and two terms are shown to be equal by the path between them. There is
+//! only one such path, so it already existed when a rule relied on it, and no step can depend on itself.
 //!
-//! Helper facts are then left out: a premise that is one gives way to the ordinary facts that it rests on.
+//! Helper facts are then left out: as a premise, each is replaced by the ordinary facts that it follows from.
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::{Closure, Error};

@@ -1,9 +1,11 @@
-//! What a reader remembers of a version, much of it before it had to ask.
+//! A reader's cache of one version. Owners fill much of it ahead, by sending more than they were asked for.
 //!
-//! A term's partition holds its text and its triples. So the owner that is asked for a constant's id also sends
-//! the matches of the constant's patterns, and the owner that matches a term also sends its text. A small query
-//! then visits each partition on its way once. All of this is true of the version, whichever query it came for,
-//! and whatever is missing is asked for as usual: forgetting costs a round trip, and never an answer.
+//! A term's partition holds both its text and its triples. So the owner that is asked for a constant's id also sends the
+//! matches of the constant's patterns, and the owner that matches a term also sends its text. A small query then visits
+//! each partition on its way once.
+//!
+//! What is cached is true of the version, whichever query it came for. Whatever is missing is asked for as usual, so
+//! dropping something costs a round trip, and never changes an answer.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;

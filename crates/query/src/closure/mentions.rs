@@ -1,7 +1,8 @@
 //! Finds all that is asserted about some terms, so that it can be erased.
 //!
-//! A blank node *hangs from* a triple if it is its object, or if it is its subject and the object of no triple. The second
-//! takes in a record about a term, such as an annotated axiom, but not the rest of a list that has the term.
+//! That includes the triples of the blank nodes that hang from those triples. A blank node *hangs from* a triple if it is
+//! the triple's object, or if it is its subject and the object of no triple. The second case covers a record about a
+//! term, such as an annotated axiom, but not the rest of a list that contains the term.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,7 @@
-//! From keys back to terms. This is the one place that knows what a clique looks like in each [`View`].
+//! Turns keys back into terms. A *key* is the id under which a term's triples are matched, and may stand for a whole
+//! clique.
+//!
+//! This is the one place that knows what a clique looks like in each [`View`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;

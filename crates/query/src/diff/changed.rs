@@ -1,9 +1,9 @@
-//! The stored triples of one version whose lines another version may lack, each listed once.
+//! Lists, once each, the stored triples of one version whose exported lines another version may lack.
 //!
-//! With the same ids on both sides, a triple that is live in both has the same lines in both, unless one of its
-//! terms is *renamed*: it stands for other members of a clique, or for another canonical member. So the candidates
-//! are the triples that mention a renamed term, and of the rest those that are not live in the other version.
-//! Owners find the latter in the segments that the two versions do not share.
+//! Suppose that both versions use the same ids. A triple that is live in both then gives the same lines in both, unless
+//! one of its terms is *renamed*: its clique has other members, or another canonical member. So this lists the triples
+//! that mention a renamed term, and the triples that are not live in the other version. Owners find the latter in the
+//! segments that the two versions do not share.
 
 use std::ops::Range;
 

@@ -5,7 +5,7 @@
 //! where the versions share their ids it lists what changed, and across a rebuild it lists everything.
 //!
 //! Cliques are not expanded to be compared. The members of each are grouped by the clique that they are in on the
-//! other side, and one look-up settles all the lines that a choice of three groups stands for.
+//! other side, and one look-up settles all the lines with a subject, a predicate and an object from three such groups.
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -1,7 +1,8 @@
 //! Carries records from the tasks of one stage to those of the next, through memory or the disk.
 //!
-//! A task files its records in numbered *buckets*, and writes them as a *run* whenever it has enough. The node that was asked
-//! sees only the runs' indexes. It gives each later task a range of buckets, which that task fetches from where they lie.
+//! A task puts its records in numbered *buckets*. Whenever it has enough, it writes them out in the order of their
+//! buckets, as a *sorted run*. The node that took the query sees only the indexes of these runs. It gives each later task
+//! a range of buckets, which that task fetches from where they lie.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,7 +1,9 @@
 //! Which graphs hold each asserted triple, and which batches said so.
 //!
 //! Quads are sorted by their triple, their graph and their time, so the graphs of one triple lie together however many
-//! graphs there are. A graph holds a triple if the latest change that is not forgotten added it. The same sorted runs serve for what a segment stores and for changes that are being sorted.
+//! graphs there are. A graph holds a triple if the latest change to it was an addition, leaving aside the batches that
+//! are *forgotten*, such as withdrawn ones. Sorted runs of quads are used both in segments and for sorting the changes
+//! that are being loaded.
 
 mod block;
 mod reader;

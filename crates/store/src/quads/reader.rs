@@ -1,4 +1,4 @@
-//! Reads a stack of runs of quads as if it were one.
+//! Reads a stack of sorted runs of quads as if it were one.
 
 use super::{Change, Quad, QuadRun, block, graph_bit};
 use crate::{Entry, Id, Span, blocks::ReadAhead};

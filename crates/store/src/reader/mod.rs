@@ -1,4 +1,4 @@
-//! Reads a stack of runs as if it were one.
+//! Reads a stack of sorted runs as if it were one.
 
 mod layers;
 

@@ -1,8 +1,8 @@
-//! The format of a run's blocks.
+//! The format of a sorted run's blocks.
 //!
 //! A block holds up to 512 entries of one predicate. Each entry is a record of fixed width: its key, value
 //! and flags, each as the distance from the block's least, without the low bits that all of them share.
-//! The entries' [births](super::births) may follow. If they have few values, such as classes, those are listed last, and a
+//! The entries' [births](super::births) may follow. If the entries have few distinct values, such as classes, those are listed last, and a
 //! record has only a place in that list.
 
 use std::{borrow::Cow, hint::select_unpredictable};

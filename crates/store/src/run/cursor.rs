@@ -1,4 +1,4 @@
-//! Finds entries in a run without unpacking its blocks.
+//! Finds entries in a sorted run without unpacking its blocks.
 
 use super::{
     SortedRun,

@@ -1,5 +1,7 @@
-//! Looks for many triples at once. Where they lie close together this is a hash join: the wanted triples are put in a small
-//! table, and a block's records are held against it as they are, without being unpacked or compared.
+//! Looks for many triples at once.
+//!
+//! Where they lie close together this is a hash join. The wanted triples are put in a small table, and each record of a
+//! block is looked up there in its packed form.
 
 use super::block::{BLOCK_ENTRIES, Block};
 use crate::Entry;

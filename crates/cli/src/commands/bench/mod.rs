@@ -31,7 +31,7 @@ const LOWEST_PORT: u16 = 7800;
 #[command(after_help = "\
 Without --url, a cluster is started here and removed afterwards. A running cluster must be a new one.
 
-One machine cannot feed a large cluster at its speed. There, pipe `generate --part` into `ingest` on every
+One machine cannot send data as fast as a large cluster takes it. There, pipe `generate --part` into `ingest` on every
 machine, and time one night at a time:
 
   tessera bench --url URL --triples 3B --nights 0 --ingested=$started

@@ -1,12 +1,16 @@
 //! Applies a changeset's changes to the graphs, and finds the triples that gained their first graph or lost their last.
 //!
-//! Each change is stamped with its place in the changeset and sent to the partition that keeps its triple's graphs, which is
-//! its subject's unless that is a hub. There the changes are sorted, and compared with what is stored. That takes one exchange,
-//! whatever the changeset does, and leaves the gained triples in order in the partitions that decide on them.
+//! Each change is stamped with its place in the changeset and sent to the partition that keeps its triple's graphs. That
+//! is its subject's, unless the subject is a hub. There the changes are sorted, and compared with what is stored. This
+//! takes one exchange, whatever the changeset does. The gained triples are then already sorted, and in the partitions
+//! that decide whether they are new.
 //!
-//! What is stored is each batch's last change to each triple and graph, even if it made no difference, since it may once
-//! another batch is withdrawn. Only of a batch that clears the graph is no more stored than the difference: see [`Changeset`](crate::Changeset).
-//! A deletion from every graph is stored for the graphs that are known to have had the triple.
+//! For each triple and graph, the last change by each batch is stored. That includes a change with no effect, since it
+//! may have one once another batch is withdrawn. There are two special cases:
+//!
+//! - For a batch that clears a graph, only its difference from the graph's earlier content is stored. See
+//!   [`Changeset`](crate::Changeset).
+//! - A deletion from every graph is stored only for the graphs that are known to have had the triple.
 
 mod messages;
 mod net;

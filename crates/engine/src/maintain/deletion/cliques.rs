@@ -1,9 +1,12 @@
-//! What a deletion does to cliques. A retired `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are retired.
+//! What a deletion does to cliques. A retired `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are
+//! retired.
 //!
-//! A stored triple that mentions a clique stands for many triples, and those may be the very reason for the clique. With an
-//! inverse functional `p`, for example, `a p v` and `b p v` are stored as one. Its birth also says little if it was
-//! rewritten. So it is spared only if it was born after the clique's last merge. Only the owners of its terms know when that
-//! was, so spared triples are kept until they have been asked.
+//! A stored triple that mentions a clique stands for many triples, and those may be the very reason for the clique. With
+//! an inverse functional `p`, for example, `a p v` and `b p v` make `a` and `b` equal, and are then stored as one. And if
+//! a merge has rewritten a triple, its birth no longer says when it was first derived.
+//!
+//! So a suspect that mentions a clique is spared only if it was born after the clique's last merge. Only the owner of the
+//! clique knows when that was. So the spared triples are remembered until the owners of their terms have been asked.
 
 use hashbrown::HashSet;
 use tessera_failpoints::planted;

@@ -1,8 +1,8 @@
 //! What a deletion does to the input: it starts from the triples that were lost, and ends by loading some again.
 //!
-//! If an asserted triple mentions an alias, it is stored twice: as it was written, marked as retired, and live in the terms
-//! that represent its cliques. When a deletion retires the live one, the written one has to be loaded again. It is found
-//! under the same subject and predicate, or under their aliases.
+//! An asserted triple that mentions an alias is stored twice: as it was written, marked as retired, and with
+//! representatives in place of the aliases, as a live triple. When a deletion retires the live one, the written one has
+//! to be loaded again. It is found under the same subject and predicate, or under their aliases.
 
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 

@@ -1,4 +1,4 @@
-//! Asks the owners of some triples' terms about their cliques.
+//! For the terms of some triples, asks their owners which cliques they are in.
 
 use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
 

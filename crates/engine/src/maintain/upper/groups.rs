@@ -1,11 +1,11 @@
 //! Aggregates groups, and keeps their results up to date.
 //!
-//! [`Members`] are never stored. Each worker aggregates those that wait there, so a giant group is spread out, and only the
-//! outcome goes to the owner of the group's key.
+//! A group's [`Members`] are never stored. Each worker aggregates the members that it has, and sends only its partial
+//! result to the owner of the group's key. So the work on a giant group is spread out.
 //!
-//! The [`GroupState`] of a large group is stored, as the label of a hidden term, and is updated with the members that come
-//! and go. So is that of every group, if there are only a few. Any other group is aggregated again when it changes, and so
-//! is one that loses its least or greatest value.
+//! A large group stores its [`GroupState`], as the label of a hidden term, and updates it as members come and go. If
+//! there are only a few groups, all of them do. Any other group is aggregated from scratch when it changes, and so is one
+//! that loses its least or greatest value.
 
 use std::{fmt::Write, mem, sync::Arc};
 

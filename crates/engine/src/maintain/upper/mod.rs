@@ -1,18 +1,20 @@
-//! Keeps the upper layer's facts in step with the closure beneath, once that is complete.
+//! Updates the upper layer's facts, once the lower layer has reached its fixpoint.
 //!
-//! The [components](Component) take their turns, and each starts from the net [`changes`] of all that came before it:
+//! The [components](Component) are updated in order. Each starts from the net [`changes`] of the lower layer and of the
+//! earlier components, and has two phases:
 //!
-//! 1. In the closure as it was, it finds what followed from a triple that has gone, or from the absence of one that has come.
-//!    It retires that, and then what follows from that, and so on. As in a [deletion](crate::maintain::deletion), a recursive one spares
-//!    what also follows from older triples.
-//! 2. In the closure as it is, it derives what follows from the opposite changes, and the retired triples that still follow.
-//!    Then it joins each delta, until there is none.
+//! 1. **Retire.** In the closure as it was, find the facts that followed from a triple that is now gone, or from the
+//!    absence of one that is now there. Retire those, then what followed from them, and so on. As in a
+//!    [deletion](crate::maintain::deletion), a recursive component spares a fact that also follows from older triples.
+//! 2. **Derive.** In the closure as it is, derive what follows from a new triple or from the absence of a removed one,
+//!    and the retired facts that still follow. Then join each delta, until there is none.
 //!
-//! One that aggregates keeps its [`groups`] up to date instead. A fact is stored in this layer only while the lower one lacks it.
-//! If retiring takes more than is left of the changeset's [`Allowance`](super::Allowance), it fails, and the closure is rebuilt.
+//! A component that aggregates updates its [`groups`] instead. A fact is stored in this layer only while the lower one
+//! lacks it. If retiring takes more than is left of the changeset's [`Allowance`](super::Allowance), the update fails,
+//! and the closure is rebuilt.
 //!
-//! The closure as it was is the segments up to a generation, and each step ends with a delta. So a checkpoint needs only the
-//! [`UpperProgress`].
+//! The closure as it was consists of the segments up to some generation, and each step leaves its result in new segments.
+//! So a checkpoint needs only the [`UpperProgress`].
 
 mod changes;
 mod groups;

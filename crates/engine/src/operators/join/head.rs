@@ -1,7 +1,8 @@
 //! Concludes a plan's head for each match.
 //!
-//! If one end of the head is a set, matches that share it come one after the other. Their other ends are gathered until that
-//! set changes, and the conclusion is the product of the two lists. So the plan runs once for each row, and not for each pair.
+//! The head's subject or object may be a set of values. Matches that share that set come one after the other. So the
+//! values of the other position are collected until the set changes, and the conclusions are the product of the two
+//! lists. That way the plan runs once for each row, and not for each pair.
 
 use tessera_store::{Entry, Id};
 

@@ -1,7 +1,8 @@
-//! An index that lasts for one join: rows by the terms that must be equal, and then by where their ranges start.
+//! An index that lasts for one join. Its rows are sorted by the terms that must be equal, and then by where their ranges
+//! start.
 //!
-//! It is also an interval tree. The middle row of each stretch is a node, which knows whose range in that stretch ends last.
-//! So a search takes logarithmic time for each row that it finds.
+//! The sorted list is also an interval tree. Its middle row is the root, and each half is a subtree. Each node knows
+//! which range in its subtree ends last. So a search takes logarithmic time for each row that it finds.
 
 use std::ops::Range;
 

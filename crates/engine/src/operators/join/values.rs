@@ -1,7 +1,7 @@
-//! The values of a variable that is a set in the match being built.
+//! The values of the one variable that a match may hold as a set.
 //!
-//! Only the head uses that variable, so matches that differ in nothing else are carried on as one. When several arrive
-//! together their sets are united, but not before that is needed: the next step may well find nothing.
+//! Only the head uses that variable, so matches that differ in nothing else go on as one match. When several arrive
+//! together, the union of their sets is computed only once it is needed, since the next step may well find nothing.
 
 use tessera_store::Id;
 

@@ -1,8 +1,9 @@
-//! Considers joining a star of atoms through an index that is built for the one join.
+//! Considers joining a *star*, several atoms about one variable, through an index that is built for this one join.
 //!
-//! Stored triples are found by one term at a time. That multiplies the rows if a star must agree with them on several
-//! variables of which none says much, or on values that compare. An index on the combination costs the star's matches once.
-//! A few rows do better with a stored index, if there is one: that of the literals by value, or a range index.
+//! Stored triples can be looked up by only one term at a time. That makes too many rows if the star must agree with a row
+//! on several variables, none of which is selective by itself, or if their values are compared. An index on the
+//! combination avoids that, at the cost of reading all the star's matches once. For a few rows a stored index is cheaper,
+//! if there is one: that of the literals by value, or a range index.
 
 use std::rc::Rc;
 

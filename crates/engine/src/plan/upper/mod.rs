@@ -1,9 +1,10 @@
 //! The [upper layer](tessera_rules::UpperLayer) as the planner sees it: a list of *components*, each of which reads only
 //! itself and those before it.
 //!
-//! A rule is [lowered](lowering) to *clauses*. A clause is a join of stored atoms, followed by operators that need only the
-//! registers. What a `NOT` matches, what a group comes to, and a computed value that is joined on are each kept in an internal
-//! relation. So a change to any of them is a change of stored triples, from which a join can start.
+//! A rule is [lowered](lowering) to *clauses*. A clause is a join of stored atoms, followed by operators that need only
+//! the registers. Three things are stored as internal relations: the matches of a `NOT`, the result of each group, and
+//! any computed value that is joined on. So a change to any of them is a change of stored triples, from which a join can
+//! start.
 
 mod joins;
 mod lowering;

@@ -1,8 +1,8 @@
-//! Takes a pattern apart into *atoms*, which can be applied to the rows in any order that their waits allow.
+//! Takes a pattern apart into *atoms*, and works out in which orders they may be applied to the rows.
 //!
-//! Joins commute. An OPTIONAL, MINUS, BIND or FILTER applies to what is written before it, and so waits until that has
-//! given its variables their values. Other atoms may come first, unless they could bind a variable that it must find
-//! unbound. In that case it stays one atom together with what it applies to.
+//! Joins commute. But an OPTIONAL, MINUS, BIND or FILTER applies to what is written before it, and so must wait until
+//! that has bound its variables. Atoms that are written after it may be moved ahead of it, unless they could bind a
+//! variable that it must find unbound. In that case it forms one atom together with what it applies to.
 
 use std::collections::HashSet;
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! A plan in the making, and what is known of the rows at its end.
+//! A plan that is being built, and what is known of the rows at its end.
 
 use std::mem::take;
 

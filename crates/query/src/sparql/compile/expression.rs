@@ -1,4 +1,4 @@
-//! Compiles an expression, and has fetched for it only the texts that it needs.
+//! Compiles an expression, and adds steps that fetch only the texts that it needs.
 
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function};

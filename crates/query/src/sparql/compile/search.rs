@@ -1,7 +1,9 @@
 //! Finds the cheapest order of some atoms, and for each the cheapest way to apply it.
 //!
-//! The search keeps the best few orders for each number of atoms, and only the best one for each set of them. It first keeps
-//! one, which settles a small query. If that order is costly, it keeps more in proportion, up to all there are for ten atoms.
+//! It is a beam search. For each number of atoms it keeps the best few orders, and for each set of atoms only the best
+//! one. It first searches with a beam of one, which is enough for a small query. If the order found is costly, it
+//! searches again with a beam that is wider in proportion to that cost. The widest beam misses no set if there are at
+//! most ten atoms.
 
 use std::rc::Rc;
 

@@ -1,7 +1,8 @@
-//! `ORDER BY` with `LIMIT`, by sorting the values of the first key and matching only from the first few.
+//! `ORDER BY` with `LIMIT`: sorts the distinct values of the first sort key, and matches the pattern only for the first
+//! few.
 //!
-//! The owners list a predicate's values without reading their subjects. So the latest ten of millions of events cost one text
-//! for each day, and the rest of the pattern is matched for the last day alone.
+//! The owners can list a predicate's values without reading their subjects. So finding the latest ten of millions of
+//! dated events fetches each distinct date once, and matches the rest of the pattern only for the last date.
 
 use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
 

@@ -1,7 +1,8 @@
 //! The rows of the other side of a hash join.
 //!
-//! A BIND, OPTIONAL or UNION may leave a shared variable unbound, which then joins with any value. So two rows meet by the
-//! variables that both bind: there is an index for each set that the probing rows bind, and it groups the rows by the set that they do.
+//! A BIND, OPTIONAL or UNION may leave a shared variable unbound, which then joins with any value. So two rows are
+//! compared only by the variables that both bind. There is one index for each set of variables that the probing rows
+//! bind. Within it, the table's rows are grouped by the variables that they bind themselves.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 

@@ -1,4 +1,4 @@
-//! Writes the rows of a program as they come, in one of the standard formats.
+//! Writes the rows of a query as they come, in one of the standard formats.
 
 mod xml;
 
