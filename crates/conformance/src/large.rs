@@ -57,7 +57,8 @@ impl Case {
     pub fn random_large(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let (nodes, classes, has_equality) = (rng.usize(12..80), rng.usize(4..60), rng.bool());
-        let mut draft = Draft { rng, nodes, classes, has_equality, rules: Vec::new(), triples: Vec::new() };
+        let mut draft =
+            CaseDraft { rng, nodes, classes, has_equality, rules: Vec::new(), triples: Vec::new() };
         draft.add_graph();
         draft.add_recursive_rules();
         draft.add_dense_paths();
@@ -65,7 +66,7 @@ impl Case {
         (0..draft.rng.usize(1..=4)).for_each(|_| draft.add_family());
         (0..draft.rng.usize(20..100)).for_each(|number| draft.add_idle_rule(number));
 
-        let Draft { mut rng, mut rules, triples, .. } = draft;
+        let CaseDraft { mut rng, mut rules, triples, .. } = draft;
         rng.shuffle(&mut rules);
         let mut increments = vec![Vec::new(); rng.usize(1..=4)];
         // Sometimes the later increments are small, as nights are.
@@ -93,7 +94,7 @@ impl Case {
     }
 }
 
-struct Draft {
+struct CaseDraft {
     rng: Rng,
     nodes: usize,
     classes: usize,
@@ -102,7 +103,7 @@ struct Draft {
     triples: Vec<Triple>,
 }
 
-impl Draft {
+impl CaseDraft {
     fn chance(&mut self, probability: f64) -> bool {
         self.rng.f64() < probability
     }

@@ -70,11 +70,11 @@ impl Case {
         let mut rng = Rng::with_seed(seed);
         let rules = SETS[rng.usize(..SETS.len())].iter().map(|&set| set.to_owned()).collect();
         let terms = [4, 8, 16, 40][rng.usize(..4)];
-        let mut graph = Graph { rng, terms, cells: Vec::new(), triples: Vec::new() };
+        let mut graph = OntologyDraft { rng, terms, cells: Vec::new(), triples: Vec::new() };
         (0..graph.rng.usize(1..=3)).for_each(|_| graph.plant_list_axiom());
         (0..graph.rng.usize(..4)).for_each(|_| graph.plant_other_axiom());
 
-        let Graph { mut rng, triples, .. } = graph;
+        let OntologyDraft { mut rng, triples, .. } = graph;
         let mut increments = vec![Vec::new(); rng.usize(1..=4)];
         let dropped = [0.0, 0.0, 0.03][rng.usize(..3)];
         for triple in triples
@@ -95,7 +95,7 @@ enum Sort {
     Property,
 }
 
-struct Graph {
+struct OntologyDraft {
     rng: Rng,
     /// How many there are of each sort.
     terms: usize,
@@ -103,7 +103,7 @@ struct Graph {
     triples: Vec<Triple>,
 }
 
-impl Graph {
+impl OntologyDraft {
     fn plant_list_axiom(&mut self) {
         let [x, y] = [(); 2].map(|()| self.term(Sort::Individual));
         let [class, property] = [Sort::Class, Sort::Property].map(|sort| self.term(sort));

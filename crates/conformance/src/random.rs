@@ -21,14 +21,14 @@ impl Case {
     pub fn random(seed: u64) -> Self {
         let built_in = RuleFile::resolve("owl-horst").expect("a built-in set");
         let built_in = built_in.iter().flat_map(|file| file.rules().expect("valid rules")).collect();
-        let mut dice = Dice::new(seed, built_in);
-        let mut case = Self { seed, rules: dice.rules(), increments: Vec::new() };
-        let triples = dice.triples(&case.rule_file().rules().expect("valid rules"));
-        case.increments = vec![Vec::new(); dice.rng.usize(1..=4)];
+        let mut generator = CaseGenerator::new(seed, built_in);
+        let mut case = Self { seed, rules: generator.rules(), increments: Vec::new() };
+        let triples = generator.triples(&case.rule_file().rules().expect("valid rules"));
+        case.increments = vec![Vec::new(); generator.rng.usize(1..=4)];
         for triple in triples {
             // Some triples come again later, or are asserted after they were derived.
-            for _ in 0..if dice.chance(0.05) { 2 } else { 1 } {
-                let increment = dice.rng.usize(..case.increments.len());
+            for _ in 0..if generator.chance(0.05) { 2 } else { 1 } {
+                let increment = generator.rng.usize(..case.increments.len());
                 case.increments[increment].push(triple.clone());
             }
         }
@@ -37,12 +37,12 @@ impl Case {
 }
 
 /// A rule as patterns in Notation3, with its tests among those of the body.
-struct Draft {
+struct RuleDraft {
     body: Vec<Triple>,
     head: Vec<Triple>,
 }
 
-impl Draft {
+impl RuleDraft {
     fn of(rule: &Rule) -> Self {
         let variable = |variable: usize| format!("?{}", rule.variables[variable]);
         let atom = |atom: &Atom| instantiate(atom, variable);
@@ -66,7 +66,7 @@ impl Draft {
     }
 }
 
-struct Dice {
+struct CaseGenerator {
     rng: Rng,
     built_in: Vec<Rule>,
     user_rules: usize,
@@ -77,7 +77,7 @@ struct Dice {
     wildness: f64,
 }
 
-impl Dice {
+impl CaseGenerator {
     fn new(seed: u64, built_in: Vec<Rule>) -> Self {
         let mut rng = Rng::with_seed(seed);
         let user_rules = if rng.bool() { rng.usize(1..=4) } else { 0 };
@@ -120,7 +120,7 @@ impl Dice {
         for rule in &self.built_in {
             let set = ["rdfs", "eq-", "rdfp"].iter().position(|set| rule.name.starts_with(set));
             if self.rng.f64() < shares[set.expect("a built-in rule")] {
-                rules.push(Draft::of(rule).text());
+                rules.push(RuleDraft::of(rule).text());
             }
         }
         let wanted = rules.len() + self.user_rules;
@@ -134,7 +134,7 @@ impl Dice {
         rules
     }
 
-    fn any_rule(&mut self) -> Draft {
+    fn any_rule(&mut self) -> RuleDraft {
         let atoms = [0, 1, 1, 2, 2, 2, 2, 3, 3, 4][self.rng.usize(..10)];
         let mut body: Vec<Triple> = (0..atoms).map(|_| self.atom(&VARIABLES)).collect();
         let is_bound = |variable: &&str| body.iter().flatten().any(|slot| slot == variable);
@@ -147,7 +147,7 @@ impl Dice {
             }
             body.extend(self.chance(0.2).then(|| [y, TYPE, RESOURCE].map(String::from)));
         }
-        Draft { body, head }
+        RuleDraft { body, head }
     }
 
     fn atom(&mut self, variables: &[&str]) -> Triple {
@@ -165,8 +165,8 @@ impl Dice {
     }
 
     /// A special case or a near miss of a built-in rule, to try a planner that recognises shapes.
-    fn altered_rule(&mut self) -> Draft {
-        let mut draft = Draft::of(&self.built_in[self.rng.usize(..self.built_in.len())]);
+    fn altered_rule(&mut self) -> RuleDraft {
+        let mut draft = RuleDraft::of(&self.built_in[self.rng.usize(..self.built_in.len())]);
         for _ in 0..self.rng.usize(1..=3) {
             let slots: Vec<String> = draft.slots().map(|slot| slot.clone()).collect();
             let [old, other] = [(); 2].map(|()| slots[self.rng.usize(..slots.len())].clone());
@@ -231,7 +231,7 @@ impl Dice {
                 heads.filter_map(|(rule, head)| Some((rule, unify(rule, head, &premise)?))).collect();
             // Renaming fits every premise, and too much of it would leave one clique of everything.
             if !self.chance(0.15 + self.wildness) {
-                ways.retain(|(rule, _)| !Draft::of(rule).body.iter().any(|atom| atom[1] == SAME_AS));
+                ways.retain(|(rule, _)| !RuleDraft::of(rule).body.iter().any(|atom| atom[1] == SAME_AS));
             }
             match self.rng.choice(ways) {
                 Some((rule, values)) if depth > 0 && self.chance(0.55) => {

@@ -62,12 +62,12 @@ impl Case {
         let mut rng = Rng::with_seed(seed);
         let lower =
             [None, Some("rdfs"), Some("equality"), Some("equality"), Some("owl-horst")][rng.usize(..5)];
-        let mut dice = Dice { nodes: rng.usize(3..9), rng, is_wild, variables: 0 };
+        let mut generator = ProgramGenerator { nodes: rng.usize(3..9), rng, is_wild, variables: 0 };
         let mut case = Self { seed, rules: Vec::from_iter(lower.map(String::from)), increments: Vec::new() };
         let mut rules = Vec::new();
-        for level in 1..=dice.rng.usize(1..=LEVELS) {
-            for _ in 0..dice.rng.usize(1..=3) {
-                let rule = dice.rule(level);
+        for level in 1..=generator.rng.usize(1..=LEVELS) {
+            for _ in 0..generator.rng.usize(1..=3) {
+                let rule = generator.rule(level);
                 case.rules.push(rule.text.clone());
                 if is_wild && RuleSet::parse(&case.rule_files()).is_err() {
                     case.rules.pop();
@@ -76,14 +76,14 @@ impl Case {
                 }
             }
         }
-        if dice.one_in(4) {
-            case.rules.push(format!("DATA {{ <a:n0> {} {} }}", dice.predicate('l', 2), dice.iri()));
+        if generator.one_in(4) {
+            case.rules.push(format!("DATA {{ <a:n0> {} {} }}", generator.predicate('l', 2), generator.iri()));
         }
-        dice.rng.shuffle(&mut case.rules);
-        case.increments = vec![Vec::new(); dice.rng.usize(1..=4)];
-        for _ in 0..dice.rng.usize(10..60) {
-            let increment = dice.rng.usize(..case.increments.len());
-            case.increments[increment].push(dice.triple());
+        generator.rng.shuffle(&mut case.rules);
+        case.increments = vec![Vec::new(); generator.rng.usize(1..=4)];
+        for _ in 0..generator.rng.usize(10..60) {
+            let increment = generator.rng.usize(..case.increments.len());
+            case.increments[increment].push(generator.triple());
         }
         (case, rules)
     }
@@ -132,14 +132,14 @@ struct Source {
 
 const GROUND: Source = Source { graph: "<g:base>", levels: LEVELS };
 
-struct Dice {
+struct ProgramGenerator {
     rng: Rng,
     is_wild: bool,
     nodes: usize,
     variables: usize,
 }
 
-impl Dice {
+impl ProgramGenerator {
     fn one_in(&mut self, times: usize) -> bool {
         self.rng.usize(..times) == 0
     }

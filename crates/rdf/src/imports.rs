@@ -37,7 +37,7 @@ impl Imports {
         let mut files: HashSet<_> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
         for path in paths.iter().filter(|path| path.is_file() && *path != Path::new("-")) {
             let folder = path.with_file_name(".").canonicalize()?;
-            let input = Rc::new(Input { folder, catalog: Catalog::beside(path)? });
+            let input = Rc::new(NamedFile { folder, catalog: Catalog::beside(path)? });
             let header = Header::of(path, input.catalog.is_some());
             supplied.extend(header.names);
             wanted.extend(header.imports.into_iter().map(|iri| (iri, path.clone(), input.clone())));
@@ -78,7 +78,7 @@ impl Imports {
 }
 
 /// Where a file that the user named lies. That holds for all that it imports, directly or not.
-struct Input {
+struct NamedFile {
     /// With links resolved.
     folder: PathBuf,
     catalog: Option<Catalog>,

@@ -19,8 +19,8 @@ mod layout;
 mod partition;
 mod quads;
 mod reader;
-mod run;
 mod segment;
+mod sorted_run;
 mod symbols;
 
 pub use blocks::Blocks;
@@ -33,5 +33,5 @@ pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
 pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
-pub use run::{SortedRun, SortedRunWriter, births::Births, gallop};
 pub use segment::Segment;
+pub use sorted_run::{SortedRun, SortedRunWriter, births::Births, gallop};

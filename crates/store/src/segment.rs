@@ -18,7 +18,7 @@ use crate::{
     Span,
     blocks::{Blocks, OpenFile},
     disk, guarded,
-    run::births,
+    sorted_run::births,
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";

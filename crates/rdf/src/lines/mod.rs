@@ -27,7 +27,7 @@ pub fn parse(
     scope: &Scope,
     mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<Chunk, Error> {
-    let mut parser = Parser::new(format, scope);
+    let mut parser = LineParser::new(format, scope);
     let mut straddling = Vec::new();
     loop {
         // Whole lines are parsed where they lie, and only the one across the buffer's end is copied.
@@ -64,7 +64,7 @@ fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<u
     Ok(read)
 }
 
-struct Parser<'a> {
+struct LineParser<'a> {
     format: Format,
     scope: &'a Scope,
     chunk: ChunkBuilder,
@@ -81,7 +81,7 @@ struct Words<'l> {
     repeats_subject: bool,
 }
 
-impl<'a> Parser<'a> {
+impl<'a> LineParser<'a> {
     fn new(format: Format, scope: &'a Scope) -> Self {
         let (chunk, graph, scratch) = Default::default();
         Self { format, scope, chunk, graph, scratch, lines_before: 0 }

@@ -4,7 +4,7 @@ mod layers;
 
 use crate::{
     Entry, Flags, Id, SortedRun, Span,
-    run::{Cursor, WANTED_MAX, WantedTriples},
+    sorted_run::{Cursor, WANTED_MAX, WantedTriples},
 };
 
 /// How many blocks of each run one [`Reader::read`] takes at most.

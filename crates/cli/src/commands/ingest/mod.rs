@@ -159,7 +159,7 @@ impl Ingest {
         outcome.map_err(|error| explain(error, path, format))
     }
 
-    fn send_file(&self, target: Target<'_>, path: &Path, format: Format, packed: Compression) -> Outcome {
+    fn send_file(&self, target: Target<'_>, path: &Path, format: Format, packed: Compression) -> SendResult {
         let mut file = Metered { reader: File::open(path)?, ingest: self, position: 0, furthest: 0 };
         let mut copy = |body: &mut dyn Write| {
             file.rewind()?;
@@ -172,7 +172,7 @@ impl Ingest {
         }
     }
 
-    fn send_stream(&self, target: Target<'_>, reader: impl Read, format: Format) -> Outcome {
+    fn send_stream(&self, target: Target<'_>, reader: impl Read, format: Format) -> SendResult {
         let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
         self.client.upload(target, (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
@@ -210,7 +210,7 @@ impl Ingest {
     }
 }
 
-type Outcome = Result<Saved, tessera_client::Error>;
+type SendResult = Result<Saved, tessera_client::Error>;
 
 fn is_patch(path: &Path) -> bool {
     matches!(Format::of_path(path), Ok((Format::Patch, _)))

@@ -11,7 +11,7 @@ const LOGICAL_QUALIFIERS: [&str; 7] =
     ["cardinality", "minCardinality", "maxCardinality", "all_some", "all_only", "gci_relation", "gci_filler"];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum StanzaKind {
     Header,
     Class,
     ObjectProperty,
@@ -21,7 +21,7 @@ enum Kind {
 
 struct Translation<'a> {
     names: &'a Names,
-    kind: Kind,
+    kind: StanzaKind,
     subject: Node,
     axioms: Vec<Node>,
     /// The operands of `intersection_of` and of `union_of`, each with their annotations.
@@ -81,12 +81,14 @@ impl<'a> Translation<'a> {
                 let version = stanza.word("data-version").map(|it| format!("{OBO}{name}/{it}/{name}.owl"));
                 let version = version.and_then(|version| iri(version).ok()).map(Node::term);
                 let axiom = Node::call("Ontology", [ontology.clone()].into_iter().chain(version));
-                return Ok(new(Kind::Header, ontology, axiom));
+                return Ok(new(StanzaKind::Header, ontology, axiom));
             }
-            "Term" => (Kind::Class, "Class"),
-            "Typedef" if stanza.says("is_metadata_tag") => (Kind::AnnotationProperty, "AnnotationProperty"),
-            "Typedef" => (Kind::ObjectProperty, "ObjectProperty"),
-            "Instance" => (Kind::Individual, "NamedIndividual"),
+            "Term" => (StanzaKind::Class, "Class"),
+            "Typedef" if stanza.says("is_metadata_tag") => {
+                (StanzaKind::AnnotationProperty, "AnnotationProperty")
+            }
+            "Typedef" => (StanzaKind::ObjectProperty, "ObjectProperty"),
+            "Instance" => (StanzaKind::Individual, "NamedIndividual"),
             other => {
                 return Err(fault(format!("a stanza is [Term], [Typedef] or [Instance], not [{other}]")));
             }
@@ -107,30 +109,30 @@ impl<'a> Translation<'a> {
         let (names, subject) = (self.names, self.subject.clone());
         let next = |values: &mut Values<'_>| names.node(&values.id()?);
         let (keyword, arguments) = match (self.kind, tag) {
-            (Kind::Header, "ontology" | "data-version" | "idspace") => return Ok(()),
-            (Kind::Header, "import") => ("Import", vec![ontology_iri(&values.id()?)?]),
-            (Kind::Header, "subsetdef" | "synonymtypedef") => return self.define_property(tag, values),
-            (Kind::Class, "is_a" | "relationship" | "intersection_of" | "union_of") => {
+            (StanzaKind::Header, "ontology" | "data-version" | "idspace") => return Ok(()),
+            (StanzaKind::Header, "import") => ("Import", vec![ontology_iri(&values.id()?)?]),
+            (StanzaKind::Header, "subsetdef" | "synonymtypedef") => return self.define_property(tag, values),
+            (StanzaKind::Class, "is_a" | "relationship" | "intersection_of" | "union_of") => {
                 return self.class_line(tag, values);
             }
-            (Kind::Class, "equivalent_to") => ("EquivalentClasses", vec![subject, next(&mut values)?]),
-            (Kind::Class, "disjoint_from") => ("DisjointClasses", vec![subject, next(&mut values)?]),
-            (Kind::Individual, "instance_of") => ("ClassAssertion", vec![next(&mut values)?, subject]),
-            (Kind::Individual, "relationship") => {
+            (StanzaKind::Class, "equivalent_to") => ("EquivalentClasses", vec![subject, next(&mut values)?]),
+            (StanzaKind::Class, "disjoint_from") => ("DisjointClasses", vec![subject, next(&mut values)?]),
+            (StanzaKind::Individual, "instance_of") => ("ClassAssertion", vec![next(&mut values)?, subject]),
+            (StanzaKind::Individual, "relationship") => {
                 ("ObjectPropertyAssertion", vec![next(&mut values)?, subject, next(&mut values)?])
             }
-            (Kind::AnnotationProperty, "is_a") => {
+            (StanzaKind::AnnotationProperty, "is_a") => {
                 ("SubAnnotationPropertyOf", vec![subject, next(&mut values)?])
             }
-            (Kind::ObjectProperty, "transitive_over" | "holds_over_chain" | "equivalent_to_chain") => {
+            (StanzaKind::ObjectProperty, "transitive_over" | "holds_over_chain" | "equivalent_to_chain") => {
                 let first = if tag == "transitive_over" { subject.clone() } else { next(&mut values)? };
                 let chain = Node::call("ObjectPropertyChain", [first, next(&mut values)?]);
                 ("SubObjectPropertyOf", vec![chain, subject])
             }
-            (Kind::ObjectProperty, _) if let Some(keyword) = property_axiom(tag) => {
+            (StanzaKind::ObjectProperty, _) if let Some(keyword) = property_axiom(tag) => {
                 (keyword, vec![subject, next(&mut values)?])
             }
-            (Kind::ObjectProperty, _)
+            (StanzaKind::ObjectProperty, _)
                 if let Some(keyword) = characteristic(tag)
                     && { values }.word().is_some_and(|word| word == "true") =>
             {
@@ -220,7 +222,7 @@ impl<'a> Translation<'a> {
     /// Says that the term `id` is obsolete, having been merged into this one.
     fn merged_id(&mut self, id: String) -> Result<String, Fault> {
         let old = self.names.node(&id)?;
-        let entity = if self.kind == Kind::Class { "Class" } else { "ObjectProperty" };
+        let entity = if self.kind == StanzaKind::Class { "Class" } else { "ObjectProperty" };
         self.axioms.push(declaration(entity, old.clone()));
         self.annotate(&old, "is_obsolete", Node::term(Literal::from(true)))?;
         self.annotate(&old, "replaced_by", self.subject.clone())?;
@@ -243,7 +245,7 @@ impl<'a> Translation<'a> {
     }
 
     fn add_annotation(&mut self, mut arguments: Vec<Node>, property: Node, value: Node) {
-        self.axioms.push(if self.kind == Kind::Header {
+        self.axioms.push(if self.kind == StanzaKind::Header {
             arguments.extend([property, value]);
             Node::call("Annotation", arguments)
         } else {

@@ -88,13 +88,13 @@ impl BlockHeader {
 #[derive(Debug, Default)]
 pub(super) struct Block<'a> {
     bytes: Cow<'a, [u8]>,
-    layout: Record,
+    layout: RecordLayout,
     pub entries: usize,
 }
 
 /// How a block's records are laid out.
 #[derive(Clone, Copy, Debug, Default)]
-struct Record {
+struct RecordLayout {
     predicate: Id,
     bases: [u64; 3],
     masks: [u64; 3],
@@ -112,7 +112,7 @@ struct ValueList {
     width: usize,
 }
 
-impl Record {
+impl RecordLayout {
     /// The field that `bits` start with, in a block of `bytes`.
     #[inline(always)]
     fn field(&self, bytes: &[u8], bits: u64, column: usize) -> u64 {
@@ -142,7 +142,7 @@ impl<'a> Block<'a> {
     pub fn open(run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) -> Self {
         let (header, first) = (&run.headers[index], run.firsts[index]);
         let [key_bits, value_bits, flags_bits] = header.field_widths().map(usize::from);
-        let layout = Record {
+        let layout = RecordLayout {
             predicate: first.predicate(),
             bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
             masks: header.field_widths().map(|width| (1 << width) - 1),
@@ -196,7 +196,7 @@ impl<'a> Block<'a> {
     /// The index and the [`hash`] of each entry from `from` on.
     #[inline(always)]
     pub fn hashes(&self, from: usize) -> impl Iterator<Item = (usize, u64)> {
-        let (bytes, layout @ Record { predicate, bases, shifts, offsets, record_bits, .. }) =
+        let (bytes, layout @ RecordLayout { predicate, bases, shifts, offsets, record_bits, .. }) =
             (&self.bytes[..], self.layout);
         let base = hash([predicate.bits(), bases[0], bases[1]]);
         let factors = [HASH_FACTORS[1] << shifts[0], HASH_FACTORS[2] << shifts[1]];
@@ -219,7 +219,7 @@ impl<'a> Block<'a> {
             return self.entries;
         }
         let [key, value, _] = target.columns();
-        let Record { bases, masks, shifts, record_bits, .. } = self.layout;
+        let RecordLayout { bases, masks, shifts, record_bits, .. } = self.layout;
         let (bytes, packed_key) = (&self.bytes[..], (key - bases[0] + (1 << shifts[0]) - 1) >> shifts[0]);
         let first =
             gallop(from, self.entries, |index| bits_from(bytes, index * record_bits) & masks[0] < packed_key);
