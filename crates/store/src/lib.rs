@@ -7,6 +7,7 @@
 //! Every block is checked each time it is read from a file. A bad one unwinds, as a panic does, to the nearest
 //! [`guarded`], which returns the error. So look-ups return plain values and nobody can forget to check.
 
+mod births;
 mod blocks;
 mod cache;
 mod columns;
@@ -23,6 +24,7 @@ mod segment;
 mod sorted_run;
 mod symbols;
 
+pub use births::Births;
 pub use blocks::Blocks;
 pub use cache::CacheRoom;
 pub use dictionary::Dictionary;
@@ -34,4 +36,4 @@ pub use partition::{Partition, segments_to_merge};
 pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
 pub use segment::Segment;
-pub use sorted_run::{SortedRun, SortedRunWriter, births::Births, gallop};
+pub use sorted_run::{SortedRun, SortedRunWriter, gallop};

@@ -10,6 +10,7 @@
 //! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows.
 
+mod abandon;
 mod grid;
 mod inbox;
 mod message;
@@ -23,9 +24,9 @@ mod transport;
 use std::{
     cell::Cell,
     mem,
-    panic::{self, Location},
+    panic::Location,
     rc::Rc,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::AtomicBool,
     time::{Duration, Instant},
 };
 
@@ -33,19 +34,21 @@ use tessera_failpoints::planted;
 use xxhash_rust::const_xxh32::xxh32;
 
 pub use self::grid::{Grid, Hop, Neighbour};
+use self::{
+    abandon::ABANDON_CHECK,
+    inbox::{Inbox, SpillBuffer},
+    message::{Message, MessageBody, Recipient},
+    tally::{Tally, Votes},
+    transport::{END, Envelope, Transport},
+};
 pub(crate) use self::{
+    abandon::{Abandoned, unwind_if},
     inbox::{Arrivals, Delivery},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
     port::{Any, Port, Sum},
     router::route,
     transport::Packet,
-};
-use self::{
-    inbox::{Inbox, SpillBuffer},
-    message::{Message, MessageBody, Recipient},
-    tally::{Tally, Votes},
-    transport::{END, Envelope, Transport},
 };
 use crate::execution::{Budget, Execution};
 
@@ -55,18 +58,6 @@ const WAVE_BITS: u32 = 28;
 const OUTBOUND_BYTES: usize = 1 << 20;
 /// It is more if there are many of them, since the network charges for each packet.
 const OUTBOUND_BYTES_PER_PROCESS: usize = 32 << 10;
-/// How often a waiting worker looks whether another of its process has failed.
-const ABANDON_CHECK: Duration = Duration::from_millis(50);
-
-/// What a worker unwinds with when another of its process has failed.
-pub(crate) struct Abandoned;
-
-#[inline]
-pub(crate) fn unwind_if(abandoned: &AtomicBool) {
-    if abandoned.load(Ordering::Relaxed) {
-        panic::resume_unwind(Box::new(Abandoned));
-    }
-}
 
 /// What the exchanges have cost since this was last taken.
 #[derive(Debug, Default)]

@@ -18,11 +18,10 @@ use std::{
 use timely::worker::Worker;
 
 use super::{
-    ABANDON_CHECK,
+    abandon::{ABANDON_CHECK, unwind_if},
     grid::{Grid, Hop},
     message::Recipient,
     transport::{END, Packet, Transport},
-    unwind_if,
 };
 use crate::execution::Execution;
 

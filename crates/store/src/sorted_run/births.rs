@@ -3,57 +3,21 @@
 //! A deletion spares a triple that still follows from older ones. So merging segments must not lose the births, and
 //! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
 
-use super::{Cursor, SortedRun, block::Block, writer::write_bits};
-use crate::{Entry, Flags, Id, Order, Partition, blocks::ReadAhead};
+use super::{SortedRun, block::Block, writer::write_bits};
+use crate::{Entry, Flags, Id, blocks::ReadAhead};
 
 /// The birth of an entry that needs none: it is asserted or retired, or amends a triple that was born earlier.
-const NONE: u32 = 0;
+pub(crate) const NONE: u32 = 0;
 /// How many blocks of each run are merged at a time.
 const BLOCKS_PER_MERGE: usize = 4;
 
-/// Looks up births in one order of a partition. A rising sequence of look-ups is fastest.
-#[derive(Debug)]
-pub struct Births<'a> {
-    /// Newest first, each with its segment's generation.
-    cursors: Vec<(Cursor<'a>, u64)>,
-}
-
-impl<'a> Births<'a> {
-    /// For the entries of `partition` in `order`.
-    pub fn new(partition: &'a Partition, order: Order) -> Self {
-        let runs = partition.segments.iter().rev().map(|segment| (segment.run(order), segment.generation));
-        let runs = runs.filter(|(run, _)| !run.is_empty());
-        Self { cursors: runs.map(|(run, generation)| (Cursor::new(run, Flags::NONE), generation)).collect() }
-    }
-
-    /// The newest entry for the triple of the bare `entry`. Asking for its birth next takes no further search.
-    #[inline]
-    pub fn stored(&mut self, entry: Entry) -> Option<Entry> {
-        self.cursors.iter_mut().find_map(|(cursor, _)| cursor.get(entry))
-    }
-
-    /// The birth of the triple of `entry`, if it is live and not asserted.
-    #[inline]
-    pub fn get(&mut self, entry: Entry) -> Option<u32> {
-        for (cursor, generation) in &mut self.cursors {
-            let Some(stored) = cursor.get(entry.bare()) else { continue };
-            needs_birth(stored).then_some(())?;
-            match cursor.stored_birth().unwrap_or_else(|| unmerged_birth(stored, *generation)) {
-                NONE => {}
-                birth => return Some(birth),
-            }
-        }
-        None
-    }
-}
-
 #[inline]
-fn needs_birth(entry: Entry) -> bool {
+pub(crate) fn needs_birth(entry: Entry) -> bool {
     entry.is_live() && !entry.flags().has(Flags::ASSERTED)
 }
 
 #[inline]
-fn unmerged_birth(entry: Entry, generation: u64) -> u32 {
+pub(crate) fn unmerged_birth(entry: Entry, generation: u64) -> u32 {
     let is_new = needs_birth(entry) && !entry.flags().has(Flags::AMENDS);
     if is_new { generation.try_into().unwrap_or(u32::MAX) } else { NONE }
 }

@@ -25,6 +25,3 @@ pub(crate) use self::{
     outbox::{ChangeOutbox, move_quads},
     received::take_aliases,
 };
-
-/// The places in the changeset at which each graph is cleared, in order.
-type Clearings = std::collections::BTreeMap<tessera_store::Id, Vec<u64>>;

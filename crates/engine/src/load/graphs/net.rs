@@ -1,13 +1,15 @@
 //! Compares sorted changes with what is stored about a partition's graphs.
 
-use std::{iter, path::Path};
+use std::{collections::BTreeMap, iter, path::Path};
 
 use tessera_store::{
     Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, SortedRun, SortedRunWriter, Span, Stamp,
 };
 
-use super::Clearings;
 use crate::execution::Changeset;
+
+/// The places in the changeset at which each graph is cleared, in order.
+pub(super) type Clearings = BTreeMap<Id, Vec<u64>>;
 
 /// What a changeset comes to in one partition. Triples are by subject, and in the terms in which they were written.
 #[derive(Debug)]

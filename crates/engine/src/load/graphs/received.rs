@@ -7,9 +7,8 @@ use tessera_store::{
 };
 
 use super::{
-    Clearings, Netted,
     messages::Changes,
-    net::net,
+    net::{Clearings, Netted, net},
     short::{Abbreviations, ShortQuad},
 };
 use crate::{

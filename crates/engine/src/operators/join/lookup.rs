@@ -8,13 +8,26 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::{JoinInput, functions::Finder, values::Bucket};
+use super::{functions::Finder, values::Bucket};
 use crate::{
     algorithms::for_each_key,
     dataflow::{Address, Exchange, unwind_if},
     plan::{Probe, Visit},
-    state::{Age, Broadcast, Store},
+    state::{Age, Broadcast, Cardinalities, Store},
 };
+
+/// What a join reads.
+#[derive(Clone, Copy)]
+pub(crate) struct JoinInput<'a> {
+    pub store: &'a Store<'a>,
+    pub broadcast: &'a Broadcast,
+    pub cardinalities: &'a Cardinalities,
+    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join asks about triples that
+    /// are already stored, so it does not drop those from its candidates.
+    pub given: Option<&'a [Partition]>,
+    /// The join is given up when some worker's [work in the round](crate::Statistics::work) reaches this.
+    pub work_max: u64,
+}
 
 /// A place where a plan runs: one partition, and all else that can be looked up there without a message.
 pub(super) struct Site<'a> {

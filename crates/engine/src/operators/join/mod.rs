@@ -35,11 +35,12 @@ mod values;
 use std::{mem, rc::Rc};
 
 use tessera_rules::Operand;
-use tessera_store::{Entry, Id, Partition};
+use tessera_store::{Entry, Id};
 
 pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
+    lookup::JoinInput,
     sink::ROWS,
     texts::{Texts, fetch_texts},
 };
@@ -59,26 +60,13 @@ use crate::{
     dataflow::{Address, Any, Exchange, Sum},
     execution::{BUCKET_CELLS_FACTOR, Statistics},
     plan::{Merge, Operator, Plan, Reduction},
-    state::{Broadcast, Cardinalities, Store},
+    state::{Cardinalities, Store},
 };
 
 /// An index with more cells than this on one worker is full, however much memory there is.
 const INDEX_CELLS_MAX: usize = 1 << 26;
 /// How many times wider than the last one a bucket may be.
 const BUCKET_GROWTH_MAX: f64 = 8.0;
-
-/// What a join reads.
-#[derive(Clone, Copy)]
-pub(crate) struct JoinInput<'a> {
-    pub store: &'a Store<'a>,
-    pub broadcast: &'a Broadcast,
-    pub cardinalities: &'a Cardinalities,
-    /// Triples to start from in place of the delta, for each of the store's partitions. Such a join asks about triples that
-    /// are already stored, so it does not drop those from its candidates.
-    pub given: Option<&'a [Partition]>,
-    /// The join is given up when some worker's [work in the round](Statistics::work) reaches this.
-    pub work_max: u64,
-}
 
 /// Returns the candidates for this worker's partitions, those already in `derivations` included, unless it was given up.
 pub(crate) fn join(
