@@ -2,7 +2,10 @@
 
 use std::{
     fmt::Write,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use tessera_query::{
@@ -75,20 +78,23 @@ fn the_first_few_by_a_value_are_found_without_reading_the_others() {
     }
 }
 
-#[test]
-fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
-    let text = String::from_iter((0..3000).map(|n| format!(":n{n} :size {n} . ")));
-    let shards = Metered::build(&[chunk(&(text + ":odd :size 'large' ."))], 2, 256);
+/// The number of solutions of `body`, and how often the evaluator checked its time limit, which grows with its work.
+fn count_and_checks(shards: &Arc<Metered>, body: &str) -> (String, usize) {
     let checks = AtomicUsize::new(0);
     let proceed = || {
         checks.fetch_add(1, Relaxed);
         Ok(())
     };
-    let count = |body: &str| {
-        let query = format!("SELECT (COUNT(*) AS ?n) {{ {body} }}");
-        let answer = ask(&shards.reader(), View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
-        (answer.unwrap().concat(), checks.swap(0, Relaxed))
-    };
+    let query = format!("SELECT (COUNT(*) AS ?n) {{ {body} }}");
+    let answer = ask(&shards.reader(), View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
+    (answer.unwrap().concat(), checks.load(Relaxed))
+}
+
+#[test]
+fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
+    let text = String::from_iter((0..3000).map(|n| format!(":n{n} :size {n} . ")));
+    let shards = Metered::build(&[chunk(&(text + ":odd :size 'large' ."))], 2, 256);
+    let count = |body: &str| count_and_checks(&shards, body);
     let (left, right) = ("{ ?a :size ?x BIND(?x + 1 AS ?k) }", "{ ?b :size ?y BIND(?y + 2 AS ?k) }");
     let (_, checks_of_one_side) = count(&format!("{left} FILTER(?k > 0)"));
     // On each side `:odd` has no `?k`, and so joins with every row of the other.
@@ -102,16 +108,8 @@ fn a_join_on_a_variable_that_may_be_unbound_does_not_compare_all_pairs() {
 #[test]
 fn rows_that_leave_shared_variables_unbound_are_not_compared_with_all_others() {
     let text: String = (0..3000).map(|n| format!(":n{n} :p {n} ; :q {} ; :in :g . ", n + 1)).collect();
-    let (shards, checks) = (Metered::build(&[chunk(&text)], 4, 256), AtomicUsize::new(0));
-    let proceed = || {
-        checks.fetch_add(1, Relaxed);
-        Ok(())
-    };
-    let count = |body: &str| {
-        let query = format!("SELECT (COUNT(*) AS ?n) {{ {body} }}");
-        let answer = ask(&shards.reader(), View::Expanded, Limits { proceed: &proceed, ..LIMITS }, &query);
-        (answer.unwrap().concat(), checks.swap(0, Relaxed))
-    };
+    let shards = Metered::build(&[chunk(&text)], 4, 256);
+    let count = |body: &str| count_and_checks(&shards, body);
     let left = "{ ?a :p ?x } UNION { ?a :q ?y }";
     let (_, checks_of_one_side) = count(&format!("{left} FILTER(COALESCE(?x, ?y) >= 0)"));
     let cases = [
