@@ -12,6 +12,10 @@ use crate::refusal::require;
 use crate::versions::VERSIONS_KEPT;
 use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version, planted};
 
+/// For a node of typical speed.
+pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
+const PARTITIONS_MAX: usize = 4096;
+
 /// What a process says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Profile {
@@ -72,6 +76,12 @@ impl Catalog {
     pub fn usable_nodes(&self) -> BTreeSet<NodeId> {
         let usable = self.nodes.iter().filter(|(_, node)| node.health == Health::Up && !node.draining);
         usable.map(|(id, _)| *id).collect()
+    }
+
+    /// How many partitions a closure that is built from nothing on `nodes` should have.
+    pub(crate) fn partition_count(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let workers: usize = nodes.iter().map(|node| self.nodes[node].profile.workers as usize).sum();
+        (workers * PARTITIONS_PER_WORKER).min(PARTITIONS_MAX)
     }
 
     /// The current life of a node.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::refusal::require;
 use crate::{
     AttemptReport, Catalog, Changeset, ClosureFiles, JobId, LayoutId, NodeId, Placement, Refusal, Report,
-    RunState, planted, policy,
+    RunState, planted,
 };
 
 /// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
@@ -90,7 +90,7 @@ impl Catalog {
         if let Some(run) = &self.run {
             return run.id;
         }
-        if !rebuild && !self.has_news() && !policy::needs_recomputing(self) {
+        if !rebuild && !self.has_news() && !self.needs_recomputing() {
             return self.add_idle_report(at_ms);
         }
         let id =
@@ -226,7 +226,7 @@ impl Catalog {
     fn terms_and_quads(&self) -> Option<Arc<ClosureFiles>> {
         let latest = self.closures.get(&self.latest().version)?;
         let (rules, header) = (self.rules.clone(), Arc::default());
-        (2 * latest.partitions.len() > policy::partition_count(self, &self.usable_nodes()))
+        (2 * latest.partitions.len() > self.partition_count(&self.usable_nodes()))
             .then(|| Arc::new(ClosureFiles { rules, header, fixpoint: false, ..ClosureFiles::clone(latest) }))
     }
 

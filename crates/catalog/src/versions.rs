@@ -300,6 +300,11 @@ impl Catalog {
         self.irregular_files(closure).any(|id| self.is_any_lost(&[*id]))
     }
 
+    /// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
+    pub fn needs_recomputing(&self) -> bool {
+        self.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
+    }
+
     /// Whether one of these segments is on no node, or only on nodes that are gone.
     pub fn is_any_lost(&self, segments: &[FileId]) -> bool {
         let is_gone = |node: &NodeId| self.nodes[node].health == Health::Gone;

@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::policy::{PARTITIONS_PER_WORKER, capacities};
+use crate::nodes::PARTITIONS_PER_WORKER;
+use crate::policy::capacities;
 use crate::{Catalog, FileId, NodeId, planted};
 
 /// The chunks of each member, with their positions in the changeset.

@@ -10,10 +10,10 @@ mod shares;
 mod speeds;
 mod voters;
 
-pub use placement::{chunk_holders, next_attempt, partition_count, place, rebalance};
-pub use repair::{Repair, Watch, needs_recomputing};
+pub use placement::{chunk_holders, next_attempt, place, rebalance};
+pub use repair::{Repair, Watch};
+pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_speeds};
-pub(crate) use speeds::{PARTITIONS_PER_WORKER, capacities};
 pub use voters::voters;
 
 use crate::NodeId;

@@ -8,17 +8,9 @@ use std::collections::BTreeSet;
 
 use super::backups::Backups;
 use super::partners::Partners;
-use super::shares::{PartitionShares, workers};
-use super::{PARTITIONS_PER_WORKER, primaries, rank};
+use super::shares::PartitionShares;
+use super::{primaries, rank};
 use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
-
-const PARTITIONS_MAX: usize = 4096;
-
-/// How many partitions a closure that is built from nothing should have.
-pub fn partition_count(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> usize {
-    let workers: usize = nodes.iter().map(|node| workers(catalog, *node)).sum();
-    (workers * PARTITIONS_PER_WORKER).min(PARTITIONS_MAX)
-}
 
 /// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
 /// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
@@ -88,7 +80,7 @@ pub fn place(
     }
     let preferred = match closure {
         Some(closure) => preferred_homes(catalog, closure, nodes),
-        None => vec![Vec::new(); partition_count(catalog, nodes)],
+        None => vec![Vec::new(); catalog.partition_count(nodes)],
     };
     let partners = Partners::new(catalog, nodes);
     let primaries = primaries::choose(catalog, nodes, &partners, &preferred);

@@ -107,11 +107,6 @@ fn repair<'a>(
     repair
 }
 
-/// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
-pub fn needs_recomputing(catalog: &Catalog) -> bool {
-    catalog.closures.values().next_back().is_some_and(|latest| catalog.is_lost(latest))
-}
-
 /// Where a chunk belongs as far as `asking` is concerned, and the line of stand-ins.
 ///
 /// A chunk belongs on the nodes that rank best for it. Each of those fetches it if it lacks it, and then the

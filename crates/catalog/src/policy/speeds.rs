@@ -5,10 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::{Catalog, Command, NodeId};
 
-/// For a node of typical speed.
-pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
 /// With less, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
 const PARTITIONS_PER_WORKER_MIN: usize = 2;
 /// A quick machine has no more memory or disk than the others.
