@@ -35,37 +35,37 @@ In files. Each `use`, and each path such as `tasks::run`, is followed to the fil
 ## Lines of Rust
 Comments, blank lines and inline tests are counted. "Tests" is everything in `crates/` outside `src/`.
 
-| crate | 0.1 (adaa883) | 29ef0f3 | 74d065d |
-|---|--:|--:|--:|
-| engine | 5,560 | 12,814 | 17,537 |
-| query | 6,230 | 9,623 | 13,742 |
-| catalog | 4,047 | 5,777 | 6,460 |
-| rdf | 2,286 | 5,778 | 6,016 |
-| cli | 3,516 | 4,255 | 4,878 |
-| proof | 2,267 | 2,632 | 4,803 |
-| consensus | 3,424 | 4,546 | 4,764 |
-| read |  |  | 4,542 |
-| store | 1,754 | 2,866 | 3,679 |
-| rules | 649 | 1,372 | 3,356 |
-| run |  |  | 2,945 |
-| generate | 1,719 | 2,768 | 2,768 |
-| http |  |  | 2,657 |
-| expression |  |  | 2,387 |
-| node | 7,652 | 10,745 | 2,261 |
-| conformance | 717 | 1,722 | 2,185 |
-| ingest |  |  | 1,501 |
-| reference | 454 | 751 | 1,036 |
-| peer | 1,001 | 1,008 | 1,014 |
-| client | 736 | 794 | 904 |
-| api | 459 | 689 | 831 |
-| testkit | 463 | 464 | 560 |
-| sandbox |  |  | 552 |
-| python |  | 287 | 302 |
-| oxiri |  |  | 102 |
-| server |  |  | 79 |
-| failpoints | 73 | 77 | 77 |
-| **all** | 43,007 | 68,968 | 91,938 |
-| tests | 8,790 | 15,021 | 20,105 |
+| crate | 0.1 (adaa883) | 29ef0f3 | 74d065d | e3b520d |
+|---|--:|--:|--:|--:|
+| engine | 5,560 | 12,814 | 17,537 | 17,593 |
+| query | 6,230 | 9,623 | 13,742 | 13,746 |
+| catalog | 4,047 | 5,777 | 6,460 | 6,470 |
+| rdf | 2,286 | 5,778 | 6,016 | 6,018 |
+| cli | 3,516 | 4,255 | 4,878 | 4,878 |
+| proof | 2,267 | 2,632 | 4,803 | 4,841 |
+| consensus | 3,424 | 4,546 | 4,764 | 4,764 |
+| read |  |  | 4,542 | 4,542 |
+| store | 1,754 | 2,866 | 3,679 | 3,728 |
+| rules | 649 | 1,372 | 3,356 | 3,366 |
+| run |  |  | 2,945 | 2,974 |
+| generate | 1,719 | 2,768 | 2,768 | 2,768 |
+| http |  |  | 2,657 | 2,657 |
+| expression |  |  | 2,387 | 2,433 |
+| node | 7,652 | 10,745 | 2,261 | 2,281 |
+| conformance | 717 | 1,722 | 2,185 | 2,192 |
+| ingest |  |  | 1,501 | 1,501 |
+| reference | 454 | 751 | 1,036 | 1,055 |
+| peer | 1,001 | 1,008 | 1,014 | 1,014 |
+| client | 736 | 794 | 904 | 904 |
+| api | 459 | 689 | 831 | 831 |
+| testkit | 463 | 464 | 560 | 560 |
+| sandbox |  |  | 552 | 552 |
+| python |  | 287 | 302 | 302 |
+| oxiri |  |  | 102 | 102 |
+| server |  |  | 79 | 79 |
+| failpoints | 73 | 77 | 77 | 77 |
+| **all** | 43,007 | 68,968 | 91,938 | 92,228 |
+| tests | 8,790 | 15,021 | 20,105 | 20,204 |
 
 ## What was deleted
 I aimed at 1,000 lines fewer in `query` and `node`, and missed: they have about 500 more than at b31b6f9, of 27,200. New files need headers and imports, and new crates documented interfaces.
@@ -100,3 +100,22 @@ Each has a test that fails without its change.
 A hash join also compared all pairs of rows if these left a shared variable unbound. It now has an index for each set of variables that the probing rows bind, up to four (c2891b4).
 On 6,000 rows against 6,000, the evaluator had passed its check of the time limit 35,231 times; the test now allows 580. `FILTER(?k = ?j)` on two computed values still compares all pairs:
 the planner would have to make each side a subplan, and [the guide](../docs/queries.md#what-is-fast) says how to write it as a join.
+
+## Later: a last reading
+Someone who had not seen the code read the guides, the crates' front pages and the module headers of `engine`, `store`, `proof`, `query` and `rules`. About 30 passages and 55 headers were rewritten.
+Two statements were out of date: a column of the rules' costs that no longer exists, and that a run can fail in only one way. Comments on single items were not read through, and many in `engine` are still terse.
+
+The rings of imports were counted again, now also through re-exports and paths such as `policy::place`. That found some that the table above misses. Moving a few items, unchanged, shrank them:
+
+| crate | at f62ce1d | at e3b520d | what is left |
+|---|---|---|---|
+| `catalog` | 25, 7 | 16, 7 | as above; the policies are now outside |
+| `engine` | 7, 6, 4, 3, 3, and seven of 2 | 7, 4, 3, and six of 2 | the three larger ones are in `plan`. In the largest, a template holds operators and an operator holds a template's atoms |
+| `store` | 10, 2 | 5, 2 | the files of `sorted_run`, which are one data structure |
+| `read` | 3 | 3 | as above |
+| `cli` | 3, 2 | 3, 2 | a module and its children |
+| `ingest`, `peer`, `sandbox` | 2 each | 2 each | |
+| all others | none | none | |
+
+No public function or constant is unused: each was marked as deprecated for one build, to see which ones nothing warned of. A search for six equal lines in all that came since 29ef0f3 found one helper
+of tests to merge. The rest were lists of fields, and the commands' `--json`. Within a crate, only each command's `Args` and two aliases called `Result` still share a name.
