@@ -82,3 +82,12 @@ Six triples of each of the suite's 40 programs were deleted, one at a time, in o
 - **Joining a large derived schema as data,** so that `owl-el` can spare by it. GO retired 26,000 triples and not 35,000, for nearly the same work. Most of that deletion's time is to make the tables.
 - **Testing whether a clique stays connected.** The cliques at hand are trees or rest on keys, so we had nothing to measure it on.
 - **Sparing what a chain passed along.** Nine in ten such triples of the taxonomy are really lost, and each would be searched for twice.
+
+## Later: a fixed amount more for the upper layer
+The fault scenario `upper-crashes` failed from 08a7405 on, since its change had become a rebuild. That change adds 4,000 links, which replace 164,000 of a closure's 816,000 entries.
+Retiring them takes 5.3 million units of work, and six workers were allowed 3.8. The amount from before 2cb4d16 was too little as well once a node had crashed, because each worker brought its own.
+
+The upper layer now gets 8.2 million more, shared among the workers, so that change takes under half of its allowance. The lower layer's is as it was. The price is that a change which gives way in the
+upper layer loses one or two seconds more of processor time, on all workers together. The ratios above were not measured again. On a large closure, a change of that proportion is still a rebuild.
+
+With more to spend, a join could find over two million facts to retire, and rules without recursion filed them all before they gave way. They now count them first.

@@ -1,6 +1,6 @@
 //! A change of one triple costs the upper layer what it changes. Each case counts its work against that of a build.
 
-use std::sync::Mutex;
+use std::{ops::Range, sync::Mutex};
 
 use tessera_conformance::turtle;
 use tessera_engine::{Statistics, StoredClosure, Tuning};
@@ -106,6 +106,32 @@ fn what_is_still_reached_by_an_older_way_is_not_retired() {
     let (_, found, night) = extend(&rules, closure, closing.clone());
     assert_eq!(found, extend(&rules, StoredClosure::empty(4), [data, closing].concat()).1);
     assert!(50 * night < build, "{night} of {build}");
+}
+
+/// A link before each of 4,000 chains replaces all 164,000 facts of the recursion. The fault suite relies on that being no rebuild,
+/// so it has to fit in two thirds of the allowance.
+#[test]
+fn replacing_the_facts_of_a_small_closure_is_no_rebuild() {
+    let rules = rules(
+        "RULE { ?s :first ?s } WHERE { ?s :next [] NOT { [] :next ?s } }
+         RULE { ?t :first ?f } WHERE { ?s :first ?f ; :next ?t }
+         RULE { ?f :length ?n } WHERE { GROUP BY ?f { [] :first ?f } [ ?n := COUNT(*) ] }",
+    );
+    let link = |chain, step: i32| format!(":c{chain}_{step} :next :c{chain}_{} .\n", step + 1);
+    let links = |steps: Range<i32>| {
+        let all = (0..4000).flat_map(|chain| steps.clone().map(move |step| link(chain, step)));
+        statements(&String::from_iter(all))
+    };
+    let (mut closure, before, _) = extend(&rules, StoredClosure::empty(4), vec![links(1..41)]);
+    let (added, mut deleted) = (links(0..1), ChunkBuilder::default());
+    added.iter().for_each(|triple| deleted.push(Action::Delete, None, triple));
+    for change in [added, deleted.finish()] {
+        let (input, mut tuning) = (Mutex::new(Some(change)), Tuning::default());
+        tuning.deletion_work_max *= 2.0 / 3.0;
+        closure =
+            closure.extend(&rules, 2, tuning, || Ok(input.lock().unwrap().take()), |_, _, _| ()).unwrap();
+    }
+    assert_eq!(extend(&rules, closure, Vec::new()).1, before);
 }
 
 #[test]

@@ -14,6 +14,9 @@ const FREE_ROUNDS: u64 = 64;
 /// However small the closure, a rebuild counts as the work of so many empty rounds: on each worker, and on all together.
 const OWN_ROUNDS_MIN: u64 = 8;
 const SHARED_ROUNDS_MIN: u64 = 128;
+/// The upper layer counts it as so many more, on all workers together. One changed triple there often replaces many facts, and
+/// a small closure should not be rebuilt for that.
+const UPPER_LAYER_ROUNDS: u64 = 512;
 /// An empty round takes as long as this much work for each of [`Tuning::round_cost_triples`](crate::Tuning::round_cost_triples).
 const ROUND_WORK: u64 = 4;
 /// The work that a triple takes at the least, to be derived or to be retired.
@@ -50,6 +53,12 @@ impl Allowance {
         let own = ((rebuild + SHARED_ROUNDS_MIN * round_work) / workers + OWN_ROUNDS_MIN * round_work).max(1);
         let work = (tuning.deletion_work_max * own as f64) as u64;
         Self { work, work_at_first: work, rounds: 0, round_work }
+    }
+
+    /// Adds the fixed amount that only the upper layer may spend.
+    pub fn add_for_upper_layer(&mut self, store: &Store) {
+        let own = UPPER_LAYER_ROUNDS * self.round_work / store.execution.owning_workers() as u64;
+        self.work = self.work.saturating_add((store.execution.tuning.deletion_work_max * own as f64) as u64);
     }
 
     /// Returns false if too little is left for the join that has to start from these `triples` next.

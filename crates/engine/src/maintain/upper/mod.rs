@@ -58,6 +58,7 @@ struct State {
 impl Upper {
     /// Begins a pass, or takes up the one that is under way.
     pub fn begin(progress: &mut UpperProgress, worker: &mut Context) -> Result<Self, Error> {
+        worker.allowance.add_for_upper_layer(worker.store);
         let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
         let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
         let since =
@@ -171,22 +172,23 @@ impl State {
     /// that generation. Returns whether any was retired.
     fn retire(
         &mut self,
-        suspects: Candidates,
+        mut suspects: Candidates,
         clauses: &[Clause],
         began: u64,
         worker: &mut Context,
     ) -> Result<bool, Error> {
         worker.store.keep_apart(began);
-        let any = if clauses.iter().any(Clause::reads_own_component) {
-            worker.allowance.spend_on_round();
-            let reasons = Joins::of_reasons(clauses, &worker.replicated.cardinalities);
-            let unspared = unsupported(suspects, &reasons, worker)?;
-            self.file_each(worker, |_, propose| {
-                unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
-            })
-        } else {
-            self.file(suspects, worker)
-        };
+        if !clauses.iter().any(Clause::reads_own_component) {
+            let count = suspects.reduce(worker.store, true, worker.exchange, &mut worker.statistics.work);
+            worker.afford(count as u64)?;
+            return Ok(self.file(suspects, worker));
+        }
+        worker.allowance.spend_on_round();
+        let reasons = Joins::of_reasons(clauses, &worker.replicated.cardinalities);
+        let unspared = unsupported(suspects, &reasons, worker)?;
+        let any = self.file_each(worker, |_, propose| {
+            unspared.for_each(Span::ALL, |it| propose(it.bare().with(Flags::RETIRED)))
+        });
         worker.allowance.spend_on_retiring(Triples::delta(worker).own_len());
         Ok(any)
     }
