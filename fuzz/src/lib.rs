@@ -1,9 +1,13 @@
 //! What several targets share.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
+use tessera_catalog::{Catalog, Command, Profile};
 use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_node::Config;
 use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Chunk, Format, Kind, parse_document};
@@ -79,4 +83,48 @@ pub fn damaged(sound: &[u8], edits: &[u8]) -> Vec<u8> {
         bytes[usize::from(u16::from_le_bytes([low, high])) % sound.len()] = value;
     }
     bytes
+}
+
+/// The settings of a node that knows no other, on free ports.
+pub fn lone_node(data: &Path) -> Config {
+    let is_free = |port: &u16| (0..2).all(|offset| TcpListener::bind(("127.0.0.1", port + offset)).is_ok());
+    let address = format!("127.0.0.1:{}", (61_000..65_000).find(is_free).unwrap());
+    let never = Duration::from_secs(1000);
+    Config {
+        data: data.into(),
+        listen: address.clone(),
+        advertise: address,
+        seeds: Vec::new(),
+        machine: String::new(),
+        workers: 1,
+        memory_bytes: 1 << 30,
+        link_bytes_per_second: None,
+        secret_file: None,
+        tls: None,
+        disk_reserve_bytes: None,
+        gone_after: never,
+        collect_after: never,
+        grid_from: 32,
+        allowed_hosts: Vec::new(),
+        allowed_services: Vec::new(),
+        cors_origins: Vec::new(),
+        scrub_every: never,
+        wait_for_voters: never,
+        run_every: None,
+    }
+}
+
+/// Applies to a new catalog of one node `first`, and then all the commands that can be read from `bytes`.
+pub fn apply_commands(first: Option<Command>, mut bytes: &[u8]) {
+    let (mut catalog, name) = (Catalog::default(), String::from("n"));
+    let node = Profile { address: name.clone(), machine: name, workers: 1, disk: 0, incarnation: 0 };
+    catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
+    let later = std::iter::from_fn(|| {
+        let command;
+        (command, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(command)
+    });
+    first.into_iter().chain(later).for_each(|command| _ = catalog.apply(&command));
+    catalog.under_replicated();
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&catalog).unwrap()), Ok(catalog));
 }

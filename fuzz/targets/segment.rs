@@ -43,7 +43,10 @@ fn read(segment: Segment) {
     let partition = Partition::new(0, vec![Arc::new(segment)]);
     read_entries(partition.reader(Order::BySubject));
     read_entries(partition.reader(Order::ByObject));
+    read_entries(partition.lower_layer().reader(Order::BySubject));
     read_entries(partition.term_index());
+    partition.term_index().for_each(Span::ALL, |entry| _ = partition.literal(entry));
+    partition.input_hubs();
     let mut births = Births::new(&partition, Order::BySubject);
     partition.reader(Order::BySubject).for_each(Span::ALL, |entry| _ = births.get(entry));
     partition.quads().history(Span::ALL).for_each(drop);
