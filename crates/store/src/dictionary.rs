@@ -16,6 +16,7 @@ use tessera_rdf::term_hash;
 use crate::{
     Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span,
     blocks::{Blocks, ReadAhead},
+    id::TERMS_MAX,
     symbols::{Packer, Unpacker},
 };
 
@@ -123,6 +124,7 @@ impl Dictionary {
     pub(crate) fn is_consistent(&self) -> bool {
         let start = self.sequences.start;
         self.firsts.len() == self.text.len()
+            && self.sequences.end <= TERMS_MAX
             && (self.sequences.is_empty()
                 || self.firsts.first() == Some(&start) && self.tables.first() == Some(&0))
             && self.firsts.is_sorted()
@@ -186,4 +188,27 @@ fn append(parts: [&[u8]; 2], block: &mut Vec<u8>) {
     let length = parts[0].len() + parts[1].len();
     *block = postcard::to_extend(&length, std::mem::take(block)).expect("a vector takes any number");
     parts.iter().for_each(|part| block.extend_from_slice(part));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Partition, Segment};
+
+    const ONE: &[u8] = br#""1"^^<http://www.w3.org/2001/XMLSchema#integer>"#;
+
+    #[test]
+    fn no_term_is_beyond_the_last_id() {
+        assert!(Dictionary::new(TERMS_MAX - 1, &[ONE], false).is_consistent());
+        assert!(!Dictionary::new(TERMS_MAX, &[ONE], false).is_consistent());
+    }
+
+    #[test]
+    #[should_panic = "its index lists a term that it lacks"]
+    fn a_literal_beyond_the_last_id_is_reported_as_damage() {
+        let index = Dictionary::new(TERMS_MAX, &[ONE], false).index;
+        let dictionary = Dictionary { index, ..Dictionary::new(0, &[ONE], false) };
+        let partition = Partition::new(0, vec![Segment { dictionary, ..Segment::default() }.into()]);
+        partition.term_index().for_each(Span::ALL, |entry| _ = partition.literal(entry));
+    }
 }

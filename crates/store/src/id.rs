@@ -5,6 +5,8 @@ use tessera_rdf::Kind;
 
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
+/// How many terms a partition can have.
+pub(crate) const TERMS_MAX: u32 = 1 << SEQUENCE_BITS;
 const KIND_SHIFT: u32 = PARTITION_BITS + SEQUENCE_BITS;
 /// A predicate that is no term has its top bit set, then two bits for a relation, then the argument.
 const RELATION_SHIFT: u32 = KIND_SHIFT - 1;
@@ -176,7 +178,7 @@ impl Id {
     /// The id of the term at `sequence` in the dictionary of `partition`.
     #[inline]
     pub fn new(kind: Kind, partition: usize, sequence: u32) -> Self {
-        assert!(sequence < 1 << SEQUENCE_BITS, "a partition is full of terms: rebuild with more partitions");
+        assert!(sequence < TERMS_MAX, "a partition is full of terms: rebuild with more partitions");
         debug_assert!(partition < PARTITIONS_MAX);
         Self((kind as u64) << KIND_SHIFT | u64::from(sequence) << PARTITION_BITS | partition as u64)
     }

@@ -7,6 +7,7 @@ use tessera_rdf::{Kind, Terms};
 use crate::{
     Dictionary, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
     dictionary::{WantedTerm, index_hash},
+    id::TERMS_MAX,
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -94,7 +95,11 @@ impl Partition {
 
     /// The literal that `entry` of that index lists.
     pub fn literal(&self, entry: Entry) -> Id {
-        Id::new(Kind::Literal, self.index, entry.value().bits() as u32)
+        let sequence = entry.value().bits() as u32;
+        if sequence >= TERMS_MAX {
+            self.segments.iter().for_each(|segment| segment.dictionary.check_index());
+        }
+        Id::new(Kind::Literal, self.index, sequence)
     }
 
     /// The id of each of `terms`, if this partition has it.
