@@ -7,7 +7,9 @@ pub(crate) mod quads;
 pub(crate) mod search;
 pub(crate) mod totals;
 
-use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
 use tessera_expression::ValueRange;
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Order, Span};
@@ -70,7 +72,18 @@ pub enum Request {
     /// The labels with some words, among a page of the terms.
     Labels(LabelsRequest),
     /// Another request, to be answered from the lower layer alone.
-    Lower(Box<Request>),
+    Lower(#[serde(deserialize_with = "deserialize_lower")] Box<Request>),
+}
+
+/// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
+fn deserialize_lower<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<Request>, D::Error> {
+    thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
+    if IS_INSIDE.replace(true) {
+        return Err(de::Error::custom("a request asks for the lower layer twice"));
+    }
+    let request = Box::deserialize(deserializer);
+    IS_INSIDE.set(false);
+    request
 }
 
 impl Request {
@@ -177,3 +190,10 @@ macro_rules! expect_reply {
     };
 }
 pub(crate) use expect_reply;
+
+#[test]
+fn a_request_for_the_lower_layer_cannot_hold_another() {
+    let plain = postcard::to_stdvec(&Request::Lower(Request::Predicates.into())).unwrap();
+    let nested = |depth| postcard::from_bytes::<Request>(&[&vec![plain[0]; depth], &plain[1..]].concat());
+    assert_eq!([1_000_000, 2, 1].map(|depth| nested(depth).is_ok()), [false, false, true]);
+}
