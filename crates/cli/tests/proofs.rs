@@ -76,7 +76,7 @@ fn explain_understands_a_name_or_says_that_it_does_not() {
         ("http://e/Material", 0, "in batch obi"),
         ("e:Material --prefix e=http://e/", 0, "in batch obi"),
         ("mine:Material", 0, "in batch obi"),
-        ("e:Material", 2, "--prefix e=IRI"),
+        ("e:Material", 2, "write the whole IRI between < and >. `tessera explain` also takes --prefix e=IRI"),
         ("Material", 2, "is not a term"),
         ("mine:Other", 2, "<http://e/Other> does not hold"),
         ("urn:x:Other", 2, "<urn:x:Other> does not hold"),

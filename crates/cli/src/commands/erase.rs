@@ -74,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     progress.line(format!(
         "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
-         make a new one with `tessera backup --keep 1`",
+         make a new one with `tessera backup TO --keep 1`",
         purged.version
     ));
     Ok(())

@@ -76,7 +76,8 @@ pub fn in_n_triples(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
         Some((scheme, rest)) if scheme == "urn" || rest.starts_with("//") => Ok(format!("<{term}>")),
         _ if let Some(iri) = prefixes.expand(term) => Ok(format!("<{iri}>")),
         Some((prefix, _)) => Err(bad_input(format!(
-            "the prefix of {term} is not known: add --prefix {prefix}=IRI, or write '<{term}>' if that is the whole IRI"
+            "the prefix of {term} is not known: write the whole IRI between < and >. \
+             `tessera explain` also takes --prefix {prefix}=IRI"
         ))),
         None => Err(bad_input(format!("{term} is not a term: write '<IRI>', prefix:name or '\"text\"'"))),
     }

@@ -58,7 +58,12 @@ pub fn describe(status: &Status) -> String {
     let contradictions =
         contradictions.map(|table| format!("\n\nIn version {}:\n{table}", status.contradictions_version));
     let purge = if status.unfinished_purge { format!("\n\n{UNFINISHED_PURGE}") } else { String::new() };
-    lines.join("\n") + &purge + &contradictions.unwrap_or_default()
+    let uncounted = if status.contradictions_version < *version {
+        format!("\n\nThe contradictions of version {version} have not been counted yet.")
+    } else {
+        String::new()
+    };
+    lines.join("\n") + &purge + &contradictions.unwrap_or_default() + &uncounted
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {
@@ -80,4 +85,12 @@ fn row(node: &NodeStatus) -> Vec<String> {
         size(node.stored_bytes),
         states.join(", "),
     ]
+}
+
+#[test]
+fn a_version_does_not_seem_free_of_contradictions_before_they_are_counted() {
+    for (contradictions_version, is_uncounted) in [(5, true), (6, false)] {
+        let text = describe(&Status { version: 6, contradictions_version, ..Status::default() });
+        assert_eq!(text.contains("version 6 have not been counted yet"), is_uncounted, "{text}");
+    }
 }
