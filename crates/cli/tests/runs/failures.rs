@@ -324,6 +324,19 @@ fn torn_bundles_cost_the_checkpoint_only_if_no_copy_is_left() {
     }
 }
 
+/// The scrub at a node's start finds the others. Here it is the attempt that cannot read its bundle.
+#[test]
+fn a_bundle_that_is_torn_as_an_attempt_resumes_is_not_left_out() {
+    let mut site = Site::before_a_night(1);
+    let run = stop_in_the_middle(&mut site);
+    site.start_node(0, &[(FAILPOINTS, "attempt-resuming=stop@1"), ("TESSERA_SCRUB_EVERY", "1h")]);
+    wait_until("the attempt has begun", || site.log(0).contains("failpoint attempt-resuming"));
+    bundles(&site, 0).into_iter().for_each(tear);
+    site.signal(0, Signal::CONT);
+    assert!(site.await_publication(run).rebuild);
+    site.assert_exact(2, 2);
+}
+
 /// Each attempt takes up the bundles of the one before. Nodes that crash twice are left out, so partitions move too.
 #[test]
 fn a_run_that_is_resumed_every_few_rounds_is_exact() {
