@@ -211,7 +211,7 @@ fn a_giant_subject_is_spread_over_all_partitions() {
 
 #[test]
 fn a_budget_bounds_what_is_sorted_at_once_and_what_is_broadcast() {
-    const NODES: u64 = 200_000;
+    const NODES: u64 = 250_000;
     let schema = ":next a owl:TransitiveProperty .".to_owned();
     let chunk = turtle((0..NODES).map(|n| format!(":hub :next :n{n} .\n")).chain([schema]));
     let [free, tight] = [None, Some(4 << 20)].map(|memory_bytes| {
@@ -221,7 +221,7 @@ fn a_budget_bounds_what_is_sorted_at_once_and_what_is_broadcast() {
         assert_exact(&closure, std::slice::from_ref(&chunk), "a tight budget");
         (rounds[0].exchanges, sum(&rounds, |round| round.work))
     });
-    assert!(tight.0 > free.0 + 5, "too few passes: {tight:?}");
+    assert!(tight.0 > free.0 + 10, "too few passes: {tight:?}");
     assert!(tight.1 + 3 * NODES < free.1, "all four workers hold the hub's triples: {tight:?}");
 }
 
