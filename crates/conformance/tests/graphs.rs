@@ -1,6 +1,8 @@
 //! The engine against a plain replay and the reference reasoner, on histories that change graphs.
 
 mod common;
+#[path = "graphs/dense.rs"]
+mod dense;
 #[path = "owl_el/ontology.rs"]
 mod ontology;
 #[path = "graphs/upper.rs"]

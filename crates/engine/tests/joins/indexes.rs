@@ -138,3 +138,24 @@ fn a_night_of_one_period_or_prefix_reads_only_what_is_near_it() {
         }
     }
 }
+
+/// The rule then reads a predicate whose triples are all old, and were in no index.
+#[test]
+fn a_range_index_has_the_old_triples_of_a_predicate_that_equality_brings_in() {
+    let prefix = "?x :code ?c . ?y :prefix ?p . ?c <http://www.w3.org/2000/10/swap/string#startsWith> ?p";
+    let rules = format!("{{ {prefix} }} => {{ ?x :with ?y }} . {{ ?x :label :none }} => {{ ?x a :Bare }} .");
+    let mut files = RuleFile::resolve("equality").unwrap();
+    files.push(RuleFile { name: String::new(), text: format!("@prefix : <x:> . {rules}") });
+    let rules = RuleSet::parse(&files).unwrap();
+    // `:label` is in a rule too, and has more aliases, and so stays.
+    let codes = lines(4 * COUNT, |n| format!(":r{n} :label '{n:05}'"));
+    let nights = [
+        codes + ":label = :name, :title . :g :prefix 'other' .",
+        ":code = :label .".to_owned(),
+        ":new :prefix '0123' .".to_owned(),
+    ];
+    let nights = nights.map(|text| vec![turtle(&format!("@prefix : <x:> . {text}"))]);
+    let closure = setting(ONE_PROCESS).finish(&rules, &Checkpoint::empty(16), &nights).unwrap();
+    let lines = closure.sorted_lines(tessera_query::Form::Canonical);
+    assert_eq!(lines.iter().filter(|line| line.contains("<x:with>")).count(), 10);
+}
