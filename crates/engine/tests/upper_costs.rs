@@ -6,7 +6,7 @@ use tessera_conformance::turtle;
 use tessera_engine::{Statistics, StoredClosure, Tuning};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 use tessera_rules::{RuleFile, RuleSet};
-use tessera_store::{Dictionary, Segment};
+use tessera_store::{Dictionary, PARTITIONS_MAX, Segment};
 
 const SAMPLES: usize = 20_000;
 
@@ -134,18 +134,48 @@ fn replacing_the_facts_of_a_small_closure_is_no_rebuild() {
     assert_eq!(extend(&rules, closure, Vec::new()).1, before);
 }
 
-#[test]
-fn a_predicate_may_have_any_place_in_its_partition() {
-    let data = statements(":a :p :b .");
-    let asserted = "@prefix : <x:> . { ?s (<urn:tessera:asserted> ?p) ?o } => { ?o :was ?p } .";
-    let rules = [("upper.srl", "RULE { ?o <x:q> ?s } WHERE { ?s <x:p> ?o }"), ("lower.n3", asserted)];
-    let rules =
-        RuleSet::parse(&rules.map(|(name, text)| RuleFile { name: name.into(), text: text.into() })).unwrap();
-    let mut full = StoredClosure::empty(2);
-    for partition in &mut full.partitions {
-        let dictionary = Dictionary::new(130_000_000, &[b"<x:the-latest-term>"], false);
+/// Rules that need a predicate of their own for each one in the data.
+const SHADOWING: [(&str, &str); 2] = [
+    ("upper.srl", "RULE { ?o <x:q> ?s } WHERE { ?s <x:p> ?o }"),
+    ("lower.n3", "@prefix : <x:> . { ?s (<urn:tessera:asserted> ?p) ?o } => { ?o :was ?p } ."),
+];
+
+fn parse(files: &[(&str, &str)]) -> RuleSet {
+    let files = files.iter().map(|&(name, text)| RuleFile { name: name.into(), text: text.into() });
+    RuleSet::parse(&Vec::from_iter(files)).unwrap()
+}
+
+/// A closure whose partitions have numbered so many terms already.
+fn crowded(partitions: usize, terms: u32) -> StoredClosure {
+    let mut closure = StoredClosure::empty(partitions);
+    for partition in &mut closure.partitions {
+        let dictionary = Dictionary::new(terms, &[b"<x:the-latest-term>"], false);
         partition.segments.push(Segment { dictionary, ..Segment::default() }.into());
     }
+    closure
+}
+
+#[test]
+fn a_predicate_may_have_any_place_in_its_partition() {
+    let (rules, data) = (parse(&SHADOWING), statements(":a :p :b ."));
     let reference = tessera_reference::ReferenceClosure::of(&rules, [&data]);
-    assert_eq!(extend(&rules, full, vec![data]).1, reference.fingerprint().to_string());
+    assert_eq!(extend(&rules, crowded(2, 130_000_000), vec![data]).1, reference.fingerprint().to_string());
+}
+
+/// Of two predicates, one at least lies beyond the first 512 partitions.
+#[test]
+fn a_predicate_that_has_no_place_stops_the_run_with_advice() {
+    for file in SHADOWING {
+        let input = Mutex::new(Some(statements(":a :p :b ; :q :c .")));
+        let input = || Ok(input.lock().unwrap().take());
+        let outcome = crowded(PARTITIONS_MAX, 1 << 24).extend(
+            &parse(&[file]),
+            2,
+            Tuning::default(),
+            input,
+            |_, _, _| (),
+        );
+        let error = outcome.expect_err(file.0).to_string();
+        assert!(error.contains("rebuild with more partitions"), "{error}");
+    }
 }
