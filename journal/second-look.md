@@ -41,3 +41,26 @@ rules, large deletions, restarts and restores. Graphs, closures, blank nodes' la
 So did twelve random forks of five nodes, with purges on either side, after salvage and restore. Those scripts were thrown away.
 
 A failed purge is still retried as a plain rebuild, which says that the purge is unfinished. Purging again unasked would make later batches final.
+
+## A third look, at b31b6f9 to f62ce1d
+Again somebody who had written none of it compared the changed tests with the old ones, and planted bugs in a throw-away build.
+
+| change | verdict | planted, and caught |
+|---|---|---|
+| The power loss tears `staging/` and `incoming/`, not `files/` (a4fa835) | As strict. No file in `files/` is unsynced any more. Neither test would notice a sync that is left out. | resuming without the bundles |
+| Four unit tests and `remove_bundles` went (a4fa835) | Right: they were about writing files again from a bundle, and that code is gone. | |
+| `torn_bundles_*` | **A gap.** The scrub finds the damage first, so an attempt that skipped an unreadable bundle passed. A new test tears it later. | that, and a bundle without its backup |
+| More nights before a merge, in two tests (a4fa835) | As strict. One checks a version more. | a purge that does not wait for open files; no merging |
+| `kill_part` and `depose`, beside a process that is started ahead (0d888a7) | As strict. Their nodes have 1 GiB, and start none. So no fault scenario meets such a process, and only two tests of `runs` kill one. | |
+| `a_budget_bounds_*` asked for 5 more exchanges, not 10 (da8dd09) | **Looser,** though it still just caught the bug. It asks for 10 again, on a quarter more triples. | sorting twice the budget |
+| A text of over 16 MiB (31a526d) | As strict since 1b3fb9b, which expects the run to fail at the same texts. | |
+| The random rule on ranges is left out where it is dear (3edae04) | Not weaker than before that rule was added. The audit's test has it in 145 of 150 cases. | |
+| `cargo quick-test` skips the longest histories (d2ad2f5) | Only that alias does. | |
+
+No lost data or wrong answer was found. But two bugs in the new code passed the tests that were tried: a new range index that lists only the delta, and
+sparing that takes a hub's aliases to be all in one partition. Both have tests now. The second comes from new random histories that are dense in periods and in
+cliques that rest on keys. 2,000 of the latter and some 1,490 of the former agreed with the reference, and so did 150 of 50 nights. Three with periods were too slow
+under the lowest limits, and were right with higher ones. On three nodes, a subject became a hub of the input, was merged, withdrawn from, rebuilt and purged, while
+the reasoning processes crashed every few rounds. Each version was exact.
+
+A predicate that has [no place](upper-layer.md#two-limits-mended-later) stops the run with advice. That is now tested, and in the operator's guide.
