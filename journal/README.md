@@ -70,6 +70,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## The cluster
 - [The catalog as a state machine](catalog.md)
 - [Rejoining, when any restart may be a rollback](rejoining.md)
+- [A node on the wrong disk](wrong-disks.md)
 - [History files: when the catalog rots, is lost, or goes back in time](history-files.md)
 - [Taking batches in](ingestion.md)
 - [Copies, repair and collection](copies-and-collection.md)

@@ -44,6 +44,7 @@ pub mod recovery;
 mod relay;
 mod replica;
 mod scrub;
+mod seeds;
 mod slow;
 mod start;
 mod state;

@@ -7,7 +7,7 @@ use tessera_catalog::{Command, Holder, NodeId, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
-use crate::heartbeat::{Heartbeat, HeartbeatReply};
+use crate::heartbeat::{Heartbeat, HeartbeatReply, Leader};
 use crate::replica::CatchUp;
 use crate::system::blocking;
 use crate::{Consensus, Error};
@@ -126,6 +126,16 @@ impl Consensus {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A node that joins with a copy of this one's disk takes its place in the catalog. Heartbeats then go to the new
+    /// address, so this node's copy never shows it. If its address is still listed, it is only cut off, or has a successor there.
+    pub(crate) async fn rejoin_if_displaced(&self, leader: &Leader) -> Result<(), Error> {
+        let is_displaced = self.holder().is_some()
+            && !self.was_pushed_within(LEADER_LOST)
+            && !self.disk_fails()
+            && self.identify(&leader.address).await.is_ok_and(|leader| !leader.lists_caller);
+        if is_displaced { self.join().await } else { Ok(()) }
     }
 
     async fn join(&self) -> Result<(), Error> {

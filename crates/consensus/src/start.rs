@@ -23,6 +23,7 @@ use crate::read::SharedRead;
 use crate::recovery::Probe;
 use crate::relay::Relay;
 use crate::scrub::Scrub;
+use crate::seeds::{Disk, Identify};
 use crate::slow::link::Echo;
 use crate::state::{Consensus, Shared};
 use crate::system::{blocking, random};
@@ -56,6 +57,7 @@ impl Consensus {
             config,
             profile,
             network,
+            disk: watch::Sender::new(if identity.cluster.is_some() { Disk::Unchecked } else { Disk::Own }),
             identity: identity.into(),
             saving_identity: Default::default(),
             callers: Default::default(),
@@ -88,6 +90,7 @@ impl Consensus {
         }));
         node.serve_peers();
         let mut tasks = JoinSet::new();
+        tasks.spawn(node.clone().check_seeds());
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().follow_relay());
@@ -105,6 +108,7 @@ impl Consensus {
 
     fn serve_peers(&self) {
         self.serve::<Probe>();
+        self.serve::<Identify>();
         self.serve::<Ping>();
         self.serve::<Echo>();
         self.serve::<Heartbeat>();

@@ -20,6 +20,7 @@ use crate::raft::earlier::InstanceLogs;
 use crate::read::SharedRead;
 use crate::recovery::{Epoch, Rank};
 use crate::replica::{Applied, CatchUp, Position};
+use crate::seeds::Disk;
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
 use crate::{Config, Error, ScrubReport};
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub network: Network,
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
+    pub disk: watch::Sender<Disk>,
     /// Who has probed this node, by address.
     pub callers: Mutex<BTreeMap<String, Caller>>,
     /// The latest committed entry that any of them has told of, since this node last had a leader.
@@ -172,6 +174,10 @@ impl Consensus {
     /// Sends requests to this leader from now on, unless a later one is known.
     pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
         self.belong_to(leader.epoch.cluster).await?;
+        let disk = self.0.disk.subscribe().wait_for(|disk| *disk != Disk::Unchecked).await.map(|disk| *disk);
+        if !matches!(disk, Ok(Disk::Own)) {
+            return Err(Error::unavailable("the node's seeds are of another cluster"));
+        }
         let leader = Some(leader);
         self.0.leader.send_if_modified(|known| {
             let is_later = leader > *known;

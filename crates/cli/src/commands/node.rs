@@ -82,7 +82,7 @@ pub struct Args {
     /// How long a node may be silent before its copies are made anew elsewhere
     #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
     gone_after: Duration,
-    /// After a stop of the whole cluster, how long to wait for the last voter once the others could do without it
+    /// After a stop of the whole cluster, how long to wait for the last voter once the others could do without it; and how long a cluster's only voter waits for its seeds
     #[arg(long, env = "TESSERA_WAIT_FOR_VOTERS", value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
     wait_for_voters: Duration,
     /// How long a file stays after it has ceased to be needed

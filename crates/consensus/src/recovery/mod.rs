@@ -37,6 +37,7 @@ pub(crate) use survey::Probe;
 use crate::entry::{LogId, StoredMembership};
 use crate::instances::{Fence, Found, SendLog};
 use crate::replica::Replica;
+use crate::seeds::Disk;
 use crate::system::random;
 use crate::{Consensus, Error};
 
@@ -136,6 +137,7 @@ impl Consensus {
         let (mut lost_at, mut possible_since) = (Instant::now(), None);
         let mut safe_since = None;
         for turn in 0.. {
+            self.0.disk.subscribe().wait_for(|disk| *disk == Disk::Own).await.ok();
             if self.recent_leader().is_some() {
                 (lost_at, possible_since, safe_since) = (Instant::now(), None, None);
                 *self.0.callers_committed.lock() = None;
@@ -170,8 +172,11 @@ impl Consensus {
         let observations = self.survey(asked.cloned().collect(), false).await;
         let is_created = observations.iter().any(|observation| observation.cluster.is_some());
         if let Some(leader) = observations.iter().filter_map(|observation| observation.leader.clone()).max() {
-            self.wait_for("the leader".into());
-            self.follow(leader).await.ok();
+            self.follow(leader.clone()).await.ok();
+            self.wait_for(match self.rejoin_if_displaced(&leader).await {
+                Ok(()) => "the leader".into(),
+                Err(error) => format!("the catalog to accept this node: {error}"),
+            });
             return None;
         }
         let has_orphans = observations.iter().any(|observation| observation.is_orphan);

@@ -21,6 +21,10 @@ pub struct Cluster {
     ports: Vec<TcpSocket>,
     running: Vec<Option<(Consensus, JoinHandle<()>, Network)>>,
     saved: Vec<String>,
+    /// How often each node has been given another disk.
+    replacements: Vec<usize>,
+    /// The seeds of the nodes that are started from now on.
+    pub seeds: Vec<usize>,
 }
 
 pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
@@ -62,6 +66,8 @@ impl Cluster {
             ports: (0..nodes).map(|_| bind(0)).collect(),
             running: (0..nodes).map(|_| None).collect(),
             saved: Vec::new(),
+            replacements: vec![0; nodes],
+            seeds: vec![0],
         }
     }
 
@@ -91,7 +97,7 @@ impl Cluster {
     }
 
     pub fn disk(&self, index: usize) -> PathBuf {
-        self.dir.path().join(index.to_string())
+        self.dir.path().join(format!("{index}-{}", self.replacements[index]))
     }
 
     fn peer_port(&self, index: usize) -> u16 {
@@ -108,7 +114,7 @@ impl Cluster {
                 dir: self.disk(index),
                 history: self.disk(index).join("history"),
                 address: self.address(index),
-                seeds: vec![self.address(0)],
+                seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
                 machine: format!("machine-{index}"),
                 workers: 1,
                 gone_after: Duration::from_secs(3),
@@ -137,6 +143,12 @@ impl Cluster {
         self.running[index].as_ref().unwrap().1.abort();
     }
 
+    pub fn reopen_port(&mut self, index: usize) {
+        let listener = bind(self.peer_port(index)).listen(1024).unwrap();
+        let (_, server, network) = self.running[index].as_mut().unwrap();
+        *server = tokio::spawn(network.clone().serve(listener));
+    }
+
     /// Has every running node answer calls of this type with `reply`, and waits until there have been so many `calls`.
     pub async fn replace_handler<C: Call>(&self, reply: fn() -> BoxFuture<'static, C::Reply>, calls: u32) {
         let called = Arc::new(AtomicU32::new(0));
@@ -162,6 +174,21 @@ impl Cluster {
 
     pub fn roll_back(&self, index: usize) {
         copy_dir(&self.disk(index).with_extension("old"), &self.disk(index));
+    }
+
+    /// Gives a stopped node a copy of that disk, in a new folder, where its last write cannot land.
+    pub fn replace_disk(&mut self, index: usize, disk: &Path) {
+        self.replacements[index] += 1;
+        copy_dir(disk, &self.disk(index));
+    }
+
+    /// Waits until the node says that it is waiting for this, and checks that it neither reads nor writes.
+    pub async fn check_refuses(&self, index: usize, reason: &str) {
+        let node = self.node(index);
+        eventually(reason, || node.status().waiting_for.is_some_and(|it| it.contains(reason))).await;
+        let (read, write) =
+            tokio::join!(node.read(), node.propose(Command::StartRun { rebuild: true, at_ms: 0 }));
+        assert!(matches!((read, write), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
     }
 
     pub fn wipe(&self, index: usize) {

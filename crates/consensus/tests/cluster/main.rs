@@ -1,6 +1,7 @@
 //! Creation, restarts with every kind of disk, and recovery.
 
 mod harness;
+mod wrong_disks;
 
 use std::time::Duration;
 

@@ -1,0 +1,23 @@
+# A node on the wrong disk
+
+An independent check started one node of five on the disk of a former cluster of one. That disk is a whole quorum, so the node founded its
+group, answered queries from the wrong data and acknowledged uploads that the real cluster never saw. Surveys left out the nodes of other
+clusters, so nothing told it. The disk of a cluster that is still running elsewhere did the same, by way of the voters that it remembers.
+
+Only the seeds say which cluster was meant, so a node now asks them before it follows or founds anything (`consensus/src/seeds.rs`).
+
+## Options
+1. **Give way whenever the seeds are of another cluster.** One seed on a wrong disk, or a retired seed that is reused, would stop a healthy
+   cluster at its next restart.
+2. **Give way when another cluster's leader calls.** Anyone with a stale list of members could stop a node, and a new machine is never called.
+3. **Ask for more evidence** (built). No other seed is of the node's cluster, and either a seed's running cluster has a member at the node's
+   address, or the node is a sole voter and outnumbered among its seeds. A wrong disk without a quorum has no running cluster, so it claims nobody.
+
+A sole voter whose seeds are silent cannot be told from a cluster of one whose seeds are no more. It waits `--wait-for-voters`, then serves,
+and keeps asking. To wait for good would break the rule that the same command always starts a node.
+
+## A copy of a neighbour's disk
+A node is known by its disk, so a copy can take the original's place while that is down or starting. Heartbeats then went to the copy's
+address, the original never learnt of it, and it waited until restarted. Now a node that finds a leader but gets no heartbeats asks whether
+its address is still listed, and joins again if not. Joining without asking was rejected: a process that can call out, but whose address has
+passed to its successor, would take that one's place every few seconds.
