@@ -232,3 +232,12 @@ fn chunks_that_nobody_has_keep_no_node_from_being_ready() {
     cluster.wait_ready();
     assert_eq!(cluster.files(0).len(), 1);
 }
+
+#[test]
+fn working_folders_that_are_deleted_under_a_running_node_come_back() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let folders = ["incoming", "staging", "damaged"].map(|name| cluster.data(0).join(name));
+    folders.iter().for_each(|folder| fs::remove_dir(folder).unwrap());
+    wait_until("the folders are back", || folders.iter().all(|folder| folder.exists()));
+    save_batches(&cluster, "after", 1);
+}

@@ -76,6 +76,7 @@ pub(super) fn collect(
             condemned.insert(id, since);
         }
     }
+    store.restore_folders()?;
     store.clear_staging(|id| catalog.is_closed(id.job))?;
     let is_unreported =
         |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);

@@ -168,6 +168,12 @@ impl FileStore {
         Ok(fs4::available_space(&self.root)?.saturating_sub(self.reserve_bytes))
     }
 
+    /// Makes again the folders that hold no copy on record, should someone have deleted them.
+    pub(super) fn restore_folders(&self) -> io::Result<()> {
+        let folders = [INCOMING, STAGING, DAMAGED].map(|name| self.folder(name));
+        disk::watched(|| folders.iter().filter(|folder| !folder.exists()).try_for_each(fs::create_dir))
+    }
+
     /// Every file that is here.
     pub(super) fn list(&self) -> io::Result<HashSet<FileId>> {
         self.list_folder(FILES)
