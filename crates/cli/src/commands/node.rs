@@ -146,7 +146,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         tessera_server::run_until(args.into_config()?, Box::pin(stop)).await
     });
-    runtime.shutdown_background();
+    // The process ends now. Shutting the runtime down first would panic the threads that wait on its timers.
+    std::mem::forget(runtime);
     outcome
 }
 
