@@ -126,3 +126,4 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [One bound for every request](sandboxes.md)
 - [A second look at the mended faults](second-look.md)
 - [Fuzzing, and hostile uploads](fuzzing.md)
+- [A newcomer's first day, and a curator's week](newcomer.md)
