@@ -17,6 +17,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Giving the peers their best form](peers.md)
 - [What many machines lose, and giving slow ones less](slow-machines.md)
 - [What a night waits for](thin-rounds.md)
+- [Two hundred machines, and the figures of 0.2](two-hundred.md)
 - [Switching mechanisms off](what-pays.md)
 
 ## The engine
