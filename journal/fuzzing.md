@@ -76,3 +76,51 @@ debug build, measured once. The first limit on a document's growth was the archi
 to stop 600 MB from 184 kB, so it is 500.
 
 What that left open is in [hostile-input.md](hostile-input.md#clients-that-take-too-much).
+
+## The decoders of 0.2
+All 17 targets ran on f62ce1d, with the targets of ac54046, and after the fixes on 138d7b6: about 3 to 20 minutes each in all, on four cores of a busy
+machine, built as above. The targets that read text had a dictionary, made mostly of the strings in the source. In their later runs, `rdf`, `rules`,
+`reasoning`, `sparql` and `tasks` also had the texts in our tests as seeds. The figures of earlier runs were lost; 7e65adf fixes a find of theirs.
+
+| target | what it is given | executions, f62ce1d | finds | executions, 138d7b6 | finds |
+|---|---|---:|---:|---:|---:|
+| `http` | new: requests to a real node, on all its routes | 81,091 | 0 | 57,163 | 0 |
+| `backup` | new: a backup's history, restored, and then commands | 5,681,655 | 0 | 3,596,997 | 0 |
+| `history` | history files, now also behind their framing, and then salvaged | 1,026,151 | 0 | 1,044,379 | 0 |
+| `reasoning` | Notation3 and SPARQL-RL: the engine against the reference, and proofs | 91,467 | 0 | 61,385 | 0 |
+| `tasks` | a query's plans, shares and spilled rows, against the plain answer | 453,201 | 0 | 181,809 | 0 |
+| `expression` | functions and casts of any literals | 411,152 | 0 | 165,330 | 0 |
+| `service` | answers to `SERVICE`, in JSON and XML | 265,274 | 0 | 232,859 | 0 |
+| `segment` | segments with packed terms, births, quads, and the indexes of values and ranges; packed entries and quads | 140,290 | 1 | 239,422 | 0 |
+| `rdf` | twelve formats, with Manchester, SSSOM and patches | 360,783 | 0 | 395,388 | 0 |
+| `rules` | Notation3 and SPARQL-RL | 828,024 | 0 | 625,812 | 0 |
+| `sparql` | queries and updates | 412,908 | 0 | 237,620 | 0 |
+| `messages` | a reader's requests and replies, catalogs, commands | 1,560,061 | 0, and 1 by hand | 538,926 | 0 |
+| `calls` | the 36 calls between nodes, and their replies | 460,222 | 0 | 866,073 | 0 |
+| `dataflow` | packets of the dataflow, and a run's header | 2,501,581 | 0 | 5,921,484 | 0 |
+| `chunk` | chunks, with operations on graphs | 888,038 | 0 | 1,182,099 | 0 |
+| `frames` | the port for peers | 262,156 | 0 | 282,337 | 0 |
+| `imports` | XML catalogs | 743,983 | 0 | 746,566 | 0 |
+| all | | 16,168,037 | 2 | 16,375,649 | 0 |
+
+- **The index of values could list a number that no id can hold**, and the reader panicked that the partition was full (after about 54,000
+  executions, with a forged checksum). The file is now reported as corrupt: 8c78256.
+- **A request for the lower layer could hold another**, so a megabyte of one byte from a peer overflowed the stack. Inputs of 4 KiB are too short for
+  that, and it was found by reading. The second level is now refused: 138d7b6. Plans and formulas nest too, and are still believed.
+
+To see that the new targets can fail, a panic was planted behind each. `history` found its own while reading its corpus. The other two needed a
+number above 2^40: `backup` took 1,379,304 executions, and `http` had not found it after 17,925. So `fuzz/run` now seeds those two with an extreme in the
+place of each number, and both find it within 50. Half of the executions of `http` on 138d7b6 started from those seeds.
+
+These runs are short. Coverage was still growing in most targets, and `http`, `reasoning` and `segment` make only tens to hundreds of executions a second. The node of
+`http` has no secret, so tokens are not fuzzed, and an input may leave it with rules or settings that keep later ones from getting far. Without a target are the messages
+between a node and its own child processes, the packed rows of the change log, the engine's scratch files, a file's trailer, a client's reading of a backup's
+folder, and the files that `IMPORTS` names. `dataflow` opens six kinds of payload, not that of every channel. `tasks` gets only plans that we wrote.
+
+## Advisories
+`cargo audit` checked the 465 locked crates of f62ce1d against RustSec's database as of 2026-08-21 (bf5c0d2), which is four months old. Yanked versions were not checked.
+
+- **`quick-xml` 0.37.5 has two**, and the newest `oxrdfxml`, 0.2.5, still needs that version: RUSTSEC-2026-0194, quadratic time in a tag's attributes, and RUSTSEC-2026-0195,
+  memory for its namespaces. Our own readers use neither that check nor `NsReader`. The parser of RDF/XML uses both, but in a sandbox: a tag with 600,000 attributes, and one with
+  3 million namespaces, were each refused for taking too much work. Until then such an upload keeps a core busy.
+- **Unmaintained**, with no known flaw: `bincode` 1 (through `timely`), `paste` (through `columnation`) and `atomic-polyfill` (through `postcard`).
