@@ -228,6 +228,18 @@ fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
     assert!(back_up(&cluster, &[folder.to_str().unwrap()]).contains("copied 1 of 1 batches"));
 }
 
+#[test]
+fn a_backup_fails_if_it_cannot_be_numbered_after_the_last() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let folder = cluster.directory().join("backup");
+    back_up(&cluster, &[folder.to_str().unwrap()]);
+    let manifest = files(folder.join("manifests")).remove(0);
+    let name = manifest.file_name().unwrap().to_str().unwrap().replacen("000001", &u64::MAX.to_string(), 1);
+    fs::rename(&manifest, manifest.with_file_name(name)).unwrap();
+    save(&cluster, "a", FACTS);
+    refused(&cluster, &["backup", folder.to_str().unwrap()], 2, "back up to another place");
+}
+
 /// Starts a backup, and returns once it has copied all that it needs and has stopped short of its manifest.
 fn stopped_backup(cluster: &Cluster, arguments: &[&str]) -> Child {
     let mut command = cluster.command(&[&["backup"], arguments].concat());

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,6 +81,18 @@ fn pack(versions: VersionPair) -> Result<Option<PackedRows>, QueryError> {
     Ok((bytes.len() <= PACKED_BYTES_MAX).then(|| PackedRows { count, bytes: bytes.into() }))
 }
 
+/// Fails if the text is longer than two patches and the line between them can be.
+fn unpack(packed: &PackedRows) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    let mut decoder = zstd::Decoder::new(&packed.bytes[..])?.take(2 * TEXT_BYTES_MAX as u64 + 2);
+    decoder.read_to_end(&mut text)?;
+    if decoder.limit() == 0 { Err(damaged()) } else { Ok(text) }
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the kept changes are damaged")
+}
+
 /// Gives up its text, and fails, once that is too long.
 struct BoundedBuffer(Option<Vec<u8>>);
 
@@ -96,7 +108,7 @@ impl Write for BoundedBuffer {
 }
 
 /// Adds up some small steps and a patch of any size that is written to it, leaving out the rows that cancel.
-pub(crate) struct NetChanges<'a, W> {
+pub struct NetChanges<'a, W> {
     steps: &'a [Arc<ChangeStep>],
     form: Form,
     seed: u64,
@@ -114,8 +126,7 @@ impl<'a, W: Write> NetChanges<'a, W> {
         let mut changes = Self { steps, form, seed, net, row, out };
         changes.for_each_row(|changes, row| {
             let net = changes.net.entry(hash(row, seed)).or_default();
-            *net += if is_reversed { -sign(row) } else { sign(row) };
-            Ok(())
+            add(net, if is_reversed { -sign(row) } else { sign(row) })
         })?;
         Ok(changes)
     }
@@ -130,7 +141,7 @@ impl<'a, W: Write> NetChanges<'a, W> {
 
     fn for_each_row(&mut self, mut take: impl FnMut(&mut Self, &[u8]) -> io::Result<()>) -> io::Result<()> {
         for packed in self.steps.iter().flat_map(|step| &step.rows) {
-            let text = zstd::decode_all(&packed.bytes[..])?;
+            let text = unpack(packed)?;
             let rows = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
             let patch = rows.split(|row| *row == b"\n").nth(usize::from(self.form == Form::Canonical));
             patch.into_iter().flatten().try_for_each(|row| take(self, row))?;
@@ -149,7 +160,7 @@ impl<W: Write> Write for NetChanges<'_, W> {
             self.row.extend_from_slice(part);
             if part.ends_with(b"\n") {
                 match self.net.get_mut(&hash(&self.row, self.seed)) {
-                    Some(net) => *net += sign(&self.row),
+                    Some(net) => add(net, sign(&self.row))?,
                     None => passed.extend_from_slice(&self.row),
                 }
                 self.row.clear();
@@ -163,6 +174,12 @@ impl<W: Write> Write for NetChanges<'_, W> {
     }
 }
 
+/// A triple is added and deleted by turns, so only damage can take its count far from zero.
+fn add(net: &mut i8, sign: i8) -> io::Result<()> {
+    *net = net.checked_add(sign).ok_or_else(damaged)?;
+    Ok(())
+}
+
 fn sign(row: &[u8]) -> i8 {
     if row[0] == b'A' { 1 } else { -1 }
 }
@@ -171,4 +188,17 @@ fn sign(row: &[u8]) -> i8 {
 fn hash(row: &[u8], seed: u64) -> [u64; 2] {
     let whole = xxh3_128_with_seed(&row[1..], seed);
     [whole as u64, (whole >> 64) as u64]
+}
+
+#[test]
+fn rows_that_no_leader_records_are_refused() {
+    let is_refused = |text: &[u8]| {
+        let rows = Some(PackedRows { count: 1, bytes: zstd::encode_all(text, 1).unwrap().into() });
+        let steps = [Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows })];
+        NetChanges::new(&steps, Form::Expanded, false, io::sink()).is_err()
+    };
+    let longest = [b"A".repeat(TEXT_BYTES_MAX - 1), b"\n".into()].concat();
+    assert!(!is_refused(&[&longest[..], b"\n", &longest].concat()));
+    assert!(is_refused(&[&longest[..], b"\nA", &longest].concat()));
+    assert!(is_refused(&b"A <e:s> <e:p> <e:o> .\n".repeat(256)));
 }

@@ -6,7 +6,7 @@ use tessera_rdf::Kind;
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
 /// How many terms a partition can have.
-pub(crate) const TERMS_MAX: u32 = 1 << SEQUENCE_BITS;
+pub const TERMS_MAX: u32 = 1 << SEQUENCE_BITS;
 const KIND_SHIFT: u32 = PARTITION_BITS + SEQUENCE_BITS;
 /// A predicate that is no term has its top bit set, then two bits for a relation, then the argument.
 const RELATION_SHIFT: u32 = KIND_SHIFT - 1;

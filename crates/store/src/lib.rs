@@ -30,7 +30,7 @@ pub use cache::CacheRoom;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
 pub use error::{Error, guarded};
-pub use id::{Id, PARTITIONS_MAX};
+pub use id::{Id, PARTITIONS_MAX, TERMS_MAX};
 pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
 pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};

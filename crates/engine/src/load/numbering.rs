@@ -8,7 +8,7 @@ use std::{mem, vec};
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
-use tessera_store::{Dictionary, Id, Layout, Segment};
+use tessera_store::{Dictionary, Id, Layout, Segment, TERMS_MAX};
 
 use super::hubs::{self, INPUT_HUBS, Sampler};
 use crate::{
@@ -27,7 +27,7 @@ const IDS: Channel<Ids> = Channel::new("ids");
 
 /// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Ids {
+pub(crate) struct Ids {
     /// For each term, four times the step from the last one's sequence number to its own, plus its kind.
     steps: Vec<i32>,
     /// The positions of the terms that another represents, each with the id of that one.
@@ -47,10 +47,11 @@ impl Ids {
         Self { steps: numbered.enumerate().map(step).collect(), representatives }
     }
 
-    fn numbered(self, partition: usize) -> impl Iterator<Item = Numbered> {
+    pub fn numbered(self, partition: usize) -> impl Iterator<Item = Numbered> {
         let (mut sequence, mut representatives) = (0, self.representatives.into_iter().peekable());
         self.steps.into_iter().enumerate().map(move |(position, step)| {
             sequence += step >> 2;
+            assert!((sequence as u32) < TERMS_MAX && step & 3 != 3, "ids as they were encoded");
             let kind = [Kind::Iri, Kind::Blank, Kind::Literal][step as usize % 4];
             let id = Id::new(kind, partition, sequence as u32);
             (id, representatives.next_if(|it| it.0 == position).map_or(id, |it| it.1))
@@ -258,4 +259,13 @@ fn request_id(term: &[u8], requests: &mut Outbox<u8>, layout: &Layout, exchange:
         lines.push(b'\n');
     });
     partition as u16
+}
+
+#[test]
+fn damaged_ids_are_not_taken_for_a_full_partition() {
+    for step in [3, -4, i32::MAX - 3] {
+        let ids = Ids { steps: vec![step], representatives: Vec::new() };
+        let panic = std::panic::catch_unwind(|| ids.numbered(0).for_each(drop)).unwrap_err();
+        assert_eq!(panic.downcast_ref(), Some(&"ids as they were encoded"));
+    }
 }

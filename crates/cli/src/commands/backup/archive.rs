@@ -60,8 +60,10 @@ pub struct Place {
 
 impl Place {
     /// `last` must have been listed before `history` was read.
-    pub fn after(last: Option<&str>, history: &History) -> Self {
-        Self { number: last.and_then(Self::of).unwrap_or_default().number + 1, revision: history.revision }
+    pub fn after(last: Option<&str>, history: &History) -> anyhow::Result<Self> {
+        let number = last.and_then(Self::of).unwrap_or_default().number.checked_add(1);
+        let advice = "no number comes after that of the last backup there; back up to another place";
+        Ok(Self { number: number.ok_or_else(|| bad_input(advice))?, revision: history.revision })
     }
 
     /// Older names have no revision.

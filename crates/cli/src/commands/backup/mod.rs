@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // In this order, so that the last backup is never newer than the history.
     let last = archive.backups()?.pop();
     let history = client.history()?;
-    let (place, progress) = (Place::after(last.as_deref(), &history), Progress::start());
+    let (place, progress) = (Place::after(last.as_deref(), &history)?, Progress::start());
 
     let mut chunks = match last {
         Some(name) => {

@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let (history, count) = (disks.history(&copied)?, copied.len());
     let chunks = copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)).collect();
-    let place = Place::after(archive.backups()?.pop().as_deref(), &history);
+    let place = Place::after(archive.backups()?.pop().as_deref(), &history)?;
     let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
     progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));
