@@ -1,5 +1,7 @@
 //! What several targets share.
 
+pub mod node;
+
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::Path;

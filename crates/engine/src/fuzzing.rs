@@ -1,11 +1,12 @@
 //! Gives the fuzzer access to the decoding of what one process of the dataflow sends another.
 
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Quad};
 
 use crate::{
     dataflow::{Channel, Packet, Payload},
-    operators::{PRODUCTS, ROWS},
-    state::{Count, Update},
+    load::{Changes, Ids},
+    operators::{MemberCount, PRODUCTS, ROWS},
+    state::{Count, Update, hubs::HUBS},
 };
 
 /// The part of a message that is ours; timely puts a header before it.
@@ -19,12 +20,19 @@ impl Envelopes {
             T::decode(bytes);
         }
         for (channel, bytes) in self.0.into_encoded() {
-            match channel % 6 {
+            match channel % 13 {
                 0 => drop(Vec::<Entry>::decode(&bytes)),
                 1 => decode(PRODUCTS, &bytes),
                 2 => decode(ROWS, &bytes),
                 3 => drop(Vec::<Update>::decode(&bytes)),
                 4 => drop(Vec::<(Id, Count)>::decode(&bytes)),
+                5 => _ = Quad::unpack(&Changes::decode(&bytes).packed, |_| {}),
+                6 => Ids::decode(&bytes).numbered(0).for_each(drop),
+                7 => decode(HUBS, &bytes),
+                8 => drop(Vec::<MemberCount>::decode(&bytes)),
+                9 => drop(Vec::<u128>::decode(&bytes)),
+                10 => drop(Vec::<(Id, u64)>::decode(&bytes)),
+                11 => drop(Vec::<(Id, Box<[u8]>)>::decode(&bytes)),
                 _ => drop(Vec::<u8>::decode(&bytes)),
             }
         }

@@ -24,6 +24,8 @@ use tessera_node::Node;
 use tessera_node::files::Readers;
 use tessera_sandbox::{Entry, entry};
 
+#[cfg(feature = "fuzzing")]
+pub use self::change_log::NetChanges;
 pub use self::{
     batches::Batches,
     explain::Explanation,

@@ -12,6 +12,8 @@ use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, Span};
 
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::{graphs::Changes, numbering::Ids};
 pub(crate) use self::{
     graphs::{ALIASES, take_aliases},
     numbering::{Numbered, number, number_made_terms},

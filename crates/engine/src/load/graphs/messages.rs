@@ -15,7 +15,7 @@ pub(super) const CLEARINGS: Channel<Vec<(Id, u64)>> = Channel::new("cleared grap
 
 /// Additions to graphs and deletions from them, as [`Quad::pack`](tessera_store::Quad::pack) writes them.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Changes {
+pub(crate) struct Changes {
     pub count: usize,
     #[serde(with = "serde_bytes")]
     pub packed: Vec<u8>,

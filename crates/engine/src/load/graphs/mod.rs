@@ -18,6 +18,8 @@ mod outbox;
 mod received;
 mod short;
 
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::messages::Changes;
 use self::received::Received;
 pub(crate) use self::{
     messages::ALIASES,
