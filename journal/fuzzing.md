@@ -117,6 +117,31 @@ These runs are short. Coverage was still growing in most targets, and `http`, `r
 between a node and its own child processes, the packed rows of the change log, the engine's scratch files, a file's trailer, a client's reading of a backup's
 folder, and the files that `IMPORTS` names. `dataflow` opens six kinds of payload, not that of every channel. `tasks` gets only plans that we wrote.
 
+### Four more targets
+These shorten that list. Each ran for 1 to 10 minutes in all, on a busy machine, and stopped at its first find. The fixes are in 514b6c7.
+
+| target | what it is given | executions, before | finds | executions, after | finds |
+|---|---|---:|---:|---:|---:|
+| `tokens` | new: credentials, and any header and claims under the right key, another or none, to a real node; eight requests each | 58,563 | 0 | 73,668 | 0 |
+| `manifest` | new: a manifest and its name in a backup's folder, which is read, added to and pruned | 45 | 1 | 878,716 | 0 |
+| `changes` | new: the packed rows of the change log, added to a patch | 191,200 | 1, and 1 by hand | 420,177 | 0 |
+| `trailer` | new: a stored file with its trailer, under its own label and one of another size | 1,720,326 | 0 | 257,934 | 0 |
+| `dataflow` | now 13 kinds of payload, with changes to graphs and the ids of terms | 1,603 | 1 | 6,898,559 | 0 |
+| `http` | as before; it now shares its node's code with `tokens` | 12,666 | 0 | 4,615 | 0 |
+
+- **After a manifest named with the number 2^64 - 1, the next number overflowed.** A release build would make that 0, so that no new backup counted as the last.
+  `backup` and `salvage` now fail, and say why.
+- **A row that a step repeated 128 times overflowed its count**, which a release build would turn from an addition into a deletion. And, found by reading, a step was
+  unpacked whatever its size. No leader records such steps, and both are now refused. Other nonsense in the rows is still passed on.
+- **Damaged ids stopped an attempt with the wrong reason**: that a partition was full of terms, or an index out of bounds. It now stops as for any damaged message.
+
+With the check of expiry taken out, `tokens` failed after 713 executions. With the trailer looked for one byte too late, `trailer` at first passed, since it let any file be
+refused. It now requires that a sound file is accepted, and fails after 6. Only its runs in the last columns have that check.
+
+Still without a target are the messages between a node and its own child processes, the engine's scratch files, the files that `IMPORTS` names, and a backup in a bucket.
+`tasks` gets only plans that we wrote. `changes` does not compare two closures. `dataflow` leaves out the payloads whose types are private to one step, such as ballots, the members
+of components and the states of groups; serde derives their decoders. Apart from ids and changes to graphs, it only decodes a payload, and does not use it.
+
 ## Advisories
 `cargo audit` checked the 465 locked crates of f62ce1d against RustSec's database as of 2026-08-21 (bf5c0d2), which is four months old. Yanked versions were not checked.
 
