@@ -258,6 +258,12 @@ fn thousands_more() {
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
     check_cases(under_owl_el_and_owl_rl, 10_000..10_040, check_history);
+}
+
+/// In the first of these nearly everything follows, so it takes far longer than the rest.
+#[test]
+#[ignore = "takes minutes"]
+fn more_long_histories() {
     check_cases(of_any_kind, 10_000..10_060, check_long_history);
 }
 
