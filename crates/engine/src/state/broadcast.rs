@@ -37,11 +37,14 @@ pub(crate) enum Keys {
     HubSubjects,
 }
 
-/// What a table is wanted for. Each purpose has its own allowance, so that look-ups cannot crowd out the schema.
+/// What triples are broadcast for. Each purpose has its own allowance, so that none can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Schema,
     Lookups,
+    /// Look-ups of what is said about a hub object, such as the superclasses of a giant class. These few triples all lie with
+    /// the hub's owner, which without them would be sent a row for each use of the hub.
+    AboutHubs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,7 +79,7 @@ pub(crate) struct Broadcast {
     /// How many hubs the layout had at the last fetch.
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
-    allowances: [usize; 2],
+    allowances: [usize; 3],
     /// If they are wanted: the births of the fetched triples that are not asserted, under their entries by subject.
     births: Option<HashMap<Entry, u32>>,
     /// The tables that have changed since this was last taken. While births are kept, losing a derived triple does not count.
@@ -86,7 +89,8 @@ pub(crate) struct Broadcast {
 impl Broadcast {
     pub fn new(execution: &Execution) -> Self {
         let (budget, senders) = (execution.budget(), execution.owning_workers());
-        let allowances = [budget.schema_entries / senders, budget.broadcast_entries / senders];
+        let entries = [budget.schema_entries, budget.broadcast_entries, budget.broadcast_entries];
+        let allowances = entries.map(|all| all / senders);
         Self { allowances, ..Self::default() }
     }
 
@@ -159,13 +163,7 @@ impl Broadcast {
         let old_tables = self.tables.len();
         for selection in wanted {
             if self.find(selection).is_none() {
-                self.by_predicate.entry(selection.predicate).or_default().push(self.tables.len());
-                self.tables.push(BroadcastTable {
-                    selection,
-                    purpose,
-                    entries: HashMap::new(),
-                    dropped: HashSet::new(),
-                });
+                self.add_table(selection, purpose);
             }
         }
         let [new_hubs, new_subjects] = self.take_new_hubs(store);
@@ -191,6 +189,12 @@ impl Broadcast {
             self.send_hubs(table, hubs, store, &mut updates);
         }
         if any { self.receive(exchange.all_gather(updates)) } else { 0 }
+    }
+
+    fn add_table(&mut self, selection: Selection, purpose: Purpose) {
+        self.by_predicate.entry(selection.predicate).or_default().push(self.tables.len());
+        let (entries, dropped) = Default::default();
+        self.tables.push(BroadcastTable { selection, purpose, entries, dropped });
     }
 
     /// Returns the hubs of both kinds that are new since the last call, and the hub subjects among them.
@@ -280,7 +284,11 @@ impl Broadcast {
 
     /// Whether `count` triples may be sent for a table, or for one `key` of it. If not, that is dropped.
     fn afford(&mut self, table: usize, key: Option<Id>, count: usize, updates: &mut Vec<Update>) -> bool {
-        let allowance = &mut self.allowances[self.tables[table].purpose as usize];
+        let BroadcastTable { selection, purpose, .. } = self.tables[table];
+        let is_about_hub =
+            selection.order == Order::BySubject && key.is_some_and(|key| !self.hub_subjects.contains(&key));
+        let allowance =
+            &mut self.allowances[if is_about_hub { Purpose::AboutHubs } else { purpose } as usize];
         // A large table may not use it up, since the small ones are the most worth having.
         let is_affordable = count <= *allowance / 2;
         if is_affordable {
@@ -359,5 +367,30 @@ impl BroadcastTable {
                 entries.retain(|entry| entry.is_live());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hub_subject_does_not_crowd_out_the_superclasses_of_a_giant_class() {
+        let [predicate, subject, class, superclass] = [1, 2, 3, 4].map(Id::from_bits);
+        let selection = Selection { predicate, order: Order::BySubject, keys: Keys::Hubs };
+        let mut broadcast = Broadcast { allowances: [16; 3], ..Broadcast::default() };
+        broadcast.add_table(selection, Purpose::Lookups);
+        broadcast.treat_as_hubs([subject, class]);
+        broadcast.hub_subjects.insert(subject);
+
+        let of_class = Entry::new(predicate, class, superclass);
+        let of_subject = (10..30).map(|object| Entry::new(predicate, subject, Id::from_bits(object)));
+        for change in of_subject.chain([of_class]) {
+            let mut updates = Vec::new();
+            broadcast.send_changes(&[change], &mut updates);
+            broadcast.receive(updates);
+        }
+        assert_eq!(broadcast.get(&[0], Order::BySubject, subject), None);
+        assert_eq!(broadcast.get(&[0], Order::BySubject, class), Some(&[of_class][..]));
     }
 }
