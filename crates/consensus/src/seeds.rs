@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Request;
+use crate::heartbeat::Leader;
 use crate::{Consensus, Error};
 
 const SEEDS_ASKED: usize = 5;
@@ -36,6 +37,8 @@ pub struct Affiliation {
     cluster: Option<u64>,
     /// False too until the node has heard from a leader.
     pub lists_caller: bool,
+    /// The leader, if it has been heard from just now.
+    pub leader: Option<Leader>,
 }
 
 impl Request for Identify {
@@ -47,6 +50,7 @@ impl Request for Identify {
             incarnation: node.0.profile.incarnation,
             cluster: node.identity().cluster,
             lists_caller: node.local().nodes.values().any(|member| member.profile.address == self.0),
+            leader: node.recent_leader(),
         })
     }
 }

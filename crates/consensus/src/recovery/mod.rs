@@ -49,6 +49,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 const TURN: Duration = Duration::from_secs(2);
 /// Live instances that have elected nobody for this long are replaced all the same.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+/// A log with one voter may be from before the cluster grew, and then names nobody to ask. So that voter waits this long to
+/// be called. It is enough for the others to elect a leader, or for a call that was under way to time out.
+const SOLE_VOTER_PATIENCE: Duration = Duration::from_secs(5);
 /// Asking all the seeds each time would cost the square of the nodes.
 const SEEDS_ASKED: usize = 3;
 /// A group founded by force outranks any that the missing voters might found among themselves.
@@ -147,6 +150,7 @@ impl Consensus {
                     || bootstrap.has_live_quorum
                     || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
                 && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
+                && (bootstrap.founders.len() > 1 || self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE)
                 && let Some(place) =
                     bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
             {
@@ -169,7 +173,7 @@ impl Consensus {
     async fn look_around(&self, turn: usize) -> Option<(Bootstrap, Duration)> {
         let seeds = &self.0.config.seeds;
         let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
-        let observations = self.survey(asked.cloned().collect(), false).await;
+        let observations = self.survey(asked.cloned().chain(self.leader_address()).collect(), false).await;
         let is_created = observations.iter().any(|observation| observation.cluster.is_some());
         if let Some(leader) = observations.iter().filter_map(|observation| observation.leader.clone()).max() {
             self.follow(leader.clone()).await.ok();
@@ -194,6 +198,7 @@ impl Consensus {
                 "a voter with all that was committed, as those that answer have old disks; or an operator's override".into()
             }
             Some(bootstrap) if bootstrap.absent > 0 => "the last voter, for a while".into(),
+            Some(bootstrap) if bootstrap.founders.len() == 1 => "a call from other members, for a while".into(),
             Some(_) => "an election".into(),
         });
         Some((bootstrap.filter(Bootstrap::is_safe)?, slack))

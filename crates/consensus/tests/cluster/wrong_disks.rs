@@ -1,4 +1,4 @@
-//! Nodes that are started on the disk of another cluster, or of another node.
+//! Nodes that are started on the disk of another cluster or of another node, or on their own from when they were alone.
 
 use crate::harness::{Cluster, eventually};
 
@@ -81,4 +81,40 @@ async fn a_node_whose_place_was_taken_by_a_copy_of_its_disk_joins_again() {
     cluster.kill([twin]).await;
     cluster.ready().await;
     assert_eq!(cluster.node(original).holder().unwrap().node, id);
+}
+
+/// Node 0 has been stopped, and given its disk from before the four others joined.
+async fn grown_and_rolled_back() -> Cluster {
+    let mut cluster = Cluster::new(5);
+    cluster.start([0]).await;
+    cluster.node(0).init(1, Default::default()).await.unwrap();
+    cluster.save(0).await;
+    cluster.back_up(0);
+    cluster.start(1..5).await;
+    cluster.ready().await;
+    eventually("five voters", || cluster.voters().len() == 5).await;
+    cluster.kill([0]).await;
+    cluster.replace_disk(0, &cluster.disk(0).with_extension("old"));
+    cluster.save(1).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_the_cluster_grew_catches_up() {
+    let mut cluster = grown_and_rolled_back().await;
+    cluster.start([0]).await;
+    cluster.check_nothing_lost().await;
+    cluster.save(0).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_that_disk_goes_on_alone_all_stop_once_it_can_be_called() {
+    let mut cluster = grown_and_rolled_back().await;
+    cluster.start([0]).await;
+    cluster.close_port(0);
+    cluster.save(0).await;
+    cluster.reopen_port(0);
+    let has_stopped = |node| cluster.node(node).local().check_serving().is_err();
+    eventually("the lost history on every node", || (0..5).all(has_stopped)).await;
 }
