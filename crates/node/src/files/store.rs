@@ -56,7 +56,10 @@ impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
     pub fn open(root: &Path, reserve_bytes: Option<u64>) -> io::Result<Self> {
         for folder in [FILES, INCOMING, STAGING, DAMAGED] {
-            fs::create_dir_all(root.join(folder))?;
+            let named = |error: io::Error| {
+                io::Error::new(error.kind(), format!("{}: {error}", root.join(folder).display()))
+            };
+            fs::create_dir_all(root.join(folder)).map_err(named)?;
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
@@ -161,6 +164,20 @@ impl FileStore {
         let moved = fs::rename(self.path(FILES, id), self.path(DAMAGED, id));
         tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
         FileError::Corrupt(id)
+    }
+
+    /// Puts back the files that were set aside, are `wanted`, and now read well: the fault may have been a passing one.
+    pub(super) fn recover_damaged(&self, wanted: impl Fn(FileId) -> Option<Label>) -> Result<(), FileError> {
+        for label in self.list_folder(DAMAGED)?.into_iter().filter_map(wanted) {
+            let (_writing, path) = (self.begin_writing([label.id])?, self.path(DAMAGED, label.id));
+            let is_sound =
+                |file| Ok(read_label(label.id, &file)? == Some(label) && has_content(&file, label)?);
+            if disk::open(&path).and_then(is_sound).unwrap_or(false) {
+                fs::rename(path, self.path(FILES, label.id))?;
+                tracing::warn!(file = %label.id, "a file that was set aside reads well again");
+            }
+        }
+        Ok(())
     }
 
     /// How much more may be written.

@@ -116,6 +116,20 @@ async fn a_damaged_file_is_never_passed_on_and_is_set_aside() {
     }
 }
 
+#[test]
+fn a_file_that_was_set_aside_is_put_back_only_if_it_reads_well() {
+    let directory = TempDir::new().unwrap();
+    let store = FileStore::open(directory.path(), Some(0)).unwrap();
+    for damage in damages().map(Some).into_iter().chain([None]) {
+        let label = stage(&store, &[file(1000)])[0];
+        store.adopt(&[label]).unwrap();
+        store.discard_corrupt(label.id);
+        damage.inspect(|damage| edit(&store.path("damaged", label.id), damage));
+        store.recover_damaged(|_| Some(label)).unwrap();
+        assert_eq!(store.has(label.id), damage.is_none());
+    }
+}
+
 #[tokio::test]
 async fn a_sound_file_of_another_cluster_is_never_passed_on_and_is_set_aside() {
     let (ours, theirs) = (file(1000), namesake(&file(1000)));
