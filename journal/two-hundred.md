@@ -45,6 +45,28 @@ and slower than the 41 s of 29ef0f3, which had a laxer limit. On 16 machines the
 Both kinds of skew are real, and grow with the workers, since each worker's allowance is an equal share. What we would do next:
 keep an abandoned attempt's rounds in the report, and let a deletion declare hubs as an ordinary round does, so that one worker does not get a large class or subject whole.
 
+### Later: 800 workers on one machine
+The third look kept the number of workers and shrank the graph: 8 processes of 100 workers, with 250 million triples and the same log of work. Only work was compared, not time.
+
+That showed what 64 workers had not. With 3,200 partitions there are 40 hub subjects and not 2. What is said about them lies everywhere, and broadcasting it used up some workers'
+whole allowance for broadcast tables, which is 2,600 triples each at this size. Those workers then dropped lists of one to three triples that they alone held.
+If such a list has the superclasses of a giant class, the class's owner joins all its members.
+
+| the allowance for broadcasting | the busiest worker in the last join; the median one | outcome |
+|---|--:|---|
+| as it is | 195,000; 45,000 | finished |
+| a quarter | 195,000; 46,000 | finished |
+| a 48th, as the graph is of 12 billion | 1,230,000; 42,000 | **gave way** |
+| a 48th, and an unscaled allowance of its own for what is said about hub objects (2cc3b04) | 195,000; 46,000 | finished |
+
+Those lists do not grow with the graph, so the third row is harsher than the real thing, and the fourth is about like it. The price is that broadcast tables may take twice the memory at worst.
+A reserve within the one allowance would have avoided that, but would have lowered the size up to which a whole predicate is broadcast.
+
+**This may not be what happened on 200 machines.** It gives way in the last join, and there only rounds 0 and 1 were seen to be saved. We have not run that size again.
+On 16 machines the change shows neither gain nor loss ([BENCHMARKS.md](../BENCHMARKS.md#against-earlier-releases)).
+
+The heavy queries had seemed twice as slow at f62ce1d as before (4.5 s for the grouped join, 1.8 for the top ten). At 2cc3b04, with the same planner, they took 2.1 to 3.5 and 0.9 to 1.2.
+
 ## Deleting on 16 machines
 Three different half percents, with 29ef0f3 and then f62ce1d on the same machines. Adding back gave the former count of triples each time, and the last deletion's answers were checked.
 

@@ -21,3 +21,16 @@ A node is known by its disk, so a copy can take the original's place while that 
 address, the original never learnt of it, and it waited until restarted. Now a node that finds a leader but gets no heartbeats asks whether
 its address is still listed, and joins again if not. Joining without asking was rejected: a process that can call out, but whose address has
 passed to its successor, would take that one's place every few seconds.
+
+## Its own disk, from before the cluster grew
+A later check rolled one node of five back to when it had been the only one. That log names no other voter, and the node was its own only seed. So it founded a group at once,
+with a later epoch than the real one. It answered from version 1, published a second version 2, and refused the real leader's heartbeats for good.
+
+Nothing on such a disk tells it from that of a cluster that never grew. Only a call from the others can.
+1. **Never let an only voter start without an operator.** That is the only safe rule, and it would end unattended restarts for every cluster of one.
+2. **Wait `--wait-for-voters`.** Each restart of such a cluster would take 30 s, and a longer partition would still get past it.
+3. **Wait 5 s** (built, eed9443). A leader calls a silent member ten times a second, and voters without a leader begin to call after one.
+
+So the promise is narrower than it was, and the README says so. If the node does go on alone, the split now ends when it can be called. A leader whose heartbeat is refused asks
+the member whom it follows, and goes over if that group is a later one. It then reports what that group lacks, and all stop until an operator restores it.
+It would be kinder if the small side gave way. But a process cannot go back to an earlier epoch, and the way through lost history was already tested.
