@@ -31,6 +31,7 @@ Nothing on such a disk tells it from that of a cluster that never grew. Only a c
 2. **Wait `--wait-for-voters`.** Each restart of such a cluster would take 30 s, and a longer partition would still get past it.
 3. **Wait 5 s** (built, eed9443). A leader calls a silent member ten times a second, and voters without a leader begin to call after one.
 
-So the promise is narrower than it was, and the README says so. If the node does go on alone, the split now ends when it can be called. A leader whose heartbeat is refused asks
-the member whom it follows, and goes over if that group is a later one. It then reports what that group lacks, and all stop until an operator restores it.
-It would be kinder if the small side gave way. But a process cannot go back to an earlier epoch, and the way through lost history was already tested.
+So the promise is narrower than it was, and the README says so. If the node does go on alone, the split should end when it can be called. Both ways were built.
+- **The real leader goes over to the later group** (eed9443), and reports what that lacks. A reviewer showed that a healthy cluster then stops for a node that has accepted nothing, that it forgets
+  changes of rules, and that the leader is stuck if that node fails just then.
+- **The lone node stops serving** (kept). A process cannot go back to an earlier epoch, so it asks for a restart. Until then, what it acknowledged alone is on its disk only.

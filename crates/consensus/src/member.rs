@@ -25,6 +25,9 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
+        if self.quorum_silence < LEADER_LOST {
+            node.give_way_if_outgrown(&self.leader);
+        }
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);

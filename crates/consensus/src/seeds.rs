@@ -3,6 +3,8 @@
 //! Only the seeds say which cluster the operator meant. But a seed may have the wrong disk too, or have been reused since.
 //! So a node gives way only if no other seed is of its cluster, and either a running cluster of a seed has a member at this
 //! node's address, or the node is the only voter of its own and is outnumbered among the seeds by strangers.
+//!
+//! An only voter also gives way if its disk turns out to be from before its cluster grew.
 
 use std::time::Duration;
 
@@ -19,12 +21,19 @@ const SEEDS_ASKED: usize = 5;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(500);
 
+const WAITS_FOR_ITS_CLUSTER: &str =
+    "an empty --data to join the cluster of its seeds, or the --seeds of its disk's cluster";
+const WAITS_FOR_A_RESTART: &str =
+    "a restart, as it has gone on alone from a disk that is from before the cluster grew";
+
 /// Whose disk this node takes its own to be. Only with [`Own`](Self::Own) does it follow a leader or found a group.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Disk {
     Unchecked,
     Own,
     Foreign,
+    /// The node has founded a group of its own, beside the real one. This lasts until it is restarted.
+    Outgrown,
 }
 
 /// Which cluster are you of, and has it a member at this address?
@@ -37,8 +46,6 @@ pub struct Affiliation {
     cluster: Option<u64>,
     /// False too until the node has heard from a leader.
     pub lists_caller: bool,
-    /// The leader, if it has been heard from just now.
-    pub leader: Option<Leader>,
 }
 
 impl Request for Identify {
@@ -50,7 +57,6 @@ impl Request for Identify {
             incarnation: node.0.profile.incarnation,
             cluster: node.identity().cluster,
             lists_caller: node.local().nodes.values().any(|member| member.profile.address == self.0),
-            leader: node.recent_leader(),
         })
     }
 }
@@ -66,15 +72,32 @@ impl Consensus {
             let before = *self.0.disk.borrow();
             match verdict {
                 // Seeds that fall silent take nothing back.
-                _ if before == Disk::Foreign => {}
-                Disk::Foreign => self.give_way(),
-                Disk::Own => drop(self.0.disk.send_replace(Disk::Own)),
+                _ if matches!(before, Disk::Foreign | Disk::Outgrown) => {}
+                Disk::Foreign | Disk::Outgrown => self.give_way(verdict, WAITS_FOR_ITS_CLUSTER),
+                Disk::Own => self.set_disk(Disk::Own),
                 Disk::Unchecked if before == Disk::Own => {}
                 Disk::Unchecked => self.wait_for("its seeds, for a while, as it is the only voter".into()),
             }
             sleep(PAUSE).await;
         }
-        self.0.disk.send_replace(Disk::Own);
+        self.set_disk(Disk::Own);
+    }
+
+    fn set_disk(&self, now: Disk) {
+        self.0.disk.send_modify(|disk| *disk = if *disk == Disk::Outgrown { *disk } else { now });
+    }
+
+    /// Takes note of a `leader` that has a quorum. If that is of an earlier group, and this node's group of one has never heard of
+    /// it, then this node has gone on from an old disk. It cannot go back to an earlier group, but its next process can.
+    pub(crate) fn give_way_if_outgrown(&self, leader: &Leader) {
+        let own = self.0.copy.borrow().replica.clone();
+        let is_outgrown = leader.epoch.cluster == own.epoch.cluster
+            && leader.epoch < own.epoch
+            && own.voters().len() == 1
+            && own.catalog.nodes.values().all(|node| node.profile.address != leader.address);
+        if is_outgrown && *self.0.disk.borrow() != Disk::Outgrown {
+            self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
+        }
     }
 
     /// What the seeds' answers suggest, or `None` if the disk is beyond doubt.
@@ -115,14 +138,12 @@ impl Consensus {
     }
 
     /// Forgets the leader, so that clients are turned away from now on.
-    fn give_way(&self) {
-        tracing::error!("this node's disk and its seeds are of different clusters, so it will not serve");
-        self.0.disk.send_replace(Disk::Foreign);
+    fn give_way(&self, disk: Disk, waits_for: &str) {
+        tracing::error!("this node has the wrong disk and will not serve; it needs {waits_for}");
+        self.set_disk(disk);
         self.0.leader.send_replace(None);
         *self.0.pushed_at.lock() = None;
         *self.0.lost_at.lock() = Instant::now();
-        self.wait_for(
-            "an empty --data to join the cluster of its seeds, or the --seeds of its disk's cluster".into(),
-        );
+        self.wait_for(waits_for.into());
     }
 }

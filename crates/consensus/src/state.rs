@@ -176,7 +176,7 @@ impl Consensus {
         self.belong_to(leader.epoch.cluster).await?;
         let disk = self.0.disk.subscribe().wait_for(|disk| *disk != Disk::Unchecked).await.map(|disk| *disk);
         if !matches!(disk, Ok(Disk::Own)) {
-            return Err(Error::unavailable("the node's seeds are of another cluster"));
+            return Err(Error::unavailable("the node has the wrong disk"));
         }
         let leader = Some(leader);
         self.0.leader.send_if_modified(|known| {

@@ -68,9 +68,6 @@ impl LeaderState {
                 Err(PeerError::Unreachable(error)) => error.kind() == io::ErrorKind::ConnectionRefused,
                 _ => false,
             };
-            if matches!(answer, Ok(Err(_))) {
-                self.yield_to_later_group(&member.profile.address).await;
-            }
             let reply = answer.ok().and_then(Result::ok);
             position = reply.map(|reply| reply.position);
             let reply = reply.filter(|reply| reply.incarnation == member.profile.incarnation);
@@ -94,15 +91,6 @@ impl LeaderState {
                 Some(_) if matches!(timeout(HEARTBEAT, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
                 _ => sleep(TICK).await,
             }
-        }
-    }
-
-    /// A member that refuses heartbeats may have founded a group from an old disk. That group may not know of this node, and
-    /// would never call it. So this node goes over by itself, and then reports the [history](crate::history) that the group lacks.
-    async fn yield_to_later_group(&self, member: &str) {
-        let leader = self.node.identify(member).await.ok().and_then(|it| it.leader);
-        if let Some(later) = leader.filter(|it| it.epoch > self.leader.epoch) {
-            self.node.follow(later).await.ok();
         }
     }
 

@@ -150,7 +150,7 @@ impl Consensus {
                     || bootstrap.has_live_quorum
                     || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
                 && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
-                && (bootstrap.founders.len() > 1 || self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE)
+                && (bootstrap.founders.len() > 1 || self.seems_alone())
                 && let Some(place) =
                     bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
             {
@@ -168,12 +168,18 @@ impl Consensus {
         }
     }
 
+    /// Whether no other leader has called this node, in all the time that it should wait for one.
+    fn seems_alone(&self) -> bool {
+        self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE
+            && self.leader_address().is_none_or(|leader| leader == self.0.profile.address)
+    }
+
     /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe,
     /// and how much longer each step of that may take.
     async fn look_around(&self, turn: usize) -> Option<(Bootstrap, Duration)> {
         let seeds = &self.0.config.seeds;
         let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
-        let observations = self.survey(asked.cloned().chain(self.leader_address()).collect(), false).await;
+        let observations = self.survey(asked.cloned().collect(), false).await;
         let is_created = observations.iter().any(|observation| observation.cluster.is_some());
         if let Some(leader) = observations.iter().filter_map(|observation| observation.leader.clone()).max() {
             self.follow(leader.clone()).await.ok();

@@ -80,7 +80,7 @@ pub(super) fn collect(
     store.clear_staging(|id| catalog.is_closed(id.job))?;
     let is_unreported =
         |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);
-    store.clear_damaged(|id| !is_short(id) && !is_unreported(id))?;
+    store.clear_damaged(|id| !catalog.is_incomplete() && !is_short(id) && !is_unreported(id))?;
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     Ok(condemned)

@@ -1,5 +1,5 @@
 //! Reads every local file now and then, so that decay is found while other copies are still good.
-//! A bad file is set aside, and repair does the rest. If no other copy is at hand, each pass reads that file again.
+//! A bad file is set aside, and repair does the rest. While no other copy is at hand, that file is read again too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,14 +14,6 @@ const PAUSE_OVER_PASS: u32 = 9;
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
         let mut pass = Duration::ZERO;
-        let catalog = node.consensus.local();
-        let without_copies = move |id| {
-            let holders = &catalog.files.get(&id)?.holders;
-            catalog.label(id).filter(|_| !holders.iter().any(|node| catalog.is_up(*node)))
-        };
-        if let Err(error) = node.files.on_disk(move |store| store.recover_damaged(without_copies)).await {
-            tracing::warn!(%error, "cannot look at the damaged files");
-        }
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
@@ -36,5 +28,21 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             }
         }
         tokio::time::sleep(node.config.scrub_every.max(PAUSE_OVER_PASS * pass)).await;
+    }
+}
+
+/// Apart from the scrub, whose passes may be hours apart.
+pub(super) async fn keep_rereading_damaged(node: Arc<Node>) {
+    loop {
+        node.consensus.ready().await;
+        let catalog = node.consensus.local();
+        let without_copies = move |id| {
+            let holders = &catalog.files.get(&id)?.holders;
+            catalog.label(id).filter(|_| !holders.iter().any(|node| catalog.is_up(*node)))
+        };
+        if let Err(error) = node.files.on_disk(move |store| store.recover_damaged(without_copies)).await {
+            tracing::warn!(%error, "cannot look at the damaged files");
+        }
+        tokio::time::sleep(node.config.scrub_every).await;
     }
 }

@@ -11,5 +11,6 @@ pub fn start(node: &Arc<Node>, readers: Arc<dyn Readers>) {
     node.spawn("collection", collect::keep_collecting(node.clone()));
     node.spawn("erasing", erase::keep_erasing(node.clone(), readers));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
+    node.spawn("rereading damaged files", scrub::keep_rereading_damaged(node.clone()));
     node.spawn("watching the disk", health::keep_watching(node.clone()));
 }
