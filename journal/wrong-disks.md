@@ -34,4 +34,5 @@ Nothing on such a disk tells it from that of a cluster that never grew. Only a c
 So the promise is narrower than it was, and the README says so. If the node does go on alone, the split should end when it can be called. Both ways were built.
 - **The real leader goes over to the later group** (eed9443), and reports what that lacks. A reviewer showed that a healthy cluster then stops for a node that has accepted nothing, that it forgets
   changes of rules, and that the leader is stuck if that node fails just then.
-- **The lone node stops serving** (kept). A process cannot go back to an earlier epoch, so it asks for a restart. Until then, what it acknowledged alone is on its disk only.
+- **The lone node stops serving** (kept). A process cannot go back to an earlier epoch, so it asks for a restart. At first (13818e8) it reported what it had saved only after that
+  restart, and a second reviewer called the test of that weaker, rightly. It now sends the report to the real leader at once, and offers its log to no recovery.

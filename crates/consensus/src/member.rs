@@ -26,7 +26,7 @@ impl Request for Heartbeat {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
         if self.quorum_silence < LEADER_LOST {
-            node.give_way_if_outgrown(&self.leader);
+            node.give_way_if_outgrown(&self.leader).await?;
         }
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());

@@ -6,6 +6,7 @@
 //!
 //! An only voter also gives way if its disk turns out to be from before its cluster grew.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -89,15 +90,18 @@ impl Consensus {
 
     /// Takes note of a `leader` that has a quorum. If that is of an earlier group, and this node's group of one has never heard of
     /// it, then this node has gone on from an old disk. It cannot go back to an earlier group, but its next process can.
-    pub(crate) fn give_way_if_outgrown(&self, leader: &Leader) {
+    pub(crate) async fn give_way_if_outgrown(&self, leader: &Leader) -> Result<(), Error> {
         let own = self.0.copy.borrow().replica.clone();
-        let is_outgrown = leader.epoch.cluster == own.epoch.cluster
-            && leader.epoch < own.epoch
+        let is_outgrown = own.epoch.succeeds_unforced(leader.epoch)
             && own.voters().len() == 1
             && own.catalog.nodes.values().all(|node| node.profile.address != leader.address);
-        if is_outgrown && *self.0.disk.borrow() != Disk::Outgrown {
-            self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
+        if !is_outgrown || self.0.is_fork_reported.load(Relaxed) {
+            return Ok(());
         }
+        self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
+        self.report_history_to(leader).await?;
+        self.0.is_fork_reported.store(true, Relaxed);
+        Ok(())
     }
 
     /// What the seeds' answers suggest, or `None` if the disk is beyond doubt.

@@ -58,6 +58,7 @@ impl Consensus {
             profile,
             network,
             disk: watch::Sender::new(if identity.cluster.is_some() { Disk::Unchecked } else { Disk::Own }),
+            is_fork_reported: Default::default(),
             identity: identity.into(),
             saving_identity: Default::default(),
             callers: Default::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub(crate) struct Shared {
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
     pub disk: watch::Sender<Disk>,
+    /// Whether a node whose disk is [outgrown](Disk::Outgrown) has told the real leader what it saved alone.
+    pub is_fork_reported: AtomicBool,
     /// Who has probed this node, by address.
     pub callers: Mutex<BTreeMap<String, Caller>>,
     /// The latest committed entry that any of them has told of, since this node last had a leader.

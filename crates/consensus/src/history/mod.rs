@@ -25,6 +25,9 @@ pub(crate) use self::file::HistoryFile;
 pub use self::file::{Item, Record, read};
 pub(crate) use self::progress::Progress;
 use crate::calls::Request;
+use crate::commit::{PATIENCE, Propose, ReadIndex};
+use crate::entry::Proposal;
+use crate::heartbeat::Leader;
 use crate::replica::{Position, Replica};
 use crate::system::blocking;
 use crate::{Consensus, Damage, Error};
@@ -150,9 +153,7 @@ impl Consensus {
             events.extend(jobs.difference(&recorded_jobs).map(|&job| Event::Uploaded { job }));
         }
         if !events.is_empty() {
-            let at_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
-            let report = Command::ReportLost { address: self.0.profile.address.clone(), events, at_ms };
-            self.propose_after(self.position(), report).await?;
+            self.propose_after(self.position(), self.report_of(events)).await?;
             if let Err(refusal) = self.local().check_serving() {
                 tracing::error!("{refusal}");
             }
@@ -160,6 +161,23 @@ impl Consensus {
         self.drop_lost_log(epoch).await?;
         self.0.history_progress.send_modify(|progress| progress.compared_with = Some(epoch));
         Ok(())
+    }
+
+    /// Tells the `leader` of another group all that this node's catalog has. That group picks out what it lacks.
+    pub(crate) async fn report_history_to(&self, leader: &Leader) -> Result<(), Error> {
+        let (catalog, cluster) = (self.local(), leader.epoch.cluster);
+        let batches = catalog.batches.iter().flat_map(|(id, batch)| Event::of_batch(id, batch));
+        let events = batches.chain(catalog.versions.values().map(|it| Event::of_version(it))).collect();
+        let after = self.call(&leader.address, ReadIndex { cluster }, PATIENCE).await?.position;
+        let proposal = Proposal::new(after.index, self.report_of(events));
+        let (_, verdict) = self.call(&leader.address, Propose { cluster, proposal }, PATIENCE).await?;
+        verdict.ok_or(Error::unavailable("the report came too late"))??;
+        Ok(())
+    }
+
+    fn report_of(&self, events: Vec<Event>) -> Command {
+        let at_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
+        Command::ReportLost { address: self.0.profile.address.clone(), events, at_ms }
     }
 
     async fn record_history(&self, replica: Replica) -> Result<(), Error> {

@@ -18,6 +18,18 @@ pub struct Epoch {
     pub cluster: u64,
 }
 
+/// A group founded by force outranks any that the missing voters might found among themselves.
+pub(super) const FORCED_EPOCHS: u64 = 1 << 32;
+
+impl Epoch {
+    /// Whether this is a later group of the same cluster as `earlier`, with no operator's override in between.
+    pub(crate) fn succeeds_unforced(self, earlier: Self) -> bool {
+        self > earlier
+            && self.cluster == earlier.cluster
+            && self.count / FORCED_EPOCHS == earlier.count / FORCED_EPOCHS
+    }
+}
+
 /// Orders the entries of all groups: the epoch, then the term and the index.
 pub type Rank = (Epoch, (u64, u64));
 

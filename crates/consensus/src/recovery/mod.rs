@@ -30,6 +30,7 @@ use openraft::Membership;
 use tessera_catalog::{Command, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
 
+use decide::FORCED_EPOCHS;
 pub use decide::{Bootstrap, Epoch, InstanceId, Location, LogEnd, Rank, Voters, Witness, witnesses_needed};
 use survey::Observation;
 pub(crate) use survey::Probe;
@@ -54,8 +55,6 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 const SOLE_VOTER_PATIENCE: Duration = Duration::from_secs(5);
 /// Asking all the seeds each time would cost the square of the nodes.
 const SEEDS_ASKED: usize = 3;
-/// A group founded by force outranks any that the missing voters might found among themselves.
-const FORCED_EPOCHS: u64 = 1 << 32;
 
 impl Consensus {
     /// Creates the cluster from the nodes that have appeared, if there are at least so many and none of them
@@ -150,7 +149,7 @@ impl Consensus {
                     || bootstrap.has_live_quorum
                     || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
                 && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
-                && (bootstrap.founders.len() > 1 || self.seems_alone())
+                && (bootstrap.founders.len() > 1 || self.seems_alone(&bootstrap.best))
                 && let Some(place) =
                     bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
             {
@@ -168,10 +167,10 @@ impl Consensus {
         }
     }
 
-    /// Whether no other leader has called this node, in all the time that it should wait for one.
-    fn seems_alone(&self) -> bool {
-        self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE
-            && self.leader_address().is_none_or(|leader| leader == self.0.profile.address)
+    /// Whether the only voter of `log` has waited long enough, and has heard of no leader but itself.
+    fn seems_alone(&self, log: &LogEnd) -> bool {
+        let is_own = |leader: String| log.voters.iter().flatten().any(|(_, voter)| voter.address == leader);
+        self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE && self.leader_address().is_none_or(is_own)
     }
 
     /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe,

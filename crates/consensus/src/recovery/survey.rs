@@ -10,6 +10,7 @@ use tessera_catalog::Profile;
 use super::decide::{Location, Rank, Witness};
 use crate::calls::Request;
 use crate::heartbeat::Leader;
+use crate::seeds::Disk;
 use crate::state::Caller;
 use crate::{Consensus, Error};
 
@@ -47,6 +48,9 @@ impl Request for Probe {
     type Reply = Observation;
 
     async fn answer(self, node: Consensus) -> Result<Observation, Error> {
+        if *node.0.disk.borrow() == Disk::Outgrown {
+            return Err(Error::unavailable("the node's log is of a history that was given up"));
+        }
         let (log_end, identity, profile) = (node.log_end().await, node.identity(), node.0.profile.clone());
         let mut others = identity.voters;
         let voters = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);

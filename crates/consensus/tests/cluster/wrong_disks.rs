@@ -109,27 +109,33 @@ async fn a_disk_from_before_the_cluster_grew_catches_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn if_that_disk_goes_on_alone_it_gives_way_once_it_is_called_and_reports_what_it_has_saved() {
-    for saves_alone in [false, true] {
-        let mut cluster = grown_and_rolled_back().await;
-        cluster.start([0]).await;
-        cluster.close_port(0);
-        cluster.ready().await;
-        if saves_alone {
-            cluster.save(0).await;
-            cluster.node(0).confirm_history(None).await.unwrap();
-        }
-        cluster.reopen_port(0);
-        cluster.check_refuses(0, "a restart").await;
-        cluster.save(1).await;
-        cluster.kill([0]).await;
-        cluster.start([0]).await;
-        if saves_alone {
-            let has_stopped = |node| cluster.node(node).local().check_serving().is_err();
-            eventually("the lost history on every node", || (0..5).all(has_stopped)).await;
-        } else {
-            cluster.ready().await;
-            cluster.check_nothing_lost().await;
-        }
-    }
+async fn if_that_disk_saves_a_batch_alone_all_stop_once_it_can_be_called() {
+    let mut cluster = grown_and_rolled_back().await;
+    cluster.start([0]).await;
+    cluster.close_port(0);
+    cluster.save(0).await;
+    cluster.reopen_port(0);
+    let has_stopped = |node| cluster.node(node).local().check_serving().is_err();
+    eventually("the lost history on the other nodes", || (1..5).all(has_stopped)).await;
+    cluster.check_refuses(0, "a restart").await;
+    cluster.kill([0]).await;
+    cluster.start([0]).await;
+    eventually("the lost history on that node", || !cluster.node(0).local().lost.events.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_it_has_saved_nothing_the_others_go_on_even_through_a_restart() {
+    let mut cluster = grown_and_rolled_back().await;
+    cluster.start([0]).await;
+    cluster.close_port(0);
+    cluster.ready().await;
+    cluster.reopen_port(0);
+    cluster.check_refuses(0, "a restart").await;
+    cluster.kill(1..5).await;
+    cluster.start(1..5).await;
+    cluster.save(1).await;
+    cluster.kill([0]).await;
+    cluster.start([0]).await;
+    cluster.ready().await;
+    cluster.check_nothing_lost().await;
 }
