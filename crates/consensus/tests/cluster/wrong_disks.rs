@@ -1,5 +1,7 @@
 //! Nodes that are started on the disk of another cluster or of another node, or on their own from when they were alone.
 
+use tessera_catalog::Refusal;
+
 use crate::harness::{Cluster, eventually};
 
 const GIVES_WAY: &str = "an empty --data";
@@ -110,17 +112,27 @@ async fn a_disk_from_before_the_cluster_grew_catches_up() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn if_that_disk_saves_a_batch_alone_all_stop_once_it_can_be_called() {
-    let mut cluster = grown_and_rolled_back().await;
-    cluster.start([0]).await;
-    cluster.close_port(0);
-    cluster.save(0).await;
-    cluster.reopen_port(0);
-    let has_stopped = |node| cluster.node(node).local().check_serving().is_err();
-    eventually("the lost history on the other nodes", || (1..5).all(has_stopped)).await;
-    cluster.check_refuses(0, "a restart").await;
-    cluster.kill([0]).await;
-    cluster.start([0]).await;
-    eventually("the lost history on that node", || !cluster.node(0).local().lost.events.is_empty()).await;
+    for restarts_first in [false, true] {
+        let mut cluster = grown_and_rolled_back().await;
+        cluster.start([0]).await;
+        cluster.close_port(0);
+        cluster.save(0).await;
+        if restarts_first {
+            cluster.node(0).confirm_history(None).await.unwrap();
+        } else {
+            cluster.reopen_port(0);
+            eventually("the lost history on the others", || (1..5).all(|it| knows_of_loss(&cluster, it)))
+                .await;
+            cluster.check_refuses(0, "a restart").await;
+        }
+        cluster.kill([0]).await;
+        cluster.start([0]).await;
+        eventually("the lost history on every node", || (0..5).all(|it| knows_of_loss(&cluster, it))).await;
+    }
+}
+
+fn knows_of_loss(cluster: &Cluster, node: usize) -> bool {
+    matches!(cluster.node(node).local().check_serving(), Err(Refusal::LostHistory { .. }))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -131,6 +143,7 @@ async fn if_it_has_saved_nothing_the_others_go_on_even_through_a_restart() {
     cluster.ready().await;
     cluster.reopen_port(0);
     cluster.check_refuses(0, "a restart").await;
+    cluster.save(1).await;
     cluster.kill(1..5).await;
     cluster.start(1..5).await;
     cluster.save(1).await;
