@@ -37,4 +37,7 @@ So the promise is narrower than it was, and the README says so. If the node does
 - **The lone node stops serving** (kept). A process cannot go back to an earlier epoch, so it asks for a restart. At first (13818e8) it reported what it had saved only after that
   restart, and a second reviewer called the test of that weaker, rightly. It now sends the report to the real leader at once, and offers its log to no recovery.
 
+The outside check then paused the others in place of cutting them off. They woke without a leader, found the lone node's, and followed it just before it gave way: in 4 runs of 10
+some were stuck until restarted. So a probe from a running node that it has never heard of now makes it give way too, before it has answered.
+
 Left: that first report does not say which batches a purge on the lone node has rewritten. An operator who then restores from a backup, and not by salvaging that node's disk, is not warned that the purge is undone.

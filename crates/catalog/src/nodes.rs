@@ -67,6 +67,11 @@ pub struct Copies {
 }
 
 impl Catalog {
+    /// Whether the disk is that of a member, or of one that was removed.
+    pub fn knows_disk(&self, disk: u64) -> bool {
+        self.removed_disks.contains(&disk) || self.nodes.values().any(|node| node.profile.disk == disk)
+    }
+
     /// Whether the node is a member and up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.health == Health::Up)

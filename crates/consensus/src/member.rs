@@ -25,8 +25,8 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
-        if self.quorum_silence < LEADER_LOST {
-            node.give_way_if_outgrown(&self.leader).await?;
+        if self.quorum_silence < LEADER_LOST && node.give_way_if_outgrown(&self.leader.address, epoch) {
+            node.report_history_to(&self.leader).await?;
         }
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());

@@ -6,7 +6,6 @@
 //!
 //! An only voter also gives way if its disk turns out to be from before its cluster grew.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Request;
-use crate::heartbeat::Leader;
+use crate::recovery::Epoch;
 use crate::{Consensus, Error};
 
 const SEEDS_ASKED: usize = 5;
@@ -33,7 +32,7 @@ pub enum Disk {
     Unchecked,
     Own,
     Foreign,
-    /// The node has founded a group of its own, beside the real one. This lasts until it is restarted.
+    /// The node has founded a group of its own, beside the real one. It cannot go back to an earlier group, but its next process can.
     Outgrown,
 }
 
@@ -88,20 +87,18 @@ impl Consensus {
         self.0.disk.send_modify(|disk| *disk = if *disk == Disk::Outgrown { *disk } else { now });
     }
 
-    /// Takes note of a `leader` that has a quorum. If that is of an earlier group, and this node's group of one has never heard of
-    /// it, then this node has gone on from an old disk. It cannot go back to an earlier group, but its next process can.
-    pub(crate) async fn give_way_if_outgrown(&self, leader: &Leader) -> Result<(), Error> {
+    /// Takes note of a caller at `address` that follows the group of `epoch`, and returns whether this node's disk is outgrown.
+    /// It is if that group is earlier than this node's group of one, which has never heard of the caller.
+    pub(crate) fn give_way_if_outgrown(&self, address: &str, epoch: Epoch) -> bool {
         let own = self.0.copy.borrow().replica.clone();
-        let is_outgrown = own.epoch.succeeds_unforced(leader.epoch)
+        let was_outgrown = *self.0.disk.borrow() == Disk::Outgrown;
+        let is_outgrown = own.epoch.succeeds_unforced(epoch)
             && own.voters().len() == 1
-            && own.catalog.nodes.values().all(|node| node.profile.address != leader.address);
-        if !is_outgrown || self.0.is_fork_reported.load(Relaxed) {
-            return Ok(());
+            && own.catalog.nodes.values().all(|node| node.profile.address != address);
+        if is_outgrown && !was_outgrown {
+            self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
         }
-        self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
-        self.report_history_to(leader).await?;
-        self.0.is_fork_reported.store(true, Relaxed);
-        Ok(())
+        is_outgrown
     }
 
     /// What the seeds' answers suggest, or `None` if the disk is beyond doubt.

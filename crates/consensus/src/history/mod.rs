@@ -13,6 +13,7 @@ mod progress;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -163,8 +164,11 @@ impl Consensus {
         Ok(())
     }
 
-    /// Tells the `leader` of another group all that this node's catalog has. That group picks out what it lacks.
+    /// Tells the `leader` of another group, once, all that this node's catalog has. That group picks out what it lacks.
     pub(crate) async fn report_history_to(&self, leader: &Leader) -> Result<(), Error> {
+        if self.0.is_fork_reported.load(Relaxed) {
+            return Ok(());
+        }
         let (catalog, cluster) = (self.local(), leader.epoch.cluster);
         let batches = catalog.batches.iter().flat_map(|(id, batch)| Event::of_batch(id, batch));
         let events = batches.chain(catalog.versions.values().map(|it| Event::of_version(it))).collect();
@@ -172,6 +176,7 @@ impl Consensus {
         let proposal = Proposal::new(after.index, self.report_of(events));
         let (_, verdict) = self.call(&leader.address, Propose { cluster, proposal }, PATIENCE).await?;
         verdict.ok_or(Error::unavailable("the report came too late"))??;
+        self.0.is_fork_reported.store(true, Relaxed);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Finding other nodes and asking them what they know. A survey changes nothing.
+//! Finding other nodes and asking them what they know. A survey changes no log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Profile;
 
-use super::decide::{Location, Rank, Witness};
+use super::decide::{Epoch, Location, Rank, Witness};
 use crate::calls::Request;
 use crate::heartbeat::Leader;
 use crate::seeds::Disk;
@@ -22,6 +22,9 @@ const CALLERS_MAX: usize = 10_000;
 pub struct Probe {
     from: String,
     caller: Caller,
+    disk: u64,
+    /// The group that the caller's process has followed, if any.
+    epoch: Epoch,
     /// What the caller's history file shows to be committed. A survey may never reach a node that does not vote, so such a node says it when it calls.
     committed: Option<Rank>,
     /// Whether to name everyone who has called, which only `init` needs.
@@ -48,6 +51,10 @@ impl Request for Probe {
     type Reply = Observation;
 
     async fn answer(self, node: Consensus) -> Result<Observation, Error> {
+        // Before the caller can learn of this node's group, since it could not return from there.
+        if !node.local().knows_disk(self.disk) {
+            node.give_way_if_outgrown(&self.from, self.epoch);
+        }
         if *node.0.disk.borrow() == Disk::Outgrown {
             return Err(Error::unavailable("the node's log is of a history that was given up"));
         }
@@ -113,6 +120,8 @@ impl Consensus {
         let probe = Probe {
             from: self.0.profile.address.clone(),
             caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
+            disk: self.0.profile.disk,
+            epoch: self.position().epoch,
             committed: self.committed_here(),
             everyone,
         };

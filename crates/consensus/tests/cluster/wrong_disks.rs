@@ -152,3 +152,18 @@ async fn if_it_has_saved_nothing_the_others_go_on_even_through_a_restart() {
     cluster.ready().await;
     cluster.check_nothing_lost().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_have_no_leader_for_the_moment_do_not_follow_the_one_that_went_on_alone() {
+    let mut cluster = grown_and_rolled_back().await;
+    cluster.start([0]).await;
+    (0..5).for_each(|node| cluster.close_port(node));
+    eventually("only that node ready", || (0..5).all(|it| cluster.node(it).is_ready() == (it == 0))).await;
+    cluster.reopen_port(0);
+    cluster.check_refuses(0, "a restart").await;
+    (1..5).for_each(|node| cluster.reopen_port(node));
+    cluster.kill([0]).await;
+    cluster.ready().await;
+    cluster.save(1).await;
+    cluster.check_nothing_lost().await;
+}
