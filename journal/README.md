@@ -128,3 +128,4 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A second look at the mended faults](second-look.md)
 - [Fuzzing, and hostile uploads](fuzzing.md)
 - [A newcomer's first day, and a curator's week](newcomer.md)
+- [The outside checks of release 0.2](release-check.md)
