@@ -372,8 +372,12 @@ fn a_process_that_was_started_ahead_does_the_run_or_is_replaced_at_no_cost() {
         site.save(&format!("large-{version}"), &text);
         wait_until("a process has taken memory", || ahead(&site).is_some());
         if is_killed {
-            kill_process(Pid::from_raw(ahead(&site).unwrap().id as i32).unwrap(), Signal::KILL).unwrap();
-            wait_until("it has died", || ahead(&site).is_none());
+            let id = ahead(&site).unwrap().id;
+            kill_process(Pid::from_raw(id as i32).unwrap(), Signal::KILL).unwrap();
+            // Its memory goes first. Its parent can tell only once all its threads have ended.
+            let is_zombie = |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+            let status = || std::fs::read_to_string(format!("/proc/{id}/status"));
+            wait_until("it has died", || status().map_or(true, is_zombie) && ahead(&site).is_none());
         }
         assert_eq!(site.run(false).attempts.len(), 1);
         wait_until("no process is left", || ahead(&site).is_none());
