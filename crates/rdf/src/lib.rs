@@ -17,6 +17,7 @@ mod fingerprint;
 mod format;
 mod imports;
 mod interner;
+mod line_ends;
 mod lines;
 mod opening;
 mod operation;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use crate::document::Document;
+use crate::line_ends::LineFeeds;
 use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
@@ -31,7 +32,7 @@ enum Rest<'a> {
 }
 
 struct Lines<'a> {
-    stream: BufReader<Box<dyn Read + Send + 'a>>,
+    stream: BufReader<LineFeeds<Box<dyn Read + Send + 'a>>>,
     format: Format,
     scope: Scope,
     lines_before: u64,
@@ -71,7 +72,13 @@ impl<'a> Pieces<'a> {
         let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
             let begun = (Vec::new(), room.another());
-            Rest::Lines(Lines { stream: BufReader::new(text), format, scope, lines_before: 0, begun })
+            Rest::Lines(Lines {
+                stream: BufReader::new(LineFeeds::new(text)),
+                format,
+                scope,
+                lines_before: 0,
+                begun,
+            })
         } else {
             Rest::Document(Document::new(
                 opening.of(text),
@@ -212,7 +219,7 @@ impl Piece {
 pub fn parse_document(text: impl AsRef<[u8]>, format: Format) -> Result<Chunk, Error> {
     let (text, scope) = (text.as_ref(), Scope::of_file(0));
     if format.is_line_based() {
-        lines::parse(text, format, &scope, Err)
+        lines::parse(BufReader::new(LineFeeds::new(text)), format, &scope, Err)
     } else {
         let mut room = Budget::unlimited().room();
         let mut document = Document::new(text, format, scope, room.another(), Arc::default());

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::compression::Counted;
+use crate::line_ends::LineFeeds;
 use crate::{Budget, Chunk, Compression, Error, Format, Piece, Pieces, Scope, lines};
 
 /// The text behind one chunk. The choice is measured in `journal/parsing.md`.
@@ -261,7 +262,7 @@ impl Input {
     fn read(&self, offsets: Range<u64>) -> io::Result<impl Read + use<>> {
         let mut file = File::open(&self.path)?;
         file.seek(SeekFrom::Start(offsets.start))?;
-        Ok(file.take(offsets.end - offsets.start))
+        Ok(LineFeeds::new(file.take(offsets.end - offsets.start)))
     }
 
     fn count_lines_before(&self, offset: u64) -> io::Result<u64> {

@@ -136,6 +136,17 @@ fn a_bad_line_is_refused_or_skipped_with_its_position() {
 }
 
 #[test]
+fn a_bad_line_takes_no_others_with_it_however_lines_end() {
+    let good = numbered(100);
+    let text = [document(&good[..70]), "<e:bad one> <e:p> <e:o> .\n".into(), document(&good[70..])].concat();
+    for (name, end) in ["a.nt", "a.nq.gz"].into_iter().flat_map(|name| [(name, "\r"), (name, "\r\n")]) {
+        let (triples, notices) = read(&[(name, text.replace('\n', end).as_bytes())], BadLines::Skip).unwrap();
+        assert_eq!(triples, good);
+        assert!(notices.len() == 2 && notices[0].contains(":71:1: "), "{notices:?}");
+    }
+}
+
+#[test]
 fn hostile_and_broken_documents_are_refused() {
     let big_entity = format!("<!DOCTYPE r [<!ENTITY e \"{}\">]>", "a".repeat(100_000));
     let name = "a".repeat(8000);
@@ -187,7 +198,8 @@ fn a_stream_is_cut_to_fit_its_budget_or_refused() {
             Ok(50_000),
         ),
         (nt, format!("<e:s> <e:p> \"{long}\" .\n"), Err("a line")),
-        (nt, "<e:><e:><e:>.\r".repeat(50_000), Err("a line")),
+        (nt, "<e:><e:><e:>.\r".repeat(50_000), Ok(50_000)),
+        (nt, format!("<e:s> <e:p> \"{}\" .\n", "\x01".repeat(50_000)), Err("a line")),
         (turtle, format!("<e:s> <e:p> '{long}' ."), Err("a term")),
     ];
     let triples = |bytes: &[u8], format, compression| -> Result<usize, Error> {

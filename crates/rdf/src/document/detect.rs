@@ -18,7 +18,10 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
         return Ok(named);
     }
     let text = String::from_utf8_lossy(start);
-    let first = text.lines().map(str::trim).find(|line| !line.is_empty() && !line.starts_with(['#', '!']));
+    let first = text
+        .split(['\n', '\r'])
+        .map(str::trim)
+        .find(|line| !line.is_empty() && !line.starts_with(['#', '!']));
     let first = first.unwrap_or_default();
     let word_end = first.find(|it: char| !it.is_ascii_alphabetic() && !"@-_".contains(it));
     let (word, rest) = first.split_at(word_end.unwrap_or(first.len()));

@@ -12,6 +12,8 @@ mod statements;
 mod text;
 mod turtle;
 mod xml;
+mod xml_entities;
+mod xml_grammar;
 
 use std::io::Read;
 use std::sync::Arc;

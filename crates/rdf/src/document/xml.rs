@@ -2,19 +2,27 @@
 //!
 //! The parser never opens an external entity, but it takes a document that is cut short for a whole one, and knows no
 //! line numbers. So a scanner reads each tag or text first, and then hands it on.
+//!
+//! The scanner also does what XML asks for and the parser leaves out. Line ends become LF, white space in attributes becomes
+//! spaces, and a text stays one across comments and CDATA. What the parser would drop is refused by the [`Grammar`].
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use oxrdf::GraphName;
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
+use quick_xml::NsReader;
 use quick_xml::events::Event;
 
 use super::text::{Position, Quads};
+use super::xml_entities::{Entities, with_double_quotes};
+use super::xml_grammar::Grammar;
 use crate::Error;
+use crate::line_ends::LineFeeds;
 
 pub fn quads<'a>(text: impl Read + Send + 'a) -> Quads<'a> {
-    let (scanner, shared) = Scanner::new(text);
+    let (mut scanner, shared) = Scanner::new(text);
+    scanner.grammar = Some(Default::default());
     Box::new(RdfXmlParser::new().for_reader(scanner).map(move |triple| {
         triple.map(|triple| triple.in_graph(GraphName::DefaultGraph)).map_err(|error| match error {
             RdfXmlParseError::Syntax(error) => shared.position().error(error),
@@ -38,91 +46,102 @@ impl Shared {
 }
 
 pub struct Scanner<R> {
-    events: quick_xml::Reader<Recorder<R>>,
+    events: NsReader<Recorder<LineFeeds<R>>>,
     event: Vec<u8>,
-    /// How much of the record the parser has had.
+    /// The latest event as the parser is to have it, and how much of that it has had.
+    output: Vec<u8>,
     handed_on: usize,
     open_elements: usize,
     has_root: bool,
+    /// For RDF/XML, with the entities that its namespaces may be written with.
+    grammar: Option<(Grammar, Entities)>,
     shared: Shared,
 }
 
 impl<R: Read> Scanner<R> {
     pub fn new(text: R) -> (Self, Shared) {
         let shared = Shared::default();
+        let text = BufReader::new(LineFeeds::new(text));
         let scanner = Self {
-            events: quick_xml::Reader::from_reader(Recorder {
-                text: BufReader::new(text),
-                record: Vec::new(),
-            }),
+            events: NsReader::from_reader(Recorder { text, record: Vec::new() }),
             event: Vec::new(),
+            output: Vec::new(),
             handed_on: 0,
             open_elements: 0,
             has_root: false,
+            grammar: None,
             shared: shared.clone(),
         };
         (scanner, shared)
     }
 
-    /// Leaves the next event's text in the record.
-    fn check_next_event(&mut self) -> Result<(), Error> {
+    /// Leaves the next event's text in the output. Returns whether there was one.
+    fn check_next_event(&mut self) -> Result<bool, Error> {
         let mut position = self.shared.lock();
         position.advance(&self.events.get_ref().record);
         self.events.get_mut().record.clear();
         self.event.clear();
-        let event = self.events.read_event_into(&mut self.event);
-        self.has_root |= matches!(event, Ok(Event::Start(_) | Event::Empty(_)));
+        self.output.clear();
+        self.handed_on = 0;
+        let event = self.events.read_event_into(&mut self.event).map_err(|error| match error {
+            quick_xml::Error::Io(error) => Arc::try_unwrap(error).unwrap_or_else(io::Error::other).into(),
+            error => position.error(error),
+        })?;
+        self.has_root |= matches!(event, Event::Start(_) | Event::Empty(_));
         match event {
-            Ok(Event::Start(_)) => self.open_elements += 1,
-            Ok(Event::End(_)) => self.open_elements -= 1,
-            Ok(Event::Eof) if self.open_elements > 0 => {
-                return Err(position.error("the document is cut short"));
-            }
-            Ok(Event::Eof) if !self.has_root => return Err(position.error("the document has no element")),
-            Ok(Event::DocType(_)) => {
-                let record = &mut self.events.get_mut().record;
-                *record = with_double_quotes(&String::from_utf8_lossy(record)).into_bytes();
-            }
-            Ok(_) => {}
-            Err(quick_xml::Error::Io(error)) => {
-                return Err(Arc::try_unwrap(error).unwrap_or_else(io::Error::other).into());
-            }
-            Err(error) => return Err(position.error(error)),
+            Event::Start(_) => self.open_elements += 1,
+            Event::End(_) => self.open_elements -= 1,
+            Event::Eof if self.open_elements > 0 => return Err(position.error("the document is cut short")),
+            Event::Eof if !self.has_root => return Err(position.error("the document has no element")),
+            Event::Eof => return Ok(false),
+            _ => {}
         }
-        Ok(())
+        write_event(&event, &mut self.output);
+        if let Some((grammar, entities)) = &mut self.grammar {
+            match event {
+                Event::DocType(_) => entities.declare(&String::from_utf8_lossy(&self.output)),
+                _ => grammar.check(&event, &self.events, entities),
+            }
+            .map_err(|message| position.error(message))?;
+        }
+        Ok(true)
+    }
+}
+
+fn write_event(event: &Event<'_>, output: &mut Vec<u8>) {
+    let mut write = |parts: &[&[u8]]| parts.iter().for_each(|part| output.extend_from_slice(part));
+    match event {
+        Event::Start(tag) => write(&[b"<", tag, b">"]),
+        Event::Empty(tag) => write(&[b"<", tag, b"/>"]),
+        Event::End(tag) => write(&[b"</", tag, b">"]),
+        Event::Text(text) => write(&[text]),
+        Event::CData(text) => text.iter().for_each(|&byte| match byte {
+            b'<' => write(&[b"&lt;"]),
+            b'&' => write(&[b"&amp;"]),
+            _ => write(&[&[byte]]),
+        }),
+        Event::Decl(declaration) => write(&[b"<?", declaration, b"?>"]),
+        Event::DocType(doctype) => {
+            write(&[b"<!DOCTYPE ", with_double_quotes(&String::from_utf8_lossy(doctype)).as_bytes(), b">"]);
+        }
+        Event::Comment(_) | Event::PI(_) | Event::Eof => {}
+    }
+    // By now an LF follows each CR.
+    if output.contains(&b'\r') {
+        output.retain(|&byte| byte != b'\r');
+    }
+    if matches!(event, Event::Start(_) | Event::Empty(_)) {
+        output.iter_mut().filter(|byte| matches!(byte, b'\n' | b'\t')).for_each(|byte| *byte = b' ');
     }
 }
 
 impl<R: Read> Read for Scanner<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.handed_on == self.events.get_ref().record.len() {
-            self.check_next_event()?;
-            self.handed_on = 0;
-        }
-        let read = (&self.events.get_ref().record[self.handed_on..]).read(buffer)?;
+        while self.handed_on == self.output.len() && self.check_next_event()? {}
+        let read = (&self.output[self.handed_on..]).read(buffer)?;
         self.handed_on += read;
         Ok(read)
     }
-}
-
-/// Rewrites `<!ENTITY name 'value'>`, since the parser knows only the other quotes.
-fn with_double_quotes(doctype: &str) -> String {
-    let rewrite = |declaration: &str| {
-        let (name, rest) =
-            declaration.split_once('\'').filter(|it| it.0.starts_with("!ENTITY") && !it.0.contains('"'))?;
-        let (value, rest) = rest.split_once('\'')?;
-        Some(format!("{name}\"{}\"{rest}", value.replace('"', "&#34;")))
-    };
-    doctype.split_inclusive('<').map(|part| rewrite(part).unwrap_or_else(|| part.to_owned())).collect()
-}
-
-/// Each entity's name, and the rest of its declaration.
-pub fn entities(doctype: &str) -> impl Iterator<Item = (&str, &str)> {
-    doctype.split('<').filter_map(|declaration| {
-        let declaration = declaration.strip_prefix("!ENTITY")?.trim_start();
-        let declaration = declaration.strip_prefix('%').unwrap_or(declaration).trim_start();
-        declaration.split_once(|character: char| character.is_ascii_whitespace())
-    })
 }
 
 /// Keeps a copy of the text that is consumed through it.

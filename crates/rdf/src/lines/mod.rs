@@ -20,7 +20,8 @@ use crate::text::write_text;
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
 
 /// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
-/// `on_bad_line`, which may return it to stop there.
+/// `on_bad_line`, which may return it to stop there. The text must have passed through
+/// [`LineFeeds`](crate::line_ends::LineFeeds).
 pub fn parse(
     mut text: impl BufRead,
     format: Format,
@@ -130,8 +131,7 @@ impl<'a> LineParser<'a> {
         // On any line, since files are joined with `cat`, and a piece does not know whether it is the first.
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
         if self.format == Format::Patch {
-            // A carriage return ends a row too.
-            return line.split(|&byte| byte == b'\r').try_for_each(|row| self.row(row));
+            return self.row(line.strip_suffix(b"\r").unwrap_or(line));
         }
         self.any_line(Action::Add, line)
     }
@@ -220,14 +220,13 @@ impl<'a> LineParser<'a> {
     fn any_line(&mut self, action: Action, line: &[u8]) -> Result<(), Error> {
         // Starting a parser costs a hundred times more than such a line.
         let is_space = |byte: &u8| b" \t\r".contains(byte);
-        if line.iter().all(is_space) || (line[0] == b'#' && line.is_ascii() && !line.contains(&b'\r')) {
+        if line.iter().all(is_space) || (line[0] == b'#' && line.is_ascii()) {
             return Ok(());
         }
         if let Some(text) = line.utf8_chunks().next().filter(|text| !text.invalid().is_empty()) {
             let column = text.valid().chars().count() as u64 + 1;
             return Err(Error::syntax(1, column, "the text is not valid UTF-8"));
         }
-        // A carriage return ends a line too, so there may be more than one triple here.
         let quads: Result<Vec<Quad>, TurtleSyntaxError> = if self.format == Format::NTriples {
             let triples = NTriplesParser::new().for_slice(line);
             triples.map(|triple| Ok(triple?.in_graph(GraphName::DefaultGraph))).collect()

@@ -42,6 +42,48 @@ fn each_row_of_mappings_gives_or_denies_its_triple() {
 }
 
 #[test]
+fn no_row_of_mappings_is_swallowed_or_taken_in_part() {
+    let table = "subject_id\tpredicate_id\tobject_id\tobject_label\tpredicate_modifier\tcomment\n\
+        owl:a\towl:sameAs\towl:b\tone\t\tfirst\n\
+        owl:c\towl:sameAs\towl:d\ttwo\tNot\tsecond\n";
+    let cases = [
+        (table.replace("one", "\"one"), ":2:1: a quote is not closed"),
+        (table.replace("first", "\"first"), ":2:1: a quote is not closed"),
+        (table.replace("one", "\"one").replace("two", "\"two"), ":2:1: a quote is not closed"),
+        (table.replace("one", "\"one").replace("two", "2\""), ":2:1: a quote is not closed"),
+        (table.replace("comment", "\"comment"), ":1:1: a quote is not closed"),
+        (table.replace("\tNot\tsecond\n", ""), ":3:1: the row has 4 fields"),
+        (table.replace("two", "t\t\two").replace('\n', "\r\n"), ":3:1: the row has 8 fields"),
+    ];
+    for (text, expected) in cases {
+        let error = read(&text, Format::Sssom).expect_err(&text).to_string();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+    for text in [table.replace("one", "\"one\" of 5\""), table.replace("modifier", "modifier ")] {
+        assert_eq!(read(text, Format::Sssom), read(table, Format::Sssom));
+    }
+}
+
+#[test]
+fn a_line_may_end_in_a_carriage_return() {
+    let table = "# curie_map:\n#  A: http://a/\nsubject_id\tpredicate_id\tobject_id\nA:1\towl:sameAs\tA:2\n";
+    let documents = [
+        (Format::Obo, include_str!("limbs.obo")),
+        (Format::Sssom, table),
+        (Format::RdfXml, "# a comment\n@prefix : <e:> .\n:s :p :o .\n"),
+    ];
+    for (format, text) in documents {
+        for end in ["\r", "\r\n"] {
+            assert_eq!(
+                read(text.replace('\n', end), format).unwrap(),
+                read(text, format).unwrap(),
+                "{format:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn obo_is_read_as_leniently_as_by_the_owl_api() {
     let found = read(b"[Term]\nid: A:1\nname: pt\x8erygie\nproperty_value: \"near\" A:2\n", Format::Obo)
         .unwrap()

@@ -1,6 +1,7 @@
 //! JSON-LD and the syntaxes of OWL against the same in Turtle; telling them apart; and following imports.
 
 mod curators;
+mod xml;
 
 use std::path::{Path, PathBuf};
 

@@ -1,12 +1,14 @@
 //! A table of mappings in [SSSOM/TSV](https://mapping-commons.github.io/sssom/spec-formats-tsv/).
 //!
 //! Each row gives its triple, or denies it if its `predicate_modifier` is `Not`. The other columns are not read.
+//! But every row must have all columns, since one that is cut short or shifted may have lost its `Not`.
 
 use std::io::{Cursor, Read};
 
 use super::axioms::{Fault, Node, Prefixes, Reader, fault};
 use crate::Error;
 use crate::document::text::{Position, read_whole};
+use crate::line_ends::LineFeeds;
 
 /// Those that need no declaration, beside the standard ones of OWL.
 const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
@@ -20,6 +22,7 @@ const COLUMNS: [&str; 3] = ["predicate_id", "subject_id", "object_id"];
 pub struct Sssom {
     rows: csv::Reader<Cursor<String>>,
     row: csv::StringRecord,
+    fields: usize,
     columns: [usize; 3],
     modifier_column: Option<usize>,
     prefixes: Prefixes,
@@ -28,7 +31,9 @@ pub struct Sssom {
 
 impl Sssom {
     pub fn new(text: impl Read) -> Result<Self, Error> {
-        let (mut text, mut prefixes) = (read_whole(text)?, Prefixes::default());
+        let (mut text, mut prefixes) = (read_whole(LineFeeds::new(text))?, Prefixes::default());
+        // The library miscounts lines that end in CR LF.
+        text.retain(|character| character != '\r');
         let metadata = text.split_inclusive('\n').take_while(|line| line.starts_with('#'));
         let (bytes, metadata_lines) = metadata.fold((0, 0), |sum, line| (sum.0 + line.len(), sum.1 + 1));
         declare(&mut prefixes, &text[..bytes]).map_err(|fault| fault.at(Position::default()))?;
@@ -36,12 +41,14 @@ impl Sssom {
         let mut rows =
             csv::ReaderBuilder::new().delimiter(b'\t').flexible(true).from_reader(Cursor::new(text));
         let header = rows.headers().map_err(Error::unusable)?;
-        let column = |name| header.iter().position(|it| it == name);
+        let position = Position { lines_before: metadata_lines, bytes_before_in_line: 0 };
+        check_quotes(header).map_err(|fault| fault.at(position))?;
+        let (fields, column) = (header.len(), |name| header.iter().position(|it| it.trim() == name));
         let [Some(predicate), Some(subject), Some(object)] = COLUMNS.map(column) else {
             return Err(Error::unusable("it is no SSSOM table, with subject_id, predicate_id and object_id"));
         };
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
-        Ok(Self { rows, row: Default::default(), columns, modifier_column, prefixes, metadata_lines })
+        Ok(Self { rows, row: Default::default(), fields, columns, modifier_column, prefixes, metadata_lines })
     }
 }
 
@@ -61,10 +68,27 @@ fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
     Ok(())
 }
 
+/// A quote that is left open runs on to the next quote, or to the end of the text, and makes one field of the rows between.
+/// Such a field has a line end, and at least the two tabs of a mapping.
+fn check_quotes(row: &csv::StringRecord) -> Result<(), Fault> {
+    match row.iter().any(|field| field.contains('\n') && field.matches('\t').count() >= 2) {
+        true => Err(fault("a quote is not closed before the next row")),
+        false => Ok(()),
+    }
+}
+
 impl Reader for Sssom {
     fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         if !self.rows.read_record(&mut self.row).map_err(fault)? {
             return Ok(None);
+        }
+        check_quotes(&self.row)?;
+        if self.row.len() != self.fields {
+            return Err(fault(format!(
+                "the row has {} fields, and the header {}",
+                self.row.len(),
+                self.fields
+            )));
         }
         let field = |column| self.row.get(column).unwrap_or_default().trim();
         let ids = self.columns.map(field);

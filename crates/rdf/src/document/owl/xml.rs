@@ -7,19 +7,19 @@ use std::io::{BufReader, Read};
 use hashbrown::HashMap;
 use oxiri::Iri;
 use oxrdf::NamedNode;
-use quick_xml::escape::{resolve_xml_entity, unescape_with};
 use quick_xml::events::{BytesStart, Event};
 
 use super::axioms::{
     Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
 };
 use crate::document::text::Position;
-use crate::document::xml::{Scanner, Shared, entities};
+use crate::document::xml::{Scanner, Shared};
+use crate::document::xml_entities::Entities;
 
 pub struct OwlXml<R> {
     events: quick_xml::Reader<BufReader<Scanner<R>>>,
     scanned: Shared,
-    entities: HashMap<String, String>,
+    entities: Entities,
     prefixes: Prefixes,
     base: Option<Iri<String>>,
     has_begun: bool,
@@ -59,7 +59,7 @@ impl<R: Read> OwlXml<R> {
         let mut events = quick_xml::Reader::from_reader(BufReader::new(text));
         events.config_mut().expand_empty_elements = true;
         let prefixes = Prefixes::default();
-        Self { events, scanned, entities: HashMap::new(), prefixes, base: None, has_begun: false }
+        Self { events, scanned, entities: Entities::default(), prefixes, base: None, has_begun: false }
     }
 
     fn header(&mut self, tag: &Tag) -> Result<Node, Fault> {
@@ -124,17 +124,8 @@ impl<R: Read> OwlXml<R> {
                 Ok(Event::Start(tag)) => return self.tag(&tag).map(Some),
                 Ok(Event::End(_) | Event::Eof) => return Ok(None),
                 Ok(Event::Text(written)) => text.push_str(&self.unescape(&written)?),
-                Ok(Event::CData(written)) => text.push_str(str::from_utf8(&written).map_err(fault)?),
                 Ok(Event::DocType(doctype)) => {
-                    for (name, rest) in entities(&String::from_utf8_lossy(&doctype)) {
-                        // An external entity is never opened, and so stays undeclared.
-                        if let Some(value) =
-                            rest.trim_start().strip_prefix('"').and_then(|it| it.split_once('"'))
-                        {
-                            let value = self.unescape(value.0.as_bytes())?;
-                            self.entities.insert(name.to_owned(), value);
-                        }
-                    }
+                    self.entities.declare(&String::from_utf8_lossy(&doctype)).map_err(fault)?
                 }
                 Ok(_) => {}
                 Err(quick_xml::Error::Io(error)) => {
@@ -159,9 +150,7 @@ impl<R: Read> OwlXml<R> {
     }
 
     fn unescape(&self, written: &[u8]) -> Result<String, Fault> {
-        let entity = |name: &str| resolve_xml_entity(name).or(self.entities.get(name).map(String::as_str));
-        let written = str::from_utf8(written).map_err(fault)?.replace("\r\n", "\n");
-        Ok(unescape_with(&written, entity).map_err(fault)?.into_owned())
+        Ok(self.entities.unescape(written).map_err(fault)?.into_owned())
     }
 
     fn resolve(&self, reference: &str) -> Result<NamedNode, Fault> {

@@ -14,6 +14,7 @@ use super::functional::Functional;
 use crate::Error;
 use crate::document::owl::axioms::{Fault, Node, Reader};
 use crate::document::text::Position;
+use crate::line_ends::LineFeeds;
 
 pub struct Obo {
     text: String,
@@ -28,9 +29,9 @@ pub struct Obo {
 }
 
 impl Obo {
-    pub fn new(mut text: impl Read) -> Result<Self, Error> {
+    pub fn new(text: impl Read) -> Result<Self, Error> {
         let mut bytes = Vec::new();
-        text.read_to_end(&mut bytes)?;
+        LineFeeds::new(text).read_to_end(&mut bytes)?;
         // Old files have stray bytes of other encodings.
         let text =
             String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());

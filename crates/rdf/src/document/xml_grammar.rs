@@ -1,0 +1,127 @@
+//! Refuses the RDF/XML of which the parser would leave out a part without a word. Other mistakes are left to the parser.
+
+use quick_xml::NsReader;
+use quick_xml::events::{BytesStart, Event};
+use quick_xml::name::ResolveResult;
+
+use super::xml_entities::Entities;
+
+const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
+
+/// What each open element may contain.
+#[derive(Default)]
+pub struct Grammar(Vec<Content>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    Nodes,
+    Properties,
+    /// The text of a literal with a datatype.
+    Text,
+    /// Any XML, as the text of a literal.
+    Xml,
+}
+
+/// Which attributes an element has.
+#[derive(Default)]
+struct Attributes {
+    about: bool,
+    resource: bool,
+    node_id: bool,
+    datatype: bool,
+    rdf_type: bool,
+    property: bool,
+    parse_type: Option<String>,
+}
+
+impl Grammar {
+    /// Takes the `event` that the `reader` has just read.
+    pub fn check<R>(
+        &mut self,
+        event: &Event<'_>,
+        reader: &NsReader<R>,
+        entities: &Entities,
+    ) -> Result<(), String> {
+        if let Event::Start(tag) | Event::Empty(tag) = event {
+            let attributes = || Attributes::of(tag, reader, entities);
+            let is_envelope = || {
+                let (namespace, name) = reader.resolve_element(tag.name());
+                name.as_ref() == b"RDF" && is_rdf(&namespace, entities)
+            };
+            let content = match self.0.last() {
+                None if is_envelope() => Content::Nodes,
+                None | Some(Content::Nodes) => attributes()?.of_node()?,
+                Some(Content::Properties) => attributes()?.of_property()?,
+                Some(Content::Text) => {
+                    return Err("a property with rdf:datatype cannot contain an element".into());
+                }
+                Some(Content::Xml) => Content::Xml,
+            };
+            self.0.push(content);
+        }
+        if let Event::End(_) | Event::Empty(_) = event {
+            self.0.pop();
+        }
+        Ok(())
+    }
+}
+
+fn is_rdf(namespace: &ResolveResult<'_>, entities: &Entities) -> bool {
+    matches!(namespace, ResolveResult::Bound(it) if entities.unescape(it.0).is_ok_and(|it| it == RDF))
+}
+
+impl Attributes {
+    fn of<R>(tag: &BytesStart<'_>, reader: &NsReader<R>, entities: &Entities) -> Result<Self, String> {
+        let mut found = Self::default();
+        // The names that begin with `xml` are not RDF's.
+        let all = tag.attributes().with_checks(false).clone().map_while(Result::ok);
+        for attribute in all.filter(|it| !it.key.0.starts_with(b"xml")) {
+            let (namespace, name) = reader.resolve_attribute(attribute.key);
+            match if is_rdf(&namespace, entities) { name.into_inner() } else { b"" } {
+                b"ID" | b"bagID" => {}
+                b"about" => found.about = true,
+                b"resource" => found.resource = true,
+                b"nodeID" => found.node_id = true,
+                b"datatype" => found.datatype = true,
+                b"type" => found.rdf_type = true,
+                b"parseType" => found.parse_type = Some(entities.unescape(&attribute.value)?.into_owned()),
+                _ => found.property = true,
+            }
+        }
+        Ok(found)
+    }
+
+    fn of_node(self) -> Result<Content, String> {
+        match self.resource || self.datatype || self.parse_type.is_some() {
+            true => Err("a node element cannot have rdf:resource, rdf:datatype or rdf:parseType".into()),
+            false => Ok(Content::Properties),
+        }
+    }
+
+    fn of_property(self) -> Result<Content, String> {
+        let has_object = self.resource || self.node_id || self.property;
+        let refusal = match self.parse_type.as_deref() {
+            _ if self.about => "a property element cannot have rdf:about. Name its object with rdf:resource",
+            Some(_) if has_object || self.rdf_type || self.datatype => {
+                "an element with rdf:parseType can have no other attribute than rdf:ID"
+            }
+            Some("Resource") => return Ok(Content::Properties),
+            Some("Collection") => return Ok(Content::Nodes),
+            Some("Literal") => return Ok(Content::Xml),
+            Some(other) => {
+                return Err(format!(
+                    "the rdf:parseType `{other}` is not read. Write Resource, Collection or Literal"
+                ));
+            }
+            None if self.datatype && has_object => {
+                "a property whose object is no literal cannot have rdf:datatype"
+            }
+            None if self.rdf_type && !has_object => {
+                "a property element with only rdf:type is not read. Put a node element of that type inside it"
+            }
+            None if self.datatype => return Ok(Content::Text),
+            None => return Ok(Content::Nodes),
+        };
+        Err(refusal.into())
+    }
+}
