@@ -50,6 +50,7 @@ mod start;
 mod state;
 mod system;
 
+pub use calls::addressee;
 pub use config::Config;
 pub use damage::{Damage, ScrubReport};
 pub use error::Error;

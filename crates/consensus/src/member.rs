@@ -51,15 +51,19 @@ impl Request for Heartbeat {
     }
 }
 
+/// Answered only by this leader.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Ping;
+pub struct Ping(Leader);
 
 impl Request for Ping {
     const NAME: &'static str = "cluster.ping";
     type Reply = ();
 
-    async fn answer(self, _: Consensus) -> Result<(), Error> {
-        Ok(())
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        node.check_cluster(self.0.epoch.cluster)?;
+        (node.0.profile.address == self.0.address)
+            .then_some(())
+            .ok_or(Error::unavailable("another node was meant"))
     }
 }
 
@@ -69,7 +73,7 @@ impl Consensus {
         loop {
             sleep(PING_INTERVAL).await;
             let Some(leader) = self.recent_leader() else { continue };
-            let is_reached = self.call(&leader.address, Ping, PING_TIME_MAX).await.is_ok();
+            let is_reached = self.call(&leader.address, Ping(leader.clone()), PING_TIME_MAX).await.is_ok();
             *self.0.unreachable_leader.lock() = (!is_reached).then_some(leader);
         }
     }

@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tessera_peer::Addressee;
 
 use crate::calls::Request;
 use crate::system::blocking;
@@ -29,9 +30,9 @@ impl Request for Scrub {
 }
 
 impl Consensus {
-    /// Has the node at `address` check and repair its files of the catalog now.
-    pub async fn scrub(&self, address: &str) -> Result<Vec<Damage>, Error> {
-        self.call(address, Scrub, CALL_TIME_MAX).await
+    /// Has a node check and repair its files of the catalog now.
+    pub async fn scrub(&self, node: &Addressee) -> Result<Vec<Damage>, Error> {
+        self.call_member(node, Scrub, CALL_TIME_MAX).await
     }
 
     /// What this node has found in its files of the catalog.

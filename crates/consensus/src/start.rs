@@ -108,6 +108,7 @@ impl Consensus {
     }
 
     fn serve_peers(&self) {
+        self.answer_to_own_name();
         self.serve::<Probe>();
         self.serve::<Identify>();
         self.serve::<Ping>();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tessera_catalog::{Catalog, Holder, NewFile, NodeId, policy};
+use tessera_consensus::addressee;
 use tessera_node::Error;
 use tokio::time::timeout;
 
@@ -36,7 +37,8 @@ impl Uploads {
 
         let (label, content) = (file.label, &content);
         let mut untried = candidates.iter().map(|&node| async move {
-            let put = self.node.files.put(&catalog.nodes[&node].profile.address, label, content.clone());
+            let to = addressee(catalog, node);
+            let put = self.node.files.put(&to, label, content.clone());
             if tessera_failpoints::planted("early-acknowledgement")
                 && catalog.machine(node) != self.node.config.machine
             {

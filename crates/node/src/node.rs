@@ -55,8 +55,7 @@ impl Node {
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
         };
         let consensus = Consensus::start(membership, network.clone()).await?;
-        let (address, copies_bytes) = (config.advertise.clone(), config.memory().copies());
-        let files = Files::new(store, network.clone(), consensus.watch(), address, copies_bytes);
+        let files = Files::new(store, network.clone(), consensus.watch(), config.memory().copies());
         let (audits, counters) = (Arc::new(Semaphore::new(AUDITS_MAX)), Counters::default());
         Ok(Arc::new(Self {
             config,

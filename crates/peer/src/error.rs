@@ -17,6 +17,9 @@ pub enum PeerError {
     /// The peer has no handler for the call, as while it starts. A retry may help.
     #[error("the peer does not answer {0} yet")]
     NotServing(&'static str),
+    /// Another process has the address, and has not carried out the request. A retry may help.
+    #[error("another process answers at that address")]
+    Misdirected,
     /// The two nodes differ in wire format or secret. A retry will not help.
     #[error("refused: {0}")]
     Refused(String),

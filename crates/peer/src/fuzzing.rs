@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Call;
+use crate::addressee::Declined;
 
 /// Decodes a message if it can, and panics unless it can then be sent on.
 pub type Decoder = fn(&[u8]);
@@ -18,7 +19,7 @@ pub(crate) fn register<C: Call>() {
     DECODERS
         .lock()
         .expect("no panic under the lock")
-        .insert(C::NAME, [decode::<C>, decode::<Option<C::Reply>>]);
+        .insert(C::NAME, [decode::<C>, decode::<Result<C::Reply, Declined>>]);
 }
 
 fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) {

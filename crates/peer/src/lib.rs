@@ -1,11 +1,12 @@
 //! Every connection between two nodes is made here, so that every one is checked the same way:
 //! both ends speak the same wire format and, if the cluster has a secret, both prove that they
-//! know it. All that follows is then encrypted.
+//! know it. All that follows is then encrypted. A call names its [`Addressee`], and no other process carries it out.
 //!
 //! A subsystem declares a [`Call`], answers it with [`Network::handle`] and makes it with
 //! [`Network::call`]. A longer conversation takes a [`Channel`]. The dataflow, which has
 //! threads of its own, uses a [`BlockingStream`].
 
+mod addressee;
 mod blocking;
 mod channel;
 mod error;
@@ -19,6 +20,7 @@ mod throttle;
 mod unauthenticated;
 mod wire;
 
+pub use addressee::{Addressee, ProcessName};
 pub use blocking::BlockingStream;
 pub use channel::{Channel, Receiver, Sender};
 pub use error::PeerError;

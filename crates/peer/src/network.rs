@@ -19,11 +19,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::addressee::Declined;
 use crate::pool::Pool;
 use crate::quota::{FREE_BYTES, Quota};
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
-use crate::{Channel, PeerError, PendingConnection, Secret, Throttle, Unauthenticated};
+use crate::{
+    Addressee, Channel, PeerError, PendingConnection, ProcessName, Secret, Throttle, Unauthenticated,
+};
 
 /// So much of any frame is sent without waiting for a turn, which is all of most.
 const UNTHROTTLED_BYTES: usize = 64 << 10;
@@ -50,6 +53,7 @@ enum Handler {
 }
 
 type ReplyFrame = BoxFuture<'static, io::Result<Vec<u8>>>;
+type NameCheck = Box<dyn Fn(ProcessName) -> bool + Send + Sync>;
 
 /// One process's connections to the other nodes. Clones share them.
 #[derive(Clone)]
@@ -60,28 +64,60 @@ pub struct Network {
     pool: Arc<Pool>,
     handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
+    is_own_name: Arc<RwLock<Option<NameCheck>>>,
 }
 
 impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        let (throttle, pool, handlers, quotas) = Default::default();
-        Self { tls, throttle, pool, handlers, quotas }
+        let (throttle, pool, handlers, quotas, is_own_name) = Default::default();
+        Self { tls, throttle, pool, handlers, quotas, is_own_name }
     }
 
-    /// Calls the node that advertises `address` (`HOST:PORT`); it listens for peers on PORT + 1.
+    /// Says which name is this process's. Until then it answers only calls that are for anyone.
+    pub fn answer_to(&self, is_own_name: impl Fn(ProcessName) -> bool + Send + Sync + 'static) {
+        *self.is_own_name.write() = Some(Box::new(is_own_name));
+    }
+
+    /// Whether that is this process.
+    pub fn is_own_name(&self, name: ProcessName) -> bool {
+        self.is_own_name.read().as_ref().is_some_and(|is_own| is_own(name))
+    }
+
+    /// Calls a process. If there is a reply, it is from that one.
     pub async fn call<C: Call>(
+        &self,
+        to: &Addressee,
+        request: &C,
+        time_limit: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        self.call_at(&to.address, Some(to.name), request, time_limit).await
+    }
+
+    /// Calls whoever has the `address`. This is for finding out who that is, and for requests that say themselves whom they are for.
+    pub async fn call_anyone<C: Call>(
         &self,
         address: &str,
         request: &C,
         time_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        let frame = wire::encode_frame(&(C::NAME, request))?;
+        self.call_at(address, None, request, time_limit).await
+    }
+
+    async fn call_at<C: Call>(
+        &self,
+        address: &str,
+        name: Option<ProcessName>,
+        request: &C,
+        time_limit: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        let frame = wire::encode_frame(&(C::NAME, name, request))?;
         let reply = timeout(time_limit, self.exchange(address, frame)).await;
         let reply = reply.unwrap_or(Err(PeerError::TimedOut)).inspect_err(|_| self.pool.forget(address))?;
-        let reply: Option<C::Reply> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
-        reply.ok_or(PeerError::NotServing(C::NAME))
+        let reply: Result<C::Reply, Declined> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
+        // A new connection may well reach the right process.
+        reply.map_err(|declined| declined.into_error(C::NAME)).inspect_err(|_| self.pool.forget(address))
     }
 
     /// Answers calls of type `C` from now on, in place of any earlier handler.
@@ -94,7 +130,7 @@ impl Network {
         crate::fuzzing::register::<C>();
         let erased = Handler::Call(Arc::new(move |message, start| {
             let reply = postcard::from_bytes(&message[start..]).map(&handler);
-            async { wire::encode_frame(&Some(reply.map_err(io::Error::other)?.await)) }.boxed()
+            async { wire::encode_frame(&Ok::<_, Declined>(reply.map_err(io::Error::other)?.await)) }.boxed()
         }));
         self.handlers.write().insert(C::NAME, erased);
     }
@@ -105,12 +141,12 @@ impl Network {
         self.quotas.write().insert(C::NAME, Arc::new(Quota::new(bytes)));
     }
 
-    /// Opens a channel to the service `name` of the node that advertises `address`.
-    pub async fn open(&self, address: &str, name: &'static str) -> Result<Channel, PeerError> {
-        let mut channel = Channel::new(self.dial(address).await?);
-        channel.sender.send(&name).await?;
-        let served = timeout(HANDSHAKE_TIME_MAX, channel.receiver.receive::<Option<()>>()).await;
-        served.map_err(|_| PeerError::TimedOut)??.ok_or(PeerError::NotServing(name))?;
+    /// Opens a channel to the service `name` of a process.
+    pub async fn open(&self, to: &Addressee, name: &'static str) -> Result<Channel, PeerError> {
+        let mut channel = Channel::new(self.dial(&to.address).await?);
+        channel.sender.send(&(name, Some(to.name))).await?;
+        let served = timeout(HANDSHAKE_TIME_MAX, channel.receiver.receive::<Result<(), Declined>>()).await;
+        served.map_err(|_| PeerError::TimedOut)??.map_err(|declined| declined.into_error(name))?;
         Ok(channel)
     }
 
@@ -203,9 +239,14 @@ impl Network {
         drop(pending);
         loop {
             let (mut message, bytes) = wire::read_start(&mut connection, FREE_BYTES).await?;
-            let (name, request) = postcard::take_from_bytes::<&str>(&message).map_err(io::Error::other)?;
+            let ((name, addressee), request) =
+                postcard::take_from_bytes::<(&str, Option<ProcessName>)>(&message)
+                    .map_err(io::Error::other)?;
             let start = message.len() - request.len();
-            let handler = self.handlers.read().get(name).cloned();
+            let handler = match addressee {
+                Some(addressee) if !self.is_own_name(addressee) => Err(Declined::Misdirected),
+                _ => self.handlers.read().get(name).cloned().ok_or(Declined::NotServing),
+            };
             let quota = (bytes > FREE_BYTES).then(|| self.quotas.read().get(name).cloned()).flatten();
             let arrival = wire::read_rest(&mut connection, &mut message, bytes);
             let room = match &quota {
@@ -213,14 +254,14 @@ impl Network {
                 None => arrival.await.map(|()| None)?,
             };
             let reply = match handler {
-                Some(Handler::Call(handler)) => handler(message, start).await?,
-                Some(Handler::Channel(handler)) => {
+                Ok(Handler::Call(handler)) => handler(message, start).await?,
+                Ok(Handler::Channel(handler)) => {
                     let mut channel = Channel::new(connection);
-                    channel.sender.send(&Some(())).await?;
+                    channel.sender.send(&Ok::<_, Declined>(())).await?;
                     handler(channel).await;
                     return Ok(());
                 }
-                None => wire::encode_frame(&None::<()>)?,
+                Err(declined) => wire::encode_frame(&Err::<(), _>(declined))?,
             };
             drop(room);
             self.write_frame(&mut connection, &reply).await?;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_peer::{Call, Network, PeerError, Secret};
+use tessera_peer::{Addressee, Call, Network, PeerError, ProcessName, Secret};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const NAME: ProcessName = ProcessName { cluster: 1, node: 2, incarnation: 3 };
 
 #[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
@@ -31,14 +32,15 @@ fn network(secret: Option<&str>) -> Network {
     Network::new(secret.map(|secret| Secret::new(secret.as_bytes())).as_ref())
 }
 
-async fn listen() -> (TcpListener, String) {
+async fn listen() -> (TcpListener, Addressee) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port() - 1);
-    (listener, address)
+    (listener, Addressee { address, name: NAME })
 }
 
-async fn echoing(server: &Network) -> String {
+async fn echoing(server: &Network) -> Addressee {
     let (listener, address) = listen().await;
+    server.answer_to(|name| name == NAME);
     server.handle(|Echo(bytes)| async { bytes });
     tokio::spawn(server.clone().serve(listener));
     address
@@ -57,6 +59,24 @@ async fn only_nodes_with_the_same_secret_are_answered() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_call_or_channel_for_another_process_is_declined() {
+    let (server, client) = (network(Some("one")), network(Some("one")));
+    let right = echoing(&server).await;
+    server.handle_channel("any", async |_| ());
+    let request = Echo(vec![7; 1 << 20].into());
+    for name in [
+        ProcessName { cluster: 9, ..NAME },
+        ProcessName { node: 9, ..NAME },
+        ProcessName { incarnation: 9, ..NAME },
+    ] {
+        let wrong = Addressee { name, ..right.clone() };
+        assert!(matches!(client.call(&wrong, &request, PATIENCE).await, Err(PeerError::Misdirected)));
+        assert!(matches!(client.open(&wrong, "any").await, Err(PeerError::Misdirected)));
+    }
+    assert!(client.call_anyone(&right.address, &request, PATIENCE).await.unwrap() == request.0);
 }
 
 #[tokio::test]
@@ -143,11 +163,12 @@ async fn large_calls_keep_to_their_quota_and_a_stalled_one_keeps_nobody_out() {
     });
     server.set_quota::<Echo>(1 << 20);
 
-    let mut stalled =
-        tokio::net::TcpStream::connect(tessera_peer::offset_port(&address, 1).unwrap()).await.unwrap();
+    let mut stalled = tokio::net::TcpStream::connect(tessera_peer::offset_port(&address.address, 1).unwrap())
+        .await
+        .unwrap();
     let mut greeting = [0; 9];
     tokio::io::AsyncReadExt::read_exact(&mut stalled, &mut greeting).await.unwrap();
-    let half_a_call = [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\x04echo", &[0; 1 << 19]].concat();
+    let half_a_call = [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\x04echo\0", &[0; 1 << 19]].concat();
     stalled.write_all(&half_a_call).await.unwrap();
 
     let request = Echo(vec![7; 1 << 20].into());

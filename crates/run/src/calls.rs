@@ -162,7 +162,7 @@ pub(crate) async fn call_coordinator<T>(
     call: &impl Call<Reply = Option<T>>,
     limit: Duration,
 ) -> Option<T> {
-    node.network.call(&node.consensus.leader_address()?, call, limit).await.ok()?
+    node.network.call(&node.consensus.leader_addressee()?, call, limit).await.ok()?
 }
 
 pub(crate) fn most_derived(counts: &HashMap<(usize, Id), u64>) -> Derived {

@@ -21,6 +21,8 @@ pub struct AttemptSpec {
     pub config: Config,
     /// What the node can spare for it.
     pub memory_bytes: u64,
+    /// Other clusters number their attempts alike.
+    pub cluster: u32,
     pub attempt: JobId,
     /// Each member and its advertised address, in the order of their processes.
     pub members: Vec<(NodeId, String)>,

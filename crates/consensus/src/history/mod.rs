@@ -77,7 +77,8 @@ impl Consensus {
                 sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
             }
             let mut watched = self.watch();
-            let call = self.call(&catalog.nodes[&node].profile.address, Confirm(position), CONFIRM_TIME_MAX);
+            let to = crate::addressee(catalog, node);
+            let call = self.call_member(&to, Confirm(position), CONFIRM_TIME_MAX);
             tokio::select! {
                 answer = call => answer.is_ok().then_some(node),
                 () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,

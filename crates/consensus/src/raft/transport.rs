@@ -145,7 +145,7 @@ impl RaftNetworkFactory<Types> for Transport {
 
 impl Link {
     async fn send<M: Message>(&self, message: M, limit: Duration) -> Result<M::Reply, Unreachable<Types>> {
-        let reply = self.network.call(&self.address, &To(self.instance, message), limit).await;
+        let reply = self.network.call_anyone(&self.address, &To(self.instance, message), limit).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
     }
 }

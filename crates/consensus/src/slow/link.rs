@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_peer::PeerError;
+use tessera_peer::{Addressee, PeerError};
 use tokio::time::{Instant, sleep};
 
 use super::verdict::{LATE_SECONDS, LinkSpeed};
-use crate::calls::Request;
+use crate::calls::{Request, Wire, addressee};
 use crate::{Consensus, Error};
 
 const ECHO_BYTES: usize = 128 << 10;
@@ -67,8 +67,8 @@ impl Consensus {
         }
     }
 
-    /// The addresses of a few nodes that are up on other machines, drawn at random.
-    fn peers(&self) -> Vec<String> {
+    /// A few nodes that are up on other machines, drawn at random.
+    fn peers(&self) -> Vec<Addressee> {
         let catalog = self.local();
         let others = catalog
             .nodes
@@ -77,13 +77,13 @@ impl Consensus {
         let mut drawn = fastrand::choose_multiple(others, ECHOES_KEPT);
         // In a small cluster this keeps the same node from coming twice in a row.
         drawn.sort_by_key(|(id, _)| **id);
-        drawn.into_iter().map(|(_, node)| node.profile.address.clone()).collect()
+        drawn.into_iter().map(|(id, _)| addressee(&catalog, *id)).collect()
     }
 
     /// `None` if it failed in a way that says nothing of speed.
-    async fn echo(&self, peer: &str) -> Option<LinkSpeed> {
+    async fn echo(&self, peer: &Addressee) -> Option<LinkSpeed> {
         let (before, started) = (traffic_bytes(), Instant::now());
-        let answer = self.deliver(peer, Echo(vec![0; ECHO_BYTES].into()), ECHO_TIME_MAX).await;
+        let answer = self.0.network.call(peer, &Wire(Echo(vec![0; ECHO_BYTES].into())), ECHO_TIME_MAX).await;
         let (echo_seconds, after) = (started.elapsed().as_secs_f32(), traffic_bytes());
         let moved = [0, 1].map(|way| after[way].saturating_sub(before[way]));
         let bytes = moved[0].max(moved[1]).max(ECHO_BYTES as u64);

@@ -184,6 +184,21 @@ async fn relays_that_hang_fail_or_stay_behind_cost_only_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_answers_only_calls_that_name_its_cluster_its_number_and_its_process() {
+    let cluster = Cluster::created(2).await;
+    let (caller, called) = (cluster.node(0), cluster.node(1));
+    let right = tessera_consensus::addressee(&called.local(), called.holder().unwrap().node);
+    caller.scrub(&right).await.unwrap();
+    let mut wrong = [right.clone(), right.clone(), right];
+    wrong[0].name.cluster ^= 1;
+    wrong[1].name.node ^= 1;
+    wrong[2].name.incarnation ^= 1;
+    for to in wrong {
+        assert!(caller.scrub(&to).await.unwrap_err().to_string().contains("another process"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
     let mut cluster = Cluster::new(4);
     cluster.start([0]).await;

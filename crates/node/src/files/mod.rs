@@ -40,7 +40,6 @@ pub struct Files {
     pub store: FileStore,
     network: Network,
     catalog: watch::Receiver<Arc<Catalog>>,
-    address: String,
     /// Held by the collector from looking at the catalog until it has deleted what it found.
     collecting: Arc<tokio::sync::Mutex<()>>,
 }
@@ -51,17 +50,16 @@ fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
 }
 
 impl Files {
-    /// The files of the node that advertises `address`, served to its peers from now on.
+    /// The files of this node, served to its peers from now on.
     /// Parts that arrive wait while `copies_bytes` of them are not on the disk.
     pub(crate) fn new(
         store: FileStore,
         network: Network,
         catalog: watch::Receiver<Arc<Catalog>>,
-        address: String,
         copies_bytes: u64,
     ) -> Self {
         store.refuse_purged(catalog.clone());
-        let files = Self { store, network, catalog, address, collecting: Arc::default() };
+        let files = Self { store, network, catalog, collecting: Arc::default() };
         files.serve(copies_bytes);
         files
     }

@@ -136,7 +136,8 @@ impl Node {
             if matches!(outcome, Ok(()) | Err(FileError::Full)) {
                 break;
             }
-            let fetch = self.files.fetch(&catalog.nodes[&source].profile.address, label);
+            let from = self.consensus.latest_addressee(&catalog, source);
+            let fetch = self.files.fetch(&from, label);
             outcome = self.while_up(source, fetch).await.and_then(|fetched| fetched);
         }
         outcome
@@ -162,9 +163,9 @@ impl Node {
     ) -> Result<Bytes, FileError> {
         let mut outcome = self.files.on_disk(move |store| store.read(label)).await;
         for holder in holders {
-            let address = &catalog.nodes[&holder].profile.address;
-            if outcome.is_err() && *address != self.config.advertise {
-                outcome = self.while_up(holder, self.files.get(address, label)).await.flatten();
+            let source = self.consensus.latest_addressee(catalog, holder);
+            if outcome.is_err() && !self.network.is_own_name(source.name) {
+                outcome = self.while_up(holder, self.files.get(&source, label)).await.flatten();
             }
         }
         outcome

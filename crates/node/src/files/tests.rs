@@ -7,19 +7,33 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tempfile::TempDir;
 use tessera_catalog::{Catalog, Content, File, FileId, JobId, Label};
-use tessera_peer::Network;
+use tessera_peer::{Addressee, Network, ProcessName};
 use tessera_store::{Entry, Id, Segment};
 
 use super::stored::PART_BYTES_MAX;
 use super::transfer::Write;
 use super::{FileError, FileStore, Files, label_of};
 
-async fn node(reserve_bytes: u64) -> (Files, TempDir) {
+/// A node's files, and how others call it.
+struct Served {
+    files: Files,
+    address: Addressee,
+}
+
+impl std::ops::Deref for Served {
+    type Target = Files;
+
+    fn deref(&self) -> &Files {
+        &self.files
+    }
+}
+
+async fn node(reserve_bytes: u64) -> (Served, TempDir) {
     node_knowing(&[], reserve_bytes).await
 }
 
 /// A node whose catalog has these `labels` on record.
-async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Files, TempDir) {
+async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Served, TempDir) {
     let mut catalog = Catalog::default();
     catalog.versions.insert(0, Arc::default());
     for &Label { id, bytes, checksums } in labels {
@@ -28,14 +42,19 @@ async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Files, TempDir) 
     node_with(catalog, reserve_bytes).await
 }
 
-async fn node_with(catalog: Catalog, reserve_bytes: u64) -> (Files, TempDir) {
+async fn node_with(catalog: Catalog, reserve_bytes: u64) -> (Served, TempDir) {
     let catalog = tokio::sync::watch::channel(Arc::new(catalog)).1;
     let (directory, network) = (TempDir::new().unwrap(), Network::new(None));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = format!("127.0.0.1:{}", listener.local_addr().unwrap().port() - 1);
+    let name = ProcessName { incarnation: fastrand::u64(..), ..ProcessName::default() };
+    network.answer_to(move |called| called == name);
     tokio::spawn(network.clone().serve(listener));
     let store = FileStore::open(directory.path(), Some(reserve_bytes)).unwrap();
-    (Files::new(store, network, catalog, address, 1 << 20), directory)
+    (
+        Served { files: Files::new(store, network, catalog, 1 << 20), address: Addressee { address, name } },
+        directory,
+    )
 }
 
 fn file(bytes: u64) -> (Label, Bytes) {
@@ -90,7 +109,7 @@ async fn files_of_any_size_arrive_whole_by_every_way() {
 const WAYS: [&str; 5] = ["read", "verify", "get", "fetch", "copy"];
 
 /// Reading `holder`'s bad copy must fail, have it set aside, and leave nothing on the `other` node.
-async fn assert_refused(way: &str, label: Label, holder: &Files, other: &Files) {
+async fn assert_refused(way: &str, label: Label, holder: &Served, other: &Served) {
     let outcome = match way {
         "read" => holder.store.read(label).map(drop),
         "verify" => other.verify(&holder.address, label.id).await.map(drop),
@@ -203,4 +222,16 @@ async fn a_node_takes_no_copy_before_it_knows_its_cluster() {
     let ((sender, _a), (starting, _b)) = (node(0).await, node_with(Catalog::default(), 0).await);
     let (label, content) = file(10);
     assert!(sender.put(&starting.address, label, content).await.is_err() && !starting.store.has(label.id));
+}
+
+#[tokio::test]
+async fn a_copy_for_another_node_is_neither_taken_nor_confirmed() {
+    let ((sender, _a), (meant, _b), (stranger, _c)) = (node(0).await, node(0).await, node(0).await);
+    let (label, content) = file(10);
+    for reached in [&stranger, &sender] {
+        let misdirected = Addressee { name: meant.address.name, ..reached.address.clone() };
+        assert!(
+            sender.put(&misdirected, label, content.clone()).await.is_err() && !reached.store.has(label.id)
+        );
+    }
 }

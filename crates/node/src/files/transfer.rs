@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
-use tessera_peer::Call;
+use tessera_peer::{Addressee, Call};
 
 use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
@@ -60,25 +60,25 @@ impl Files {
         self.network.handle(move |Verify(id)| files.verify_local(id));
     }
 
-    /// Makes a new file durable on the node at `address`, which may be this one.
-    pub async fn put(&self, address: &str, label: Label, content: Bytes) -> Result<(), FileError> {
+    /// Makes a new file durable on `node`, which may be this one.
+    pub async fn put(&self, node: &Addressee, label: Label, content: Bytes) -> Result<(), FileError> {
         let whole = Part::whole(label, content);
         for offset in (0..whole.label.bytes.max(1)).step_by(PART_BYTES_MAX as usize) {
             let end = whole.label.bytes.min(offset + PART_BYTES_MAX);
             let bytes = whole.bytes.slice(offset as usize..end as usize);
-            self.write(address, vec![Part { offset, bytes, ..whole }]).await?;
+            self.write(node, vec![Part { offset, bytes, ..whole }]).await?;
         }
         Ok(())
     }
 
-    /// Makes local or staged files durable on the node at `address`. Small ones share a call, and so a wait for its disk.
-    pub async fn copy(&self, address: &str, labels: Vec<Label>) -> Result<(), FileError> {
+    /// Makes local or staged files durable on `node`. Small ones share a call, and so a wait for its disk.
+    pub async fn copy(&self, node: &Addressee, labels: Vec<Label>) -> Result<(), FileError> {
         let transfer = fastrand::u64(..);
         let mut left: Vec<_> = labels.iter().map(|&label| (label, 0)).collect();
         while !left.is_empty() {
             let parts;
             (parts, left) = self.on_disk(move |store| next_call(store, left, transfer)).await?;
-            let written = self.write(address, parts).await;
+            let written = self.write(node, parts).await;
             if let Err(FileError::Corrupt(id)) = written
                 && let Some(&label) = labels.iter().find(|label| label.id == id)
             {
@@ -90,24 +90,24 @@ impl Files {
     }
 
     /// The checked content of the copy at `source`, which is not kept.
-    pub(super) async fn get(&self, source: &str, label: Label) -> Result<Bytes, FileError> {
+    pub(super) async fn get(&self, source: &Addressee, label: Label) -> Result<Bytes, FileError> {
         self.blaming(source, self.get_from(source, label)).await
     }
 
-    /// Has the node at `address` check its whole copy, and returns the size.
-    pub async fn verify(&self, address: &str, id: FileId) -> Result<u64, FileError> {
-        self.network.call(address, &Verify(id), VERIFY_TIME_MAX).await?
+    /// Has `node` check its whole copy, and returns the size.
+    pub async fn verify(&self, node: &Addressee, id: FileId) -> Result<u64, FileError> {
+        self.network.call(node, &Verify(id), VERIFY_TIME_MAX).await?
     }
 
     /// Makes a durable local copy of the one at `source`.
-    pub(super) async fn fetch(&self, source: &str, label: Label) -> Result<(), FileError> {
+    pub(super) async fn fetch(&self, source: &Addressee, label: Label) -> Result<(), FileError> {
         let (mut offset, transfer) = (0, fastrand::u64(..));
         let fetch = async {
             loop {
                 let part = self.part_from(source, label, offset, transfer).await?;
                 let is_last = part.is_last();
                 offset = part.end();
-                self.write(&self.address, vec![part]).await?;
+                self.on_disk(move |store| store.write(&[part])).await?;
                 if is_last {
                     return Ok(());
                 }
@@ -116,7 +116,7 @@ impl Files {
         self.blaming(source, fetch).await
     }
 
-    async fn get_from(&self, source: &str, label: Label) -> Result<Bytes, FileError> {
+    async fn get_from(&self, source: &Addressee, label: Label) -> Result<Bytes, FileError> {
         let mut content = Vec::new();
         loop {
             let part = self.part_from(source, label, content.len() as u64, 0).await?;
@@ -130,7 +130,7 @@ impl Files {
 
     async fn part_from(
         &self,
-        source: &str,
+        source: &Addressee,
         label: Label,
         offset: u64,
         transfer: u64,
@@ -143,7 +143,7 @@ impl Files {
     /// Runs a transfer from `source`, and has the source check its copy if what arrives is bad.
     async fn blaming<T>(
         &self,
-        source: &str,
+        source: &Addressee,
         transfer: impl Future<Output = Result<T, FileError>>,
     ) -> Result<T, FileError> {
         let outcome = transfer.await;
@@ -154,11 +154,11 @@ impl Files {
         outcome
     }
 
-    async fn write(&self, address: &str, parts: Vec<Part>) -> Result<(), FileError> {
-        if address == self.address {
+    async fn write(&self, node: &Addressee, parts: Vec<Part>) -> Result<(), FileError> {
+        if self.network.is_own_name(node.name) {
             return self.on_disk(move |store| store.write(&parts)).await;
         }
-        self.network.call(address, &Write(parts), CALL_TIME_MAX).await?
+        self.network.call(node, &Write(parts), CALL_TIME_MAX).await?
     }
 
     fn answer<C, T>(&self, work: fn(&FileStore, C) -> Result<T, FileError>)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::FileId;
 use tessera_node::Node;
 use tessera_node::priority::spawn_in_background;
-use tessera_peer::{Call, Channel, PeerError};
+use tessera_peer::{Addressee, Call, Channel, PeerError};
 use tessera_proof::audit::{AllTables, Audit, AuditTables, Findings, TableQuestion};
 use tessera_query::Error;
 use tessera_rdf::Chunk;
@@ -34,8 +34,8 @@ pub(super) struct AuditSpec {
     pub version: u64,
     /// For each partition.
     pub sample: Option<usize>,
-    /// The address of each partition's auditor.
-    pub owners: Vec<String>,
+    /// Each partition's auditor.
+    pub owners: Vec<Addressee>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -189,11 +189,11 @@ impl Auditor {
 
 impl AllTables for Auditor {
     fn ask(&self, questions: Vec<(usize, TableQuestion)>) -> Result<Vec<Vec<u8>>, Error> {
-        let call = async |address: &String, questions| {
+        let call = async |owner: &Addressee, questions| {
             let consult = Consult { audit: self.spec.id, questions };
-            let reply = self.node.network.call(address, &consult, CONSULT_TIME_MAX).await;
+            let reply = self.node.network.call(owner, &consult, CONSULT_TIME_MAX).await;
             let reply = reply.unwrap_or_else(|error| Err(error.to_string()));
-            reply.map_err(|why| Error::Unavailable(format!("{address}: {why}")))
+            reply.map_err(|why| Error::Unavailable(format!("{}: {why}", owner.address)))
         };
         let answers = scatter(questions.into_iter().map(|it| (&self.spec.owners[it.0], it)), call);
         let answers = self.runtime.block_on(self.reader.replicas.cancelled.run_until_cancelled(answers));

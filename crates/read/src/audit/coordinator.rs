@@ -10,7 +10,7 @@ use tessera_api::{Contradictions, Verification, Verifying};
 use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
 use tessera_node::files::FileError;
 use tessera_node::{Error, Node, shortened};
-use tessera_peer::Channel;
+use tessera_peer::{Addressee, Channel};
 use tessera_proof::audit::Findings;
 use tokio::sync::watch;
 
@@ -74,7 +74,9 @@ impl AuditCoordinator {
         let checks = up.map(async |node| {
             let address = self.address(node);
             // As with the other files, a node that does not answer has no copy that counts.
-            if let Ok(Ok(found)) = self.node.while_up(node, self.node.consensus.scrub(address)).await {
+            if let Ok(Ok(found)) =
+                self.node.while_up(node, self.node.consensus.scrub(&self.addressee(node))).await
+            {
                 found.iter().for_each(|damage| self.report(format!("on {address}, {damage}")));
             }
         });
@@ -91,7 +93,8 @@ impl AuditCoordinator {
             .collect();
         self.begin("reading every copy of its files", copies.len());
         let read = stream::iter(copies).map(|(file, holder)| async move {
-            let verify = self.node.files.verify(self.address(holder), file);
+            let to = self.addressee(holder);
+            let verify = self.node.files.verify(&to, file);
             (file, holder, self.node.while_up(holder, verify).await.flatten())
         });
         let outcomes: Vec<_> =
@@ -132,7 +135,7 @@ impl AuditCoordinator {
             id: fastrand::u64(..),
             version: self.version,
             sample: sample.map(|sample| sample.div_ceil(partitions.max(1))),
-            owners: owners.iter().map(|&owner| self.address(owner).to_owned()).collect(),
+            owners: owners.iter().map(|&owner| self.addressee(owner)).collect(),
         };
         for channel in auditors.values_mut() {
             channel.sender.send(&spec).await.map_err(Error::unavailable)?;
@@ -181,7 +184,7 @@ impl AuditCoordinator {
     async fn gather_auditors(&self) -> Result<Auditors, Error> {
         let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
         let channels = up.map(async |node| {
-            Some((node, self.node.network.open(self.address(node), auditor::SERVICE).await.ok()?))
+            Some((node, self.node.network.open(&self.addressee(node), auditor::SERVICE).await.ok()?))
         });
         let auditors: Auditors = join_all(channels).await.into_iter().flatten().collect();
         if auditors.is_empty() { Err(Error::unavailable("no node answers")) } else { Ok(auditors) }
@@ -232,6 +235,10 @@ impl AuditCoordinator {
 
     fn report(&self, problem: String) {
         self.findings.lock().report(problem);
+    }
+
+    fn addressee(&self, node: NodeId) -> Addressee {
+        self.node.consensus.latest_addressee(&self.catalog, node)
     }
 
     fn address(&self, node: NodeId) -> &str {

@@ -111,7 +111,8 @@ async fn mentions<'c>(
     let files = chunks.iter().map(with_finder).collect::<Result<Vec<_>, Error>>()?;
     let search = |holder, files| async move {
         let request = Find { facts: facts.clone(), files, only_adds };
-        let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
+        let to = node.consensus.latest_addressee(catalog, holder);
+        let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
     let found = scatter(files, search).await.map_err(|it: FileError| Error::Unavailable(it.to_string()))?;

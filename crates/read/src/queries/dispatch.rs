@@ -14,6 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_bytes::ByteBuf;
 use tessera_catalog::{Health, NodeId};
+use tessera_consensus::addressee;
+use tessera_peer::Addressee;
 use tessera_query::{Cluster, Error, SpillExtent, Stage};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
@@ -114,15 +116,15 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Keeps up a lease on `worker` from now on. Returns [`LeasedNode::lost`].
-    fn lease(&self, worker: NodeId, address: &str) -> CancellationToken {
+    fn lease(&self, worker: &Addressee) -> CancellationToken {
         let lease = || {
             let (lost, over) = (CancellationToken::new(), self.replicas.cancelled.child_token());
             let (leases, query) = (self.queries.leases.clone(), self.clock.0.id);
-            tokio::spawn(keep_lease(leases, address.to_owned(), query, lost.clone(), over.clone()));
+            tokio::spawn(keep_lease(leases, worker.clone(), query, lost.clone(), over.clone()));
             LeasedNode { lost, _ends_lease: over.drop_guard() }
         };
         let workers = self.workers.as_ref().expect("a task starts no stage");
-        workers.borrow_mut().entry(worker).or_insert_with(lease).lost.clone()
+        workers.borrow_mut().entry(NodeId(worker.name.node)).or_insert_with(lease).lost.clone()
     }
 
     fn me(&self) -> Result<NodeId, Error> {
@@ -155,8 +157,8 @@ impl Cluster for Dispatch<'_> {
         let mut slots = Vec::new();
         for worker in workers {
             let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
-            let (address, lost) = (profile.address.clone(), self.lease(worker, &profile.address));
-            let slot = TaskSlot { worker, address, lost, is_own: false };
+            let to = addressee(&routes.catalog, worker);
+            let slot = TaskSlot { worker, lost: self.lease(&to), to, is_own: false };
             slots
                 .extend((0..task_permits(profile.workers as usize)).map(|position| (position, slot.clone())));
             slots.extend((worker == me).then_some((0, TaskSlot { is_own: true, ..slot })));
@@ -178,7 +180,8 @@ impl Cluster for Dispatch<'_> {
     fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
         let (node, leases) = (&self.queries.versions.node, &self.queries.leases);
         if self.workers.is_some() {
-            self.lease(self.me()?, &node.config.advertise);
+            let (catalog, me) = (node.consensus.local(), self.me()?);
+            self.lease(&node.consensus.latest_addressee(&catalog, me));
             leases.begin(self.clock.0);
         }
         let refusal = match spill::write(leases, self.clock.0.id, &bytes) {
@@ -189,7 +192,8 @@ impl Cluster for Dispatch<'_> {
         let (routes, me) = (self.replicas.routes()?, self.me().map_err(|_| Error::Cancelled)?);
         let servers =
             (0..routes.partitions()).flat_map(|it| routes.servers(self.clock.0.version, it).to_vec());
-        let with_address = |other| Some((other, routes.catalog.nodes.get(&other)?.profile.address.clone()));
+        let with_address =
+            |other| routes.catalog.holder(other).map(|_| (other, addressee(&routes.catalog, other)));
         let others = BTreeSet::from_iter(servers.filter(|&server| server != me));
         let mut others = Vec::from_iter(others.into_iter().filter_map(with_address));
         fastrand::shuffle(&mut others);
@@ -197,7 +201,7 @@ impl Cluster for Dispatch<'_> {
         let mut absent = Vec::from_iter(down.map(|(&other, _)| other));
         // The query of a task has leases on them already.
         if self.workers.is_some() {
-            let lost = others.extract_if(.., |(other, address)| self.lease(*other, address).is_cancelled());
+            let lost = others.extract_if(.., |(_, to)| self.lease(to).is_cancelled());
             absent.extend(lost.map(|(other, _)| other));
         }
         // A node that cannot be asked may have room when it is back, so the query is not to blame.
@@ -217,7 +221,7 @@ impl Cluster for Dispatch<'_> {
 
 async fn keep_lease(
     leases: Arc<Leases>,
-    address: String,
+    to: Addressee,
     query: u64,
     lost: CancellationToken,
     over: CancellationToken,
@@ -225,9 +229,9 @@ async fn keep_lease(
     loop {
         let is_over = over.run_until_cancelled(sleep(RENEW_EVERY)).await.is_none();
         let renewal = Renew { query, is_over };
-        if address == leases.node.config.advertise {
+        if leases.node.network.is_own_name(to.name) {
             leases.renew(renewal);
-        } else if leases.node.network.call(&address, &renewal, RENEW_TIME_MAX).await.is_err() {
+        } else if leases.node.network.call(&to, &renewal, RENEW_TIME_MAX).await.is_err() {
             lost.cancel();
         }
         if is_over {
@@ -259,7 +263,7 @@ struct WaitingTask {
 #[derive(Clone)]
 struct TaskSlot {
     worker: NodeId,
-    address: String,
+    to: Addressee,
     lost: CancellationToken,
     /// Whether it is the query's own, for which it need not queue.
     is_own: bool,
@@ -313,13 +317,9 @@ impl TaskQueue {
     async fn run(&self, slot: &TaskSlot, task: &WaitingTask) -> Option<Result<Bytes, TaskFailure>> {
         let (node, query) = (&self.queries.versions.node, self.clock.now());
         let call = RunTask { query, plan: self.plan.clone(), share: task.share.clone() };
-        if slot.address == node.config.advertise {
+        if node.network.is_own_name(slot.to.name) {
             return Some(run(self.queries.clone(), call, !slot.is_own).await);
         }
-        node.network
-            .call(&slot.address, &call, query.time_limit)
-            .await
-            .inspect_err(|_| slot.lost.cancel())
-            .ok()
+        node.network.call(&slot.to, &call, query.time_limit).await.inspect_err(|_| slot.lost.cancel()).ok()
     }
 }

@@ -155,9 +155,9 @@ impl FindQueries {
     async fn on_all_nodes(&self, node: &Node) -> Result<RunningQueries, Error> {
         let catalog = node.catalog().await?;
         let members = catalog.nodes.iter().filter(|(id, _)| catalog.is_up(**id));
-        let replies = members.map(async |(_, member)| {
-            let address = &member.profile.address;
-            node.network.call(address, self, CALL_TIME_MAX).await.map_err(|_| address.clone())
+        let replies = members.map(async |(id, _)| {
+            let to = tessera_consensus::addressee(&catalog, *id);
+            node.network.call(&to, self, CALL_TIME_MAX).await.map_err(|_| to.address)
         });
         let mut all = RunningQueries::default();
         for reply in join_all(replies).await {

@@ -12,8 +12,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_catalog::NodeId;
+use tessera_consensus::addressee;
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::Node;
+use tessera_peer::Addressee;
 use tessera_query::{Error, SpillExtent};
 
 use super::leases::{Leases, QueryInfo, SpillFile};
@@ -114,13 +116,13 @@ async fn keep(leases: Arc<Leases>, Keep { query, bytes }: Keep) -> Result<SpillE
 pub(super) async fn write_elsewhere(
     node: &Node,
     mut refused: (NodeId, SpillError),
-    others: Vec<(NodeId, String)>,
+    others: Vec<(NodeId, Addressee)>,
     query: QueryInfo,
     bytes: Bytes,
 ) -> Result<SpillExtent, Error> {
     let call = Keep { query, bytes };
-    for (other, address) in others {
-        match node.network.call(&address, &call, CALL_TIME_MAX).await.unwrap_or_else(|it| Err(it.into())) {
+    for (other, to) in others {
+        match node.network.call(&to, &call, CALL_TIME_MAX).await.unwrap_or_else(|it| Err(it.into())) {
             Ok(extent) => return Ok(extent),
             Err(refusal) if refused.1 == SpillError::OverShare => refused = (other, refusal),
             Err(_) => {}
@@ -181,11 +183,11 @@ pub(super) async fn fetch(leases: &Arc<Leases>, extents: Vec<SpillExtent>) -> Re
     let (node, catalog) = (&leases.node, &leases.node.consensus.local());
     let call = |holder, extents| async move {
         let fetch = Fetch(extents);
-        let reply = match catalog.nodes.get(&NodeId(holder)).map(|it| &it.profile.address) {
+        let reply = match catalog.holder(NodeId(holder)).map(|it| addressee(catalog, it.node)) {
             None => Err("it has left".to_owned()),
-            Some(address) if *address == node.config.advertise => read(leases.clone(), fetch).await,
-            Some(address) => {
-                let reply = node.network.call(address, &fetch, CALL_TIME_MAX).await;
+            Some(to) if node.network.is_own_name(to.name) => read(leases.clone(), fetch).await,
+            Some(to) => {
+                let reply = node.network.call(&to, &fetch, CALL_TIME_MAX).await;
                 reply.unwrap_or_else(|error| Err(error.to_string()))
             }
         };

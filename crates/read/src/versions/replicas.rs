@@ -18,8 +18,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
+use tessera_consensus::addressee;
 use tessera_node::priority::spawn_in_background;
-use tessera_peer::Call;
+use tessera_peer::{Addressee, Call};
 use tessera_query::{Error, Reply, Request, Shards};
 use tessera_store::Span;
 use tokio::runtime::Handle;
@@ -177,8 +178,8 @@ impl Replicas {
             for ((server, _), positions) in self.assign(&routes, &mut pending, awaited_max) {
                 let requests = positions.iter().map(|&position| pending[position].sent.clone()).collect();
                 let ask = Ask { version: self.version.number, weight, requests };
-                let address = routes.catalog.nodes[&server].profile.address.clone();
-                let replies = call(self.versions.clone(), address, ask, timeouts.limit);
+                let to = addressee(&routes.catalog, server);
+                let replies = call(self.versions.clone(), to, ask, timeouts.limit);
                 let token = self.versions.pending_calls.lock().entry(server).or_default().clone();
                 calls.push(async move {
                     let _until_answered = token;
@@ -281,15 +282,15 @@ impl Replicas {
 
 async fn call(
     versions: Arc<Versions>,
-    address: String,
+    to: Addressee,
     ask: Ask,
     time_limit: Duration,
 ) -> Result<Replies, String> {
-    if address == versions.node.config.advertise {
+    if versions.node.network.is_own_name(to.name) {
         return answer(versions, ask, |replies| replies).await;
     }
     let encoded =
-        versions.node.network.call(&address, &ask, time_limit).await.map_err(|error| error.to_string())??;
+        versions.node.network.call(&to, &ask, time_limit).await.map_err(|error| error.to_string())??;
     postcard::from_bytes(&encoded).map_err(|error| error.to_string())
 }
 

@@ -1,6 +1,6 @@
 //! The dataflow's sockets: one between each two neighbours among the processes of an attempt.
 //!
-//! Both ends name their attempt and their process before any data flows, so a process left over from
+//! Both ends name their cluster, their attempt and their process before any data flows, so a process left over from
 //! another attempt can never take part in this one.
 
 use std::collections::BTreeMap;
@@ -31,8 +31,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A socket to another process of the attempt.
 pub struct Link(BlockingStream, Parent);
 
-/// The attempt and the process at one end of a link.
-type Name = (u64, usize);
+/// The cluster, the attempt and the process at one end of a link.
+type Name = (u32, u64, usize);
 
 /// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
 fn grid(spec: &AttemptSpec) -> Grid {
@@ -44,7 +44,7 @@ fn grid(spec: &AttemptSpec) -> Grid {
 /// A link to every neighbour. Each process dials those before it.
 pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
     let (process, grid) = (spec.process, grid(spec));
-    let (me, deadline) = ((spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
+    let (me, deadline) = ((spec.cluster, spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if process + 1 < spec.members.len() {
         let listener = retry(deadline, |_| listen(&spec.config.listen))
@@ -109,16 +109,18 @@ fn dial(
 /// Exchanges names, and returns the other end if it belongs to this attempt. Only the end that dials knows the `hop`.
 fn greet(
     mut stream: BlockingStream,
-    (attempt, process): Name,
+    (cluster, attempt, process): Name,
     hop: Hop,
 ) -> io::Result<(Neighbour, BlockingStream)> {
-    stream.write_all([attempt, process as u64, hop as u64].map(u64::to_be_bytes).as_flattened())?;
-    let mut theirs = [[0; 8]; 3];
+    stream.write_all(
+        [cluster.into(), attempt, process as u64, hop as u64].map(u64::to_be_bytes).as_flattened(),
+    )?;
+    let mut theirs = [[0; 8]; 4];
     stream.socket().set_read_timeout(Some(CONNECT_TIME_MAX))?;
     stream.read_exact(theirs.as_flattened_mut())?;
     stream.socket().set_read_timeout(None)?;
-    let [their_attempt, their_process, their_hop] = theirs.map(u64::from_be_bytes);
-    if their_attempt != attempt {
+    let [their_cluster, their_attempt, their_process, their_hop] = theirs.map(u64::from_be_bytes);
+    if (their_cluster, their_attempt) != (cluster.into(), attempt) {
         return Err(io::Error::other("a process of another attempt answered"));
     }
     let socket = SockRef::from(stream.socket());

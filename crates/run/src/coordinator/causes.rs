@@ -56,8 +56,10 @@ fn checkpoint(catalog: &Catalog, attempt: JobId) -> Option<&ClosureFiles> {
 
 async fn ask_text(node: &Node, catalog: &Catalog, attempt: JobId, id: Id) -> Option<String> {
     let server = *catalog.servers(checkpoint(catalog, attempt)?, id.partition() as u32).first()?;
-    let address = &catalog.nodes[&server].profile.address;
-    node.network.call(address, &TermText(attempt, id), NAMING_TIME_MAX).await.ok()?
+    node.network
+        .call(&node.consensus.latest_addressee(catalog, server), &TermText(attempt, id), NAMING_TIME_MAX)
+        .await
+        .ok()?
 }
 
 async fn read_text(node: &Node, attempt: JobId, id: Id) -> Option<String> {

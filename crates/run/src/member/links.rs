@@ -33,10 +33,10 @@ impl Member {
     }
 
     async fn check_link(&self, peer: NodeId) -> Result<(), Fault> {
-        let address = self.address(peer);
-        let ping = async || self.node.network.call(address, &Ping, CHECK_TIME_MAX).await.is_ok();
+        let to = self.addressee(peer);
+        let ping = async || self.node.network.call(&to, &Ping, CHECK_TIME_MAX).await.is_ok();
         // The peer's kernel answers a knock, however busy its workers are. Even a refusal is an answer.
-        let connect = async || TcpStream::connect(offset_port(address, PORT_OFFSET)?).await;
+        let connect = async || TcpStream::connect(offset_port(&to.address, PORT_OFFSET)?).await;
         let knock = async || timeout(CHECK_TIME_MAX, connect()).await.is_ok();
         let is_dialled = peer < self.id;
         let (calls, dataflow) = tokio::join!(async { ping().await || ping().await }, async {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
 use tessera_failpoints::failpoint;
 use tessera_node::Node;
-use tessera_peer::Call;
+use tessera_peer::{Addressee, Call};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -201,7 +201,7 @@ impl Member {
         _ = self.orders.send(order);
     }
 
-    fn address(&self, member: NodeId) -> &str {
-        &self.catalog.nodes[&member].profile.address
+    fn addressee(&self, member: NodeId) -> Addressee {
+        tessera_consensus::addressee(&self.catalog, member)
     }
 }

@@ -98,7 +98,7 @@ impl Member {
         }
         let (files, own) = (&self.node.files, by_home.remove(&self.id).unwrap_or_default());
         let put = async |home, bundle: Option<(Label, Bytes)>| match bundle {
-            Some((label, content)) => files.put(self.address(home), label, content).await,
+            Some((label, content)) => files.put(&self.addressee(home), label, content).await,
             None => Ok(()),
         };
         let adopted = async {
@@ -115,7 +115,7 @@ impl Member {
                 adopted.clone().await?;
             }
             let started = Instant::now();
-            let copied = try_join(files.copy(self.address(backup), segments), put(backup, bundle)).await;
+            let copied = try_join(files.copy(&self.addressee(backup), segments), put(backup, bundle)).await;
             if copied.is_err() {
                 // The fault may be this node's.
                 adopted.clone().await?;

@@ -42,6 +42,7 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Attempt
     Ok(AttemptSpec {
         config: node.config.clone(),
         memory_bytes: node.reasoning_bytes(),
+        cluster: catalog.cluster,
         attempt: attempt.id,
         members: attempt
             .participants

@@ -82,8 +82,9 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     _ = node.consensus.watch().wait_for(|catalog| may_go_on(catalog, me)).await;
     failpoint("merge-before-copies");
     let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
-        let address = &catalog.nodes.get(&backup).ok_or(FileError::Missing(labels[0].id))?.profile.address;
-        node.while_up(backup, node.files.copy(address, labels)).await?
+        catalog.nodes.get(&backup).ok_or(FileError::Missing(labels[0].id))?;
+        node.while_up(backup, node.files.copy(&tessera_consensus::addressee(&catalog, backup), labels))
+            .await?
     };
     try_join_all(by_backup.into_iter().map(copy)).await?;
 
