@@ -274,7 +274,7 @@ impl Catalog {
         if self.open_attempt(id)?.changesets.len() > 1 || self.next_round() > 0 {
             self.note_setback();
         }
-        self.end_attempt("a rebuild is cheaper than the deletion");
+        self.end_attempt("a rebuild is cheaper than the deletion, or is due after an upgrade");
         self.restart_as_rebuild();
         Ok(())
     }

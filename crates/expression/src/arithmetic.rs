@@ -1,19 +1,22 @@
 //! `+`, `-`, `*`, `/` and the functions on numbers. A result that does not fit its type is an error.
 
-use oxsdatatypes::{Decimal, Double, Float};
+use oxsdatatypes::Decimal;
 
 use crate::decimal::{product, quotient, short_as_double, units};
+use crate::numeral::{Numeral, Ratio};
 use crate::{Value, calendar};
 
 /// Two numbers, of which the one with the narrower type has been converted to the type of the other.
 pub(crate) enum Promoted {
     Integers(i64, i64),
     Decimals(Decimal, Decimal),
+    /// One of them is [long](Value::Long), and the other is no float or double.
+    Longs,
     Floats(f32, f32),
     Doubles(f64, f64),
 }
 
-use Promoted::{Decimals, Doubles, Floats, Integers};
+use Promoted::{Decimals, Doubles, Floats, Integers, Longs};
 
 impl Promoted {
     #[inline]
@@ -22,6 +25,9 @@ impl Promoted {
             (Value::Integer(left), Value::Integer(right)) => Integers(*left, *right),
             (Value::Double(_), _) | (_, Value::Double(_)) => Doubles(left.as_double()?, right.as_double()?),
             (Value::Float(_), _) | (_, Value::Float(_)) => Floats(left.as_float()?, right.as_float()?),
+            (Value::Long { .. }, other) | (other, Value::Long { .. }) => {
+                other.is_number().then_some(Longs)?
+            }
             _ => Decimals(left.as_decimal()?, right.as_decimal()?),
         })
     }
@@ -30,10 +36,26 @@ impl Promoted {
 impl Value<'_> {
     /// Whether it has been interpreted as a number.
     pub fn is_number(&self) -> bool {
-        matches!(self, Self::Integer(_) | Self::Decimal(_) | Self::Float(_) | Self::Double(_))
+        matches!(
+            self,
+            Self::Integer(_) | Self::Decimal(_) | Self::Long { .. } | Self::Float(_) | Self::Double(_)
+        )
     }
 
-    /// An integer or a decimal.
+    fn is_integer(&self) -> bool {
+        matches!(self, Self::Integer(_) | Self::Long { is_integer: true, .. })
+    }
+
+    /// An integer or a decimal of any length.
+    pub(crate) fn as_numeral(&self) -> Option<Numeral> {
+        match self {
+            Self::Integer(_) | Self::Decimal(_) => Numeral::parse(&self.lexical()?),
+            Self::Long { numeral, .. } => Some((**numeral).clone()),
+            _ => None,
+        }
+    }
+
+    /// An integer or a decimal that is not long.
     pub(crate) fn as_decimal(&self) -> Option<Decimal> {
         match *self {
             Self::Integer(it) => Some(it.into()),
@@ -42,10 +64,11 @@ impl Value<'_> {
         }
     }
 
-    pub(crate) fn as_float(&self) -> Option<f32> {
+    /// The nearest float, if it has been interpreted as a number.
+    pub fn as_float(&self) -> Option<f32> {
         match *self {
             Self::Integer(it) => Some(it as f32),
-            Self::Decimal(it) => Some(Float::from(it).into()),
+            Self::Decimal(_) | Self::Long { .. } => self.lexical()?.parse().ok(),
             Self::Float(it) => Some(it),
             Self::Double(it) => Some(it as f32),
             _ => None,
@@ -56,7 +79,8 @@ impl Value<'_> {
     pub fn as_double(&self) -> Option<f64> {
         match *self {
             Self::Integer(it) => Some(it as f64),
-            Self::Decimal(it) => short_as_double(it).or_else(|| Some(Double::from(it).into())),
+            Self::Decimal(it) if let Some(double) = short_as_double(it) => Some(double),
+            Self::Decimal(_) | Self::Long { .. } => self.lexical()?.parse().ok(),
             Self::Float(it) => Some(it.into()),
             Self::Double(it) => Some(it),
             _ => None,
@@ -64,10 +88,25 @@ impl Value<'_> {
     }
 }
 
+/// What `operate` makes of the dividends and divisors of two [`Longs`].
+fn exactly(left: &Value, right: &Value, operate: fn(Ratio, Ratio) -> Ratio) -> Option<Ratio> {
+    Some(operate(left.as_numeral()?.ratio()?, right.as_numeral()?.ratio()?))
+}
+
+/// The same, as an integer if both are, and else as a decimal.
+fn in_their_type(left: &Value, right: &Value, operate: fn(Ratio, Ratio) -> Ratio) -> Option<Value<'static>> {
+    let result = exactly(left, right, operate)?;
+    match left.is_integer() && right.is_integer() {
+        true => result.to_integer().map(Value::Integer),
+        false => result.to_decimal().map(Value::Decimal),
+    }
+}
+
 pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right) {
         Some(Integers(left, right)) => Value::Integer(left.checked_add(right)?),
         Some(Decimals(left, right)) => Value::Decimal(left.checked_add(right)?),
+        Some(Longs) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 + b.0 * &a.1, a.1 * b.1))?,
         Some(Floats(left, right)) => Value::Float(left + right),
         Some(Doubles(left, right)) => Value::Double(left + right),
         None => calendar::add(left, right)?,
@@ -78,6 +117,7 @@ pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right) {
         Some(Integers(left, right)) => Value::Integer(left.checked_sub(right)?),
         Some(Decimals(left, right)) => Value::Decimal(left.checked_sub(right)?),
+        Some(Longs) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 - b.0 * &a.1, a.1 * b.1))?,
         Some(Floats(left, right)) => Value::Float(left - right),
         Some(Doubles(left, right)) => Value::Double(left - right),
         None => calendar::subtract(left, right)?,
@@ -88,6 +128,7 @@ pub(crate) fn multiply(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right)? {
         Integers(left, right) => Value::Integer(left.checked_mul(right)?),
         Decimals(left, right) => Value::Decimal(product(left, right)?),
+        Longs => in_their_type(left, right, |a, b| Ratio(a.0 * b.0, a.1 * b.1))?,
         Floats(left, right) => Value::Float(left * right),
         Doubles(left, right) => Value::Double(left * right),
     })
@@ -97,6 +138,9 @@ pub(crate) fn divide(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right) {
         Some(Integers(left, right)) => Value::Decimal(quotient(left.into(), right.into())?),
         Some(Decimals(left, right)) => Value::Decimal(quotient(units(left), units(right))?),
+        Some(Longs) => {
+            Value::Decimal(exactly(left, right, |a, b| Ratio(a.0 * b.1, a.1 * b.0))?.to_decimal()?)
+        }
         Some(Floats(left, right)) => Value::Float(left / right),
         Some(Doubles(left, right)) => Value::Double(left / right),
         None => calendar::divide(left, right)?,
@@ -107,6 +151,11 @@ pub(crate) fn negate(value: &Value) -> Option<Value<'static>> {
     Some(match *value {
         Value::Integer(it) => Value::Integer(it.checked_neg()?),
         Value::Decimal(it) => Value::Decimal(it.checked_neg()?),
+        // A negative constant is parsed as a negation, so this one must not fail.
+        Value::Long { is_integer, .. } => {
+            let name = if is_integer { "integer" } else { "decimal" };
+            Value::of_lexical(&value.as_numeral()?.negated().to_string(), name)?
+        }
         Value::Float(it) => Value::Float(-it),
         Value::Double(it) => Value::Double(-it),
         _ => calendar::negate(value)?,
@@ -126,6 +175,10 @@ pub(crate) fn to_whole(
     Some(match *value {
         Value::Integer(it) => Value::Integer(it),
         Value::Decimal(it) => Value::Decimal(of_decimal(it)?),
+        Value::Long { ref numeral, is_integer } => match numeral.abridged().ratio()?.to_decimal() {
+            Some(short) if !is_integer => Value::Decimal(of_decimal(short)?),
+            _ => return None,
+        },
         Value::Float(it) => Value::Float(of_double(it.into()) as f32),
         Value::Double(it) => Value::Double(of_double(it)),
         _ => return None,

@@ -92,13 +92,16 @@ pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {
     })
 }
 
+/// XPath's implicit time zone is UTC, so that all nodes agree.
 pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
-    Some(Value::DayTimeDuration(match (left, right) {
-        (Value::DateTime(end), Value::DateTime(start)) => end.checked_sub(*start)?,
-        (Value::Date(end), Value::Date(start)) => end.checked_sub(*start)?,
-        (Value::Time(end), Value::Time(start)) => end.checked_sub(*start)?,
-        _ => return add(left, &negate(right)?),
-    }))
+    use Value::{Date, DateTime, Time};
+    match (left, right) {
+        (DateTime(_), DateTime(_)) | (Date(_), Date(_)) | (Time(_), Time(_)) => {
+            let seconds = left.seconds()?.checked_sub(right.seconds()?)?;
+            Some(Value::DayTimeDuration(oxsdatatypes::DayTimeDuration::new(seconds)))
+        }
+        _ => add(left, &negate(right)?),
+    }
 }
 
 pub(crate) fn negate(duration: &Value) -> Option<Value<'static>> {

@@ -1,7 +1,8 @@
 //! The constructor functions, such as `xsd:integer(?x)`.
 
-use oxsdatatypes::{Double, Float, Integer};
+use oxsdatatypes::{Double, Float};
 
+use crate::decimal::{ONE, nearest_decimal, units};
 use crate::{Value, value::XSD};
 
 /// XML Schema's kinds of integer, each with its least and its greatest value.
@@ -25,18 +26,26 @@ pub const INTEGERS: [(&str, i128, i128); 13] = [
 pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
     Some(match (target, value) {
         (_, Value::String { .. }) => {
-            Value::of_lexical(value.as_simple()?.trim_matches([' ', '\t', '\r', '\n']), target)?
+            let read = Value::of_lexical(value.as_simple()?.trim_matches([' ', '\t', '\r', '\n']), target);
+            read.filter(|it| !matches!(it, Value::Long { is_integer: true, .. }))?
         }
+        (_, Value::Typed { .. }) => return None,
         (_, Value::Boolean(it)) => cast(&Value::Integer((*it).into()), target)?,
         ("boolean", _) => Value::Boolean(value.truth()?),
         ("double", _) => Value::Double(value.as_double()?),
         ("float", _) => Value::Float(value.as_float()?),
-        ("decimal", Value::Float(it)) => Value::Decimal(Float::from(*it).try_into().ok()?),
-        ("decimal", Value::Double(it)) => Value::Decimal(Double::from(*it).try_into().ok()?),
+        ("decimal", Value::Float(_) | Value::Double(_)) => {
+            Value::Decimal(nearest_decimal(value.as_double()?)?)
+        }
+        ("decimal", Value::Long { .. }) => Value::of_lexical(&value.lexical()?, target)?,
         ("decimal", _) => Value::Decimal(value.as_decimal()?),
         ("integer", Value::Integer(it)) => Value::Integer(*it),
-        ("integer", Value::Decimal(it)) => Value::Integer(Integer::try_from(*it).ok()?.into()),
-        ("integer", _) => Value::Integer(Integer::try_from(Double::from(value.as_double()?)).ok()?.into()),
+        ("integer", Value::Decimal(it)) => Value::Integer((units(*it) / ONE).try_into().ok()?),
+        ("integer", Value::Long { numeral, .. }) => Value::Integer(numeral.ratio()?.to_integer()?),
+        ("integer", _) => {
+            let finite = value.as_double().filter(|it| it.is_finite())?;
+            Value::Integer((finite as i128).try_into().ok()?)
+        }
         ("dateTime", _) => Value::DateTime(value.as_date_time()?),
         ("date", _) => Value::Date(value.as_date_time()?.try_into().ok()?),
         ("time", _) => Value::Time(value.as_time()?),

@@ -1,4 +1,4 @@
-//! `xsd:decimal`, where `oxsdatatypes` is too slow or gives up too soon.
+//! `xsd:decimal`, where `oxsdatatypes` is too slow, gives up too soon or rounds wrongly.
 
 use oxsdatatypes::Decimal;
 
@@ -47,6 +47,26 @@ pub(crate) fn short_as_double(decimal: Decimal) -> Option<f64> {
     let millionths = units(decimal) / STEP;
     (millionths * STEP == units(decimal) && millionths.abs() < 10i128.pow(15))
         .then(|| millionths as i64 as f64 / 1e6)
+}
+
+/// A finite double as a whole number, and the power of two that it must be multiplied by.
+pub(crate) fn binary_parts(number: f64) -> (i128, i32) {
+    let (biased, fraction) = (number.to_bits() >> 52 & 0x7FF, number.to_bits() % (1 << 52));
+    let mantissa = i128::from(fraction | u64::from(biased > 0) << 52) * number.signum() as i128;
+    (mantissa, biased.max(1) as i32 - 1075)
+}
+
+/// The nearest decimal, and of two that are equally near the one towards zero, as XPath casts.
+pub(crate) fn nearest_decimal(number: f64) -> Option<Decimal> {
+    let (mantissa, exponent) = number.is_finite().then(|| binary_parts(number))?;
+    // This has at most 113 bits.
+    let scaled = mantissa.abs() * ONE;
+    let size = match exponent {
+        0.. => scaled.checked_mul(2_i128.checked_pow(exponent as u32)?)?,
+        -120..0 => (scaled + (1 << (-exponent - 1)) - 1) >> -exponent,
+        _ => 0,
+    };
+    Some(of_units(size * mantissa.signum()))
 }
 
 /// Cut off after 18 decimal places, as XPath allows. `oxsdatatypes` makes an error of a product that has more.

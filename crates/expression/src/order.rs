@@ -4,11 +4,10 @@
 
 use std::cmp::Ordering;
 
-use oxsdatatypes::Decimal;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Value,
+    Numeral, Value,
     arithmetic::Promoted,
     calendar,
     decimal::{short_as_double, units},
@@ -59,6 +58,7 @@ fn compare(left: &Value, right: &Value) -> Option<Ordering> {
         _ => match Promoted::of(left, right) {
             Some(Promoted::Integers(left, right)) => left.partial_cmp(&right),
             Some(Promoted::Decimals(left, right)) => left.partial_cmp(&right),
+            Some(Promoted::Longs) => left.as_numeral().partial_cmp(&right.as_numeral()),
             Some(Promoted::Floats(left, right)) => left.partial_cmp(&right),
             Some(Promoted::Doubles(left, right)) => left.partial_cmp(&right),
             None => calendar::compare_durations(left.as_duration()?, right.as_duration()?),
@@ -85,10 +85,10 @@ pub(crate) enum ValueClass {
     Unbound,
     Blank(String),
     Iri(String),
-    /// A double's bits, made to sort. Integers and decimals that round to the same double differ in their `excess` over it.
+    /// A double's bits, made to sort. Integers and decimals that round to the same double differ in their `rest`.
     Number {
         rounded: i64,
-        excess: i128,
+        rest: Rest,
     },
     Boolean(bool),
     /// Since 1970, taking a time without a zone as UTC.
@@ -103,6 +103,14 @@ pub(crate) enum ValueClass {
     },
 }
 
+/// Where a number stands to the shortest decimal that rounds to the same double.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rest {
+    Below(Box<Numeral>),
+    Same,
+    Above(Box<Numeral>),
+}
+
 impl OrderKey {
     /// `None` is an unbound variable, or an error.
     pub fn of(value: Option<&Value>) -> Self {
@@ -115,9 +123,11 @@ impl OrderKey {
             | Value::Typed { lexical, datatype: suffix } => {
                 ValueClass::Text { lexical: lexical.into(), suffix: suffix.into() }
             }
-            Value::Integer(_) | Value::Decimal(_) | Value::Float(_) | Value::Double(_) => {
-                Self::number(&value)
-            }
+            Value::Integer(_)
+            | Value::Decimal(_)
+            | Value::Long { .. }
+            | Value::Float(_)
+            | Value::Double(_) => Self::number(&value),
             Value::Boolean(it) => ValueClass::Boolean(it),
             Value::DateTime(_) | Value::Date(_) => ValueClass::Instant(value.seconds().map(units)),
             Value::Time(_) => ValueClass::Time(value.seconds().map(units)),
@@ -131,15 +141,18 @@ impl OrderKey {
 
     fn number(value: &Value) -> ValueClass {
         let double = value.as_double().expect("a number");
-        let excess = value.as_decimal().filter(|&it| short_as_double(it).is_none()).and_then(|exact| {
-            let written: Decimal = double.to_string().parse().ok()?;
-            Some(units(exact) - units(written))
+        let is_short = value.as_decimal().and_then(short_as_double).is_some();
+        let rest = (!is_short).then(|| value.as_numeral()).flatten().map_or(Rest::Same, |exact| {
+            // Only an infinity has no digits.
+            let shortest = Numeral::parse(&double.to_string());
+            match shortest.map_or(0.0_f64.total_cmp(&double), |shortest| exact.cmp(&shortest)) {
+                Ordering::Less => Rest::Below(exact.into()),
+                Ordering::Equal => Rest::Same,
+                Ordering::Greater => Rest::Above(exact.into()),
+            }
         });
         // Adding zero makes negative zero positive. A computed `NaN` may have either sign.
         let bits = if double.is_nan() { f64::NAN } else { double + 0.0 }.to_bits() as i64;
-        ValueClass::Number {
-            rounded: if bits < 0 { bits ^ i64::MAX } else { bits },
-            excess: excess.unwrap_or(0),
-        }
+        ValueClass::Number { rounded: if bits < 0 { bits ^ i64::MAX } else { bits }, rest }
     }
 }

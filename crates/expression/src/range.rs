@@ -52,11 +52,18 @@ impl Value<'_> {
     /// The keys of all the literals that are equal to this one, if it has a key.
     pub fn range(&self) -> Option<ValueRange> {
         let (class, magnitude) = self.magnitude()?;
+        // A long number may be too large or too small for a float, and is then equal to an infinite one or to zero.
+        let [one, other] = match self.value() {
+            long @ Value::Long { .. } => [magnitude, long.as_float()?.into()],
+            Value::Float(it) if !it.is_nan() => [it.next_down(), it.next_up()].map(f64::from),
+            _ => [magnitude; 2],
+        };
         let error =
-            if class == NUMBERS && magnitude.is_finite() { magnitude.abs() * FLOAT_ERROR } else { 0.0 };
+            |end: f64| if class == NUMBERS && end.is_finite() { end.abs() * FLOAT_ERROR } else { 0.0 };
+        let [low, high] = if other < one { [other, one] } else { [one, other] };
         Some(ValueRange {
-            low: ValueKey::new(class, magnitude - error),
-            high: ValueKey::new(class, magnitude + error),
+            low: ValueKey::new(class, low - error(low)),
+            high: ValueKey::new(class, high + error(high)),
         })
     }
 

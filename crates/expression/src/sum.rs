@@ -5,18 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Value,
-    decimal::{ONE, of_units, units},
+    decimal::{ONE, binary_parts, of_units, units},
 };
 
-/// The finite terms add up to `small + large / 2^halvings`, in units of 10^-18.
+/// The finite terms add up to `small + large / (2^halvings * 10^places)`, in units of 10^-18.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ExactSum {
     small: i128,
-    /// Floats and doubles, and what overflows `small`.
+    /// Floats, doubles, long numbers, and what overflows `small`.
     large: BigInt,
     halvings: u32,
+    places: u32,
     /// How many terms there are of each [`NumberKind`].
-    counts: [u64; 6],
+    counts: [u64; 7],
 }
 
 /// The terms that decide the type of the result, or the result itself.
@@ -28,6 +29,8 @@ enum NumberKind {
     Infinity,
     NegativeInfinity,
     NotANumber,
+    /// One with too many digits to compute with.
+    TooLong,
 }
 
 impl ExactSum {
@@ -38,6 +41,13 @@ impl ExactSum {
             Value::Decimal(it) => {
                 self.count(NumberKind::Decimal, times);
                 self.add_units(units(it), times);
+            }
+            Value::Long { ref numeral, is_integer } => {
+                self.count(NumberKind::Decimal, if is_integer { 0 } else { times });
+                match numeral.scaled() {
+                    Some((whole, places)) => self.add_large(whole * ONE * times, 0, places),
+                    None => self.count(NumberKind::TooLong, times),
+                }
             }
             Value::Float(it) => self.add_binary(NumberKind::Float, it.into(), times),
             Value::Double(it) => self.add_binary(NumberKind::Double, it, times),
@@ -57,7 +67,7 @@ impl ExactSum {
         let product = if times == 1 { Some(units) } else { units.checked_mul(times) };
         match product.and_then(|product| self.small.checked_add(product)) {
             Some(sum) => self.small = sum,
-            None => self.add_large(BigInt::from(units) * times, 0),
+            None => self.add_large(BigInt::from(units) * times, 0, 0),
         }
     }
 
@@ -69,17 +79,19 @@ impl ExactSum {
             0.0 => {}
             _ if number.is_nan() => self.count(NumberKind::NotANumber, times),
             _ => {
-                // The number is `mantissa` times two to the power of `exponent`.
-                let (biased, fraction) = (number.to_bits() >> 52 & 0x7FF, number.to_bits() % (1 << 52));
-                let mantissa = i128::from(fraction | u64::from(biased > 0) << 52) * number.signum() as i128;
-                let exponent = biased.max(1) as i32 - 1075;
+                let (mantissa, exponent) = binary_parts(number);
                 let whole = (BigInt::from(mantissa * ONE) * times) << exponent.max(0);
-                self.add_large(whole, (-exponent).max(0) as u32);
+                self.add_large(whole, (-exponent).max(0) as u32, 0);
             }
         }
     }
 
-    fn add_large(&mut self, large: BigInt, halvings: u32) {
+    fn add_large(&mut self, mut large: BigInt, halvings: u32, places: u32) {
+        if places != self.places {
+            let with_fewer = if places > self.places { &mut self.large } else { &mut large };
+            *with_fewer *= BigInt::from(10).pow(places.abs_diff(self.places));
+            self.places = self.places.max(places);
+        }
         if halvings > self.halvings {
             self.large <<= halvings - self.halvings;
             self.halvings = halvings;
@@ -89,23 +101,34 @@ impl ExactSum {
 
     pub fn merge(&mut self, other: Self) {
         self.add_units(other.small, 1);
-        self.add_large(other.large, other.halvings);
+        self.add_large(other.large, other.halvings, other.places);
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count = count.wrapping_add(more));
     }
 
     /// It has the widest type of the terms.
     pub fn result(&self) -> Option<Value<'static>> {
+        if self.has(NumberKind::TooLong) {
+            return None;
+        }
         if self.has(NumberKind::Double) {
             return self.written().parse().ok().map(Value::Double);
         }
         if self.has(NumberKind::Float) {
             return self.written().parse().ok().map(Value::Float);
         }
-        let units = i128::try_from((&self.large >> self.halvings) + self.small).ok()?;
+        let units = i128::try_from(self.dividend() / self.divisor()).ok()?;
         match self.has(NumberKind::Decimal) {
             true => Some(Value::Decimal(of_units(units))),
             false => (units / ONE).try_into().ok().map(Value::Integer),
         }
+    }
+
+    fn divisor(&self) -> BigInt {
+        BigInt::from(10).pow(self.places) << self.halvings
+    }
+
+    fn dividend(&self) -> BigInt {
+        self.divisor() * self.small + &self.large
     }
 
     /// The sum with all its digits, which the standard library's parser rounds correctly.
@@ -114,8 +137,8 @@ impl ExactSum {
             .map(|sort| self.has(sort))
         {
             [false, false, false] => {
-                let halves = (BigInt::from(self.small) << self.halvings) + &self.large;
-                format!("{}e-{}", halves * BigInt::from(5).pow(self.halvings), 18 + self.halvings)
+                let digits = self.dividend() * BigInt::from(5).pow(self.halvings);
+                format!("{digits}e-{}", 18 + self.halvings + self.places)
             }
             [true, false, false] => "inf".into(),
             [false, true, false] => "-inf".into(),

@@ -3,12 +3,11 @@
 use std::{borrow::Cow, fmt, io::Write};
 
 use oxrdf::vocab::rdf;
-use oxsdatatypes::{
-    Boolean, Date, DateTime, DayTimeDuration, Decimal, Double, Duration, Float, Time, YearMonthDuration,
-};
+use oxsdatatypes::{Boolean, Date, DateTime, DayTimeDuration, Decimal, Duration, Time, YearMonthDuration};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::decimal::{parse_decimal, write_decimal};
+use crate::{INTEGERS, Numeral};
 
 pub(crate) const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const INTEGER_SUFFIX: &[u8] = b"\"^^<http://www.w3.org/2001/XMLSchema#integer>";
@@ -32,6 +31,11 @@ pub enum Value<'a> {
     Boolean(bool),
     Integer(i64),
     Decimal(Decimal),
+    /// An integer or a decimal that has too many digits for those two.
+    Long {
+        numeral: Box<Numeral>,
+        is_integer: bool,
+    },
     Float(f32),
     Double(f64),
     DateTime(DateTime),
@@ -95,6 +99,9 @@ impl<'a> Value<'a> {
             Self::Boolean(it) => Value::Boolean(*it),
             Self::Integer(it) => Value::Integer(*it),
             Self::Decimal(it) => Value::Decimal(*it),
+            Self::Long { numeral, is_integer } => {
+                Value::Long { numeral: numeral.clone(), is_integer: *is_integer }
+            }
             Self::Float(it) => Value::Float(*it),
             Self::Double(it) => Value::Double(*it),
             Self::DateTime(it) => Value::DateTime(*it),
@@ -124,12 +131,11 @@ impl<'a> Value<'a> {
     /// What `lexical` means in the datatype of XML Schema that has this local name.
     pub(crate) fn of_lexical(lexical: &str, name: &str) -> Option<Value<'static>> {
         Some(match name {
-            "integer" | "long" | "int" | "short" | "byte" | "unsignedLong" | "unsignedInt"
-            | "unsignedShort" | "unsignedByte" | "positiveInteger" | "negativeInteger"
-            | "nonPositiveInteger" | "nonNegativeInteger" => Value::Integer(lexical.parse().ok()?),
-            "decimal" => Value::Decimal(parse_decimal(lexical)?),
-            "float" => Value::Float(lexical.parse::<Float>().ok()?.into()),
-            "double" => Value::Double(lexical.parse::<Double>().ok()?.into()),
+            "decimal" => {
+                parse_decimal(lexical).map(Value::Decimal).or_else(|| Value::long(lexical, false))?
+            }
+            "float" => Value::Float(parse_binary(lexical)?),
+            "double" => Value::Double(parse_binary(lexical)?),
             "boolean" => Value::Boolean(lexical.parse::<Boolean>().ok()?.into()),
             "dateTime" | "dateTimeStamp" => Value::DateTime(lexical.parse().ok()?),
             "date" => Value::Date(lexical.parse().ok()?),
@@ -137,8 +143,19 @@ impl<'a> Value<'a> {
             "duration" => Value::Duration(lexical.parse().ok()?),
             "yearMonthDuration" => Value::YearMonthDuration(lexical.parse().ok()?),
             "dayTimeDuration" => Value::DayTimeDuration(lexical.parse().ok()?),
-            _ => return None,
+            _ => {
+                let &(_, least, greatest) = INTEGERS.iter().find(|kind| kind.0 == name)?;
+                let integer =
+                    lexical.parse().ok().map(Value::Integer).or_else(|| Value::long(lexical, true))?;
+                let beyond = if lexical.starts_with('-') { i128::MIN } else { i128::MAX };
+                (least..=greatest).contains(&lexical.parse().unwrap_or(beyond)).then_some(integer)?
+            }
         })
+    }
+
+    fn long(lexical: &str, is_integer: bool) -> Option<Value<'static>> {
+        let numeral = Numeral::parse(lexical).filter(|_| !(is_integer && lexical.contains('.')))?;
+        Some(Value::Long { numeral: numeral.into(), is_integer })
     }
 
     /// Whether it is neither an IRI nor a blank node.
@@ -156,6 +173,7 @@ impl<'a> Value<'a> {
             Self::Boolean(it) => it.to_string(),
             Self::Integer(it) => itoa::Buffer::new().format(*it).to_owned(),
             Self::Decimal(it) => write_decimal(*it),
+            Self::Long { numeral, .. } => numeral.to_string(),
             Self::Float(it) => scientific(it),
             Self::Double(it) => scientific(it),
             Self::DateTime(it) => it.to_string(),
@@ -176,8 +194,8 @@ impl<'a> Value<'a> {
             Self::String { language, .. } if language.is_empty() => STRING,
             Self::String { .. } => rdf::LANG_STRING,
             Self::Boolean(_) => BOOLEAN,
-            Self::Integer(_) => INTEGER,
-            Self::Decimal(_) => DECIMAL,
+            Self::Integer(_) | Self::Long { is_integer: true, .. } => INTEGER,
+            Self::Decimal(_) | Self::Long { .. } => DECIMAL,
             Self::Float(_) => FLOAT,
             Self::Double(_) => DOUBLE,
             Self::DateTime(_) => DATE_TIME,
@@ -195,7 +213,14 @@ impl<'a> Value<'a> {
     pub(crate) fn truth(&self) -> Option<bool> {
         match self {
             Self::Boolean(it) => Some(*it),
-            Self::String { text, language } if language.is_empty() => Some(!text.is_empty()),
+            Self::String { text, .. } => Some(!text.is_empty()),
+            // A boolean or a number whose form is not valid is false.
+            Self::Typed { datatype, .. } => {
+                let (name, integers) = (datatype.strip_prefix(XSD)?, INTEGERS.map(|kind| kind.0));
+                (["boolean", "decimal", "float", "double"].contains(&name) || integers.contains(&name))
+                    .then_some(false)
+            }
+            Self::Long { .. } => Some(true),
             number => number.as_double().map(|it| it != 0.0 && !it.is_nan()),
         }
     }
@@ -237,6 +262,7 @@ impl<'a> Value<'a> {
             Self::String { text, language: rest } | Self::Typed { lexical: text, datatype: rest } => {
                 text.len() + rest.len()
             }
+            Self::Long { numeral, .. } => numeral.digit_count(),
             _ => 0,
         }
     }
@@ -292,6 +318,12 @@ fn canonical_integer(text: &[u8]) -> Option<i64> {
         number.checked_mul(10)?.checked_sub(digit.is_ascii_digit().then(|| i64::from(digit - b'0'))?)
     })?;
     if is_negative { Some(negated) } else { negated.checked_neg() }
+}
+
+/// A float or a double. Rust also reads words such as `infinity` and `nan`, which XSD does not have.
+fn parse_binary<T: std::str::FromStr>(text: &str) -> Option<T> {
+    let is_word = text.ends_with(char::is_alphabetic);
+    text.parse().ok().filter(|_| !is_word || matches!(text, "INF" | "+INF" | "-INF" | "NaN"))
 }
 
 /// XSD's canonical form of a float or a double, such as `1.0E3`.

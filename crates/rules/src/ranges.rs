@@ -39,6 +39,11 @@ impl BuiltIn {
         let range = match value.borrowed() {
             Value::String { .. } | Value::Typed { .. } => Some([text(), text()]),
             Value::Float(number) => Some(around(number.into(), 1e-6)),
+            // One that is too large or too small for a float is equal to an infinite one, or to zero.
+            long @ Value::Long { .. } => long.as_double().zip(long.as_float()).map(|(double, float)| {
+                let ([start, end], [its_start, its_end]) = (around(double, 1e-12), around(float.into(), 0.0));
+                [start.min(its_start), end.max(its_end)]
+            }),
             number if number.is_number() => number.as_double().map(|number| around(number, 1e-12)),
             // A time without a zone is ordered against one with a zone only if any zone would give that order, UTC included.
             time => time.seconds().map(|seconds| around(Double::from(seconds).into(), 1e-12)),

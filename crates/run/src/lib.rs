@@ -13,6 +13,7 @@
 mod calls;
 mod child;
 mod coordinator;
+mod header;
 mod member;
 mod merge;
 mod pipe;

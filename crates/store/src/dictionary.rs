@@ -7,10 +7,14 @@
 //! In a block, each term is preceded by its length. The terms are [packed](crate::symbols) with the last table of symbols
 //! before that block, unless that table is empty.
 
-use std::{ops::Range, path::Path};
+use std::{
+    ops::Range,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
-use tessera_expression::{ValueKey, ValueRange};
+use tessera_expression::{Value, ValueKey, ValueRange};
 use tessera_rdf::term_hash;
 
 use crate::{
@@ -23,6 +27,7 @@ use crate::{
 const BLOCK_BYTES: usize = 2 << 10;
 /// Less text is not worth a table of symbols.
 const PACKED_BYTES_MIN: usize = 16 << 10;
+const TERMS_READ_AT_ONCE: usize = 1 << 16;
 
 /// Terms with consecutive sequence numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +39,10 @@ pub struct Dictionary {
     tables: Vec<usize>,
     pub(crate) text: Blocks,
     pub(crate) index: SortedRun,
+    /// Release 0.2 did not list [long](Value::Long) numbers by value. If it made the index, these are their entries, which are
+    /// found when they are first wanted.
+    #[serde(skip)]
+    pub(crate) unlisted: Option<Arc<OnceLock<SortedRun>>>,
 }
 
 /// The key under which the index lists the terms that may be `term`.
@@ -47,7 +56,7 @@ fn by_value(ValueKey { class, position }: ValueKey, sequence: u32) -> Entry {
 }
 
 impl Span {
-    /// The part of an [index of terms](crate::Partition::term_index) that lists the literals within `range`.
+    /// The part of an [index of values](crate::Partition::value_index) that lists the literals within `range`.
     pub fn values(range: ValueRange) -> Self {
         Self { start: by_value(range.low, 0), end: by_value(range.high, u32::MAX) }
     }
@@ -85,7 +94,7 @@ impl Dictionary {
             |both: u64| Entry::new(Id::MIN, Id::from_bits(both >> 32), Id::from_bits(both << 32 >> 32));
         valued.sort_unstable();
         let index = index.into_iter().map(entry).chain(valued).collect();
-        Self { sequences, firsts, tables: vec![0], text, index }
+        Self { sequences, firsts, tables: vec![0], text, index, unlisted: None }
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
@@ -100,9 +109,29 @@ impl Dictionary {
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get_next(block, &mut ahead)));
         }
         let mut index = SortedRunWriter::new(scratch);
-        Reader::new(parts.iter().map(|part| &part.index)).for_each(Span::ALL, |entry| index.push(entry));
+        Reader::new(parts.iter().flat_map(|part| part.whole_index()))
+            .for_each(Span::ALL, |entry| index.push(entry));
         whole.index = index.finish();
         whole
+    }
+
+    /// The index, and what it lacks.
+    pub(crate) fn whole_index(&self) -> impl Iterator<Item = &SortedRun> {
+        let unlisted = self.unlisted.as_ref().map(|entries| entries.get_or_init(|| self.long_numbers()));
+        [&self.index].into_iter().chain(unlisted)
+    }
+
+    fn long_numbers(&self) -> SortedRun {
+        let (mut sequences, mut entries) = (self.sequences().map(|sequence| (sequence, 0)), Vec::new());
+        while let wanted @ [_, ..] = &Vec::from_iter(sequences.by_ref().take(TERMS_READ_AT_ONCE))[..] {
+            self.visit(wanted, &mut |(sequence, _), term| {
+                if term.starts_with(b"\"") && matches!(Value::parse(term).interpreted(), Value::Long { .. }) {
+                    entries.extend(ValueKey::of(term).map(|key| by_value(key, sequence)));
+                }
+            });
+        }
+        entries.sort_unstable();
+        entries.into_iter().collect()
     }
 
     /// The sequence numbers of these terms.
@@ -201,6 +230,28 @@ mod tests {
     fn no_term_is_beyond_the_last_id() {
         assert!(Dictionary::new(TERMS_MAX - 1, &[ONE], false).is_consistent());
         assert!(!Dictionary::new(TERMS_MAX, &[ONE], false).is_consistent());
+    }
+
+    #[test]
+    fn long_numbers_are_found_in_a_segment_of_release_0_2() {
+        let long = br#""1.00000000000000000001"^^<http://www.w3.org/2001/XMLSchema#decimal>"#;
+        let index = Dictionary::new(0, &[ONE, b"<x:a>"], false).index;
+        let whole = Dictionary::new(0, &[ONE, long], false);
+        let old = Dictionary { index, unlisted: Some(Arc::default()), ..whole.clone() };
+        let scratch = std::env::temp_dir();
+        let stored = |segment: Segment| {
+            let mut bytes = Vec::new();
+            segment.write_to(&mut bytes).unwrap();
+            Arc::new(Segment::from_bytes(&bytes, &scratch).unwrap())
+        };
+        let [old, new] = [old, whole].map(|dictionary| stored(Segment { dictionary, ..Segment::default() }));
+        let merged = stored(Segment::merge(std::slice::from_ref(&old), u64::MAX, &scratch));
+        let taken_over = stored(old.terms_and_quads().unwrap());
+        for (segment, is_old) in [(old, true), (taken_over, true), (merged, false), (new, false)] {
+            assert_eq!(segment.dictionary.unlisted.is_some(), is_old);
+            let around_one = Span::values(Value::parse(ONE).range().unwrap());
+            assert_eq!(Partition::new(0, vec![segment]).value_index().count(around_one), 2);
+        }
     }
 
     #[test]

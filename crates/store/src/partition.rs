@@ -88,9 +88,14 @@ impl Partition {
         self.segments.iter().map(|segment| segment.dictionary.sequences().end).max().unwrap_or(0)
     }
 
-    /// A reader of the index that lists the terms by their hashes, and literals by their [values](Span::values).
+    /// A reader of the index that lists the terms by their hashes.
     pub fn term_index(&self) -> Reader<'_> {
         Reader::new(self.segments.iter().map(|segment| &segment.dictionary.index))
+    }
+
+    /// A reader of the same index, for the literals that it lists by their [values](Span::values).
+    pub fn value_index(&self) -> Reader<'_> {
+        Reader::new(self.segments.iter().flat_map(|segment| segment.dictionary.whole_index()))
     }
 
     /// The literal that `entry` of that index lists.

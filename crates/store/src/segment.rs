@@ -23,6 +23,8 @@ use crate::{
 
 const MAGIC: [u8; 4] = *b"TSEG";
 const FORMAT: u32 = 9;
+/// Ends the table of contents, unless release 0.2 made the index of values.
+const LISTS_LONG_NUMBERS: u8 = 1;
 const FOOTER_BYTES: u64 = 24;
 const ITEMS_BETWEEN_PAUSES: usize = 1 << 16;
 
@@ -123,7 +125,8 @@ impl Segment {
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         guarded(|| self.parts().iter().try_for_each(|part| part.write_to(out)))
             .map_err(io::Error::other)??;
-        let contents = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let mut contents = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        contents.extend(self.dictionary.unlisted.is_none().then_some(LISTS_LONG_NUMBERS));
         out.write_all(&contents)?;
         out.write_all(&(contents.len() as u64).to_le_bytes())?;
         out.write_all(&xxh3_64_with_seed(&contents, FORMAT.into()).to_le_bytes())?;
@@ -171,11 +174,12 @@ impl Segment {
             return Err(Error::Format { path: source.path.clone(), found: format });
         }
 
-        let mut segment = postcard::from_bytes::<Self>(&contents)
+        let (mut segment, rest) = postcard::take_from_bytes::<Self>(&contents)
             .ok()
-            .filter(|segment| segment.describes(blocks_bytes))
+            .filter(|(segment, _)| segment.describes(blocks_bytes))
             .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
         let Self { by_subject, by_object, dictionary, quads, ranges, .. } = &mut segment;
+        dictionary.unlisted = rest.is_empty().then(Arc::default);
         let mut offset = 0;
         for part in [
             &mut by_subject.blocks,

@@ -74,7 +74,9 @@ impl Fault {
             Self::Disk(node, why) => format!("cannot use the disk of {}: {why}", catalog.name(*node)),
             Self::Lacks(why) => format!("lacks a file: {why}"),
             Self::Crashed(why) => format!("lost its reasoning process: {why}"),
-            Self::NeedsRebuild => "found that a rebuild is cheaper than the deletion".to_owned(),
+            Self::NeedsRebuild => {
+                "found that a rebuild is cheaper than the deletion, or is due after an upgrade".to_owned()
+            }
             Self::Stopped(why) | Self::OverLimit(why) => format!("stopped: {why}"),
         };
         format!("{} {what}", catalog.name(member))

@@ -30,6 +30,11 @@ fn a_result_depends_only_on_the_values() {
         (Sum, r#""0.5"^^xsd:float 0.25"#, r#""7.5E-1"^^xsd:float"#),
         (Sum, "1e0/0 1", r#""INF"^^xsd:double"#),
         (Sum, "1e0/0 -1e0/0", r#""NaN"^^xsd:double"#),
+        (Sum, "0.33333333333333333333 0.66666666666666666667 0.5", "1.5"),
+        (Sum, "-0.33333333333333333333 0.1", "-0.233333333333333333"),
+        (Sum, "0.33333333333333333333 0.5e0", "8.333333333333334E-1"),
+        (Sum, "100000000000000000001 -100000000000000000000", "1"),
+        (Max, "0.1000000000000000055511151231257827 -100000000000000000000 5", "5"),
         (Sum, r#"1 "a""#, ""),
         (Avg, "", "0"),
         (Avg, "1 2", "1.5"),
@@ -42,7 +47,7 @@ fn a_result_depends_only_on_the_values() {
         (joined.clone(), "1 1", r#""1, 1""#),
         (joined, "", r#""""#),
     ];
-    let passing = ["5", "0.5", "-1e300", "0e0/0", r#""z""#, "1/0"].map(constant);
+    let passing = ["5", "0.5", "-1e300", "0.1000000000000000000001", "0e0/0", r#""z""#, "1/0"].map(constant);
     let mut random = fastrand::Rng::with_seed(1);
     for (aggregate, written, result) in cases {
         let mut values: Vec<_> = written.split_whitespace().map(constant).collect();

@@ -49,6 +49,37 @@ fn results_are_these_very_terms() {
         (r#"REGEX("abcdefghijklmnopqrstuvwxyzabcd", "^\\w{30}$")"#, "true"),
         (r#"REPLACE("ab", "(a)", "$1x$12\\$\\\\")"#, r#""axa2$\\b""#),
         (r#"REPLACE("a.b", ".", "$0", "q")"#, r#""a$0b""#),
+        // Conversions
+        ("xsd:integer(2365e0)", "2365"),
+        ("xsd:decimal(1e15)", r#""1000000000000000"^^xsd:decimal"#),
+        (r#"xsd:decimal("0.1"^^xsd:float)"#, "0.100000001490116119"),
+        ("92.73611768364579 = 92.73611768364579e0", "true"),
+        (r#"xsd:double("infinity")"#, ""),
+        // Long numbers
+        ("0.33333333333333333333 > 0.333333333333333333", "true"),
+        ("-100000000000000000000 < 5", "true"),
+        ("0.00000000000000000000012 * 1000000", "0.00000000000000012"),
+        ("100000000000000000000 + 1", ""),
+        (r#"xsd:integer("100000000000000000000")"#, ""),
+        (r#"isNumeric("18446744073709551615"^^xsd:unsignedLong)"#, "true"),
+        (r#"isNumeric("18446744073709551616"^^xsd:unsignedLong)"#, "false"),
+        // Truth, and forms that are not valid
+        (r#"IF("Berlin"@de, 1, 0)"#, "1"),
+        (r#"IF(""@de, 1, 0)"#, "0"),
+        (r#"IF("n/a"^^xsd:integer, 1, 0)"#, "0"),
+        (r#"IF("1200"^^xsd:byte, 1, 0)"#, "0"),
+        (r#"!"no"^^xsd:boolean"#, "true"),
+        (r#"!"no"^^xsd:date"#, ""),
+        (r#"xsd:boolean("no"^^xsd:boolean)"#, ""),
+        (r#"isNumeric("-1"^^xsd:nonNegativeInteger)"#, "false"),
+        (r#"isNumeric("1.0"^^xsd:integer)"#, "false"),
+        // Without a time zone, it is UTC.
+        (r#""2020-03-01-01:00"^^xsd:date - "2020-02-28"^^xsd:date"#, r#""P2DT1H"^^xsd:dayTimeDuration"#),
+        (r#""01:00:00"^^xsd:time - "01:00:00+02:00"^^xsd:time"#, r#""PT2H"^^xsd:dayTimeDuration"#),
+        (
+            r#""2020-03-01T00:00:00Z"^^xsd:dateTime - "2020-03-02T00:00:00"^^xsd:dateTime"#,
+            r#""-P1D"^^xsd:dayTimeDuration"#,
+        ),
         // An age
         (r#""2020-03-01"^^xsd:date - "2020-02-28"^^xsd:date"#, r#""P2D"^^xsd:dayTimeDuration"#),
         (

@@ -104,7 +104,7 @@ pub fn answer(
         }
         Request::Estimate(pattern) => Reply::Estimate(counts::estimate(partition, *pattern)),
         Request::CountLiterals(range) => {
-            Reply::CountLiterals(partition.term_index().count(Span::values(*range)))
+            Reply::CountLiterals(partition.value_index().count(Span::values(*range)))
         }
         Request::Literals(request) => Reply::Literals(request.answer(partition)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),

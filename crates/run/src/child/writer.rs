@@ -112,7 +112,7 @@ impl Writer {
             }
         }
         let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
-        let header = postcard::to_stdvec(&end.header).expect("a vector takes any header");
+        let header = crate::header::encode(&end.header);
         let patch = Patch::between(&self.header, &header);
         self.header = header;
         Ok(Written {

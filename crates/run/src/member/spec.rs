@@ -36,7 +36,7 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Attempt
 
     let mut start = match &*closure.header {
         [] => Header::empty(homes.len()),
-        header => postcard::from_bytes(header).map_err(|error| Fault::Stopped(error.to_string()))?,
+        header => crate::header::decode(header)?,
     };
     start.fixpoint |= planted("resume-without-delta");
     Ok(AttemptSpec {

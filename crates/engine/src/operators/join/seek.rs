@@ -39,7 +39,7 @@ fn literals(site: &Site, probe: &Probe, predicate: Id, [upper, lower]: [&Operand
     let mut literals = Vec::new();
     if let Some(range) = range() {
         site.partition
-            .term_index()
+            .value_index()
             .for_each(Span::values(range), |entry| literals.push(site.partition.literal(entry)));
         return literals;
     }

@@ -1,0 +1,30 @@
+//! The engine's header as the catalog keeps it.
+//!
+//! A night takes it for granted that the closure it extends is what this build would have made. So the header ends with the edition
+//! of the reasoning, and a closure of another edition is rebuilt instead. Release 0.2 wrote none.
+
+use tessera_engine::Header;
+
+use crate::calls::Fault;
+
+/// Goes up whenever the same triples and rules may give another closure than before.
+const EDITION: u8 = 1;
+
+pub fn encode(header: &Header) -> Vec<u8> {
+    postcard::to_stdvec(&(header, EDITION)).expect("a vector takes any header")
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Header, Fault> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((header, [EDITION])) => Ok(header),
+        Ok(_) => Err(Fault::NeedsRebuild),
+        Err(error) => Err(Fault::Stopped(error.to_string())),
+    }
+}
+
+#[test]
+fn a_closure_of_release_0_2_is_not_extended() {
+    let header = Header::empty(3);
+    assert_eq!(decode(&encode(&header)), Ok(header.clone()));
+    assert_eq!(decode(&postcard::to_stdvec(&header).unwrap()), Err(Fault::NeedsRebuild));
+}
