@@ -5,7 +5,7 @@ mod cliques;
 mod effect;
 pub(crate) mod export;
 pub(crate) mod graphs;
-mod literals;
+pub(crate) mod literals;
 mod mentions;
 pub(crate) mod names;
 pub(crate) mod pages;

@@ -13,10 +13,12 @@ use crate::request::literals::{
 
 /// A page covers so many of a partition's terms, which takes about a tenth of a second if all are labels.
 const PAGE_TERMS: u32 = 1 << 19;
+/// The same for a page that may list every one of them.
+const LISTED_PAGE_TERMS: u32 = 1 << 15;
 
 impl LiteralsRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> LiteralsPage {
-        let (mut index, mut found, mut entries) = (partition.term_index(), Vec::new(), Vec::new());
+        let (mut index, mut found, mut entries) = (partition.value_index(), Vec::new(), Vec::new());
         let mut from = self.from.entry;
         for (range, &values) in self.ranges.iter().enumerate().skip(self.from.range) {
             let mut span = Span::values(values);
@@ -36,7 +38,8 @@ impl LiteralsRequest {
 
 impl LabelsRequest {
     pub(crate) fn answer(&self, layout: &Layout, partition: &Partition) -> LabelsPage {
-        let end = partition.term_count().min(self.from.saturating_add(PAGE_TERMS));
+        let terms = if self.lists_all { LISTED_PAGE_TERMS } else { PAGE_TERMS };
+        let end = partition.term_count().min(self.from.saturating_add(terms));
         let (ids, properties): (Vec<Id>, Vec<u16>) = self.labels(layout, partition, end).into_iter().unzip();
         let matcher = WordMatcher::new(&self.words);
         let (mut found, mut distance_max) = (Vec::new(), self.distance_max);
@@ -55,12 +58,14 @@ impl LabelsRequest {
             if distance <= distance_max {
                 found.push(FoundLabel { distance, id: ids[position], properties: properties[position] });
             }
-            if found.len() == 2 * LABELS_MAX {
+            if found.len() == 2 * LABELS_MAX && !self.lists_all {
                 keep_closest(&mut found);
                 distance_max = found[LABELS_MAX - 1].distance;
             }
         });
-        keep_closest(&mut found);
+        if !self.lists_all {
+            keep_closest(&mut found);
+        }
         LabelsPage { found, next: (end < partition.term_count()).then_some(end), work: ids.len() }
     }
 

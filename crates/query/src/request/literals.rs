@@ -44,6 +44,8 @@ pub struct LabelsRequest {
     pub(crate) from: u32,
     /// Labels that are further off are no longer of interest.
     pub(crate) distance_max: Distance,
+    /// Whether to send all the other matches, and not only the closest, since some may be in the wrong graphs.
+    pub(crate) lists_all: bool,
 }
 
 /// What one partition found, and where to go on if there is more.

@@ -2,11 +2,13 @@
 
 use std::collections::HashSet;
 
-use oxrdf::Variable;
+use oxrdf::{Variable, vocab::rdf};
 use spargebra::algebra::{
     AggregateExpression, Expression, Function, GraphPattern, OrderExpression, PropertyPathExpression as Path,
 };
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+
+pub(super) const SEARCH: &str = "urn:tessera:search";
 
 /// Any part of a query. What is inside a `SERVICE` is for another endpoint, and is no part of this one.
 #[derive(Clone, Copy)]
@@ -29,28 +31,31 @@ impl<'a> Subtree<'a> {
 
     /// Every variable that is used or bound anywhere within.
     pub fn mentioned(self) -> HashSet<&'a Variable> {
+        self.descendants().flat_map(|(part, _)| part.own_variables()).collect()
+    }
+
+    /// Those that it names itself, and not through its children.
+    pub fn own_variables(self) -> HashSet<&'a Variable> {
         let mut variables = HashSet::new();
-        for (part, _) in self.descendants() {
-            match part {
-                Self::Expression(Expression::Variable(variable) | Expression::Bound(variable))
-                | Self::Pattern(GraphPattern::Extend { variable, .. }) => variables.extend([variable]),
-                Self::Pattern(GraphPattern::Graph { name: NamedNodePattern::Variable(variable), .. }) => {
-                    variables.extend([variable])
-                }
-                Self::Pattern(GraphPattern::Service { name, inner, .. }) => {
-                    variables.extend(in_scope(inner));
-                    if let NamedNodePattern::Variable(endpoint) = name {
-                        variables.insert(endpoint);
-                    }
-                }
-                Self::Pattern(
-                    leaf @ (GraphPattern::Bgp { .. }
-                    | GraphPattern::Path { .. }
-                    | GraphPattern::Values { .. }
-                    | GraphPattern::Group { .. }),
-                ) => variables.extend(in_scope(leaf)),
-                _ => {}
+        match self {
+            Self::Expression(Expression::Variable(variable) | Expression::Bound(variable))
+            | Self::Pattern(GraphPattern::Extend { variable, .. }) => variables.extend([variable]),
+            Self::Pattern(GraphPattern::Graph { name: NamedNodePattern::Variable(variable), .. }) => {
+                variables.extend([variable])
             }
+            Self::Pattern(GraphPattern::Service { name, inner, .. }) => {
+                variables.extend(in_scope(inner));
+                if let NamedNodePattern::Variable(endpoint) = name {
+                    variables.insert(endpoint);
+                }
+            }
+            Self::Pattern(
+                leaf @ (GraphPattern::Bgp { .. }
+                | GraphPattern::Path { .. }
+                | GraphPattern::Values { .. }
+                | GraphPattern::Group { .. }),
+            ) => variables.extend(in_scope(leaf)),
+            _ => {}
         }
         variables
     }
@@ -84,7 +89,7 @@ impl<'a> Subtree<'a> {
         self.descendants().any(|(part, _)| volatile(part))
     }
 
-    fn children(self) -> Vec<Self> {
+    pub fn children(self) -> Vec<Self> {
         match self {
             Self::Pattern(pattern) => pattern_children(pattern),
             Self::Expression(Expression::Exists(pattern)) => vec![Self::Pattern(pattern)],
@@ -196,6 +201,16 @@ fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Varia
     let within = |inner| always_bound(inner, only_by_triples);
     match pattern {
         Path { .. } | Values { .. } if only_by_triples => HashSet::new(),
+        // The rank in the list of a search is computed.
+        Bgp { patterns } if only_by_triples && has_search(patterns) => {
+            let mut variables = in_scope(pattern);
+            for item in patterns.iter().filter(|it| has_predicate(it, rdf::FIRST.as_str())) {
+                if let TermPattern::Variable(variable) = &item.object {
+                    variables.remove(variable);
+                }
+            }
+            variables
+        }
         Bgp { .. } | Path { .. } => in_scope(pattern),
         Join { left, right } => &within(left) | &within(right),
         Union { left, right } => &within(left) & &within(right),
@@ -273,6 +288,14 @@ pub(super) fn conjuncts(expression: &Expression) -> Vec<&Expression> {
         Expression::And(left, right) => [conjuncts(left), conjuncts(right)].concat(),
         _ => vec![expression],
     }
+}
+
+pub(super) fn has_predicate(triple: &TriplePattern, iri: &str) -> bool {
+    matches!(&triple.predicate, NamedNodePattern::NamedNode(predicate) if predicate.as_str() == iri)
+}
+
+fn has_search(patterns: &[TriplePattern]) -> bool {
+    patterns.iter().any(|triple| has_predicate(triple, SEARCH))
 }
 
 /// Subject, predicate and object, as one type.

@@ -153,6 +153,7 @@ impl CompiledQuery {
             Step::Optional(plan) => return ("optionally".to_owned(), vec![plan]),
             Step::With(plan) => return ("if".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
+            Step::RowByRow { plan, .. } => return ("for each row by itself".to_owned(), vec![plan]),
             Step::Filter(test) => return (format!("filter {}", test.text), step.plans()),
             Step::Bind(to, value) => {
                 return (format!("bind {} to {}", list(&[*to]), value.text), step.plans());
@@ -164,7 +165,8 @@ impl CompiledQuery {
             Step::Forget { variables, .. } => format!("forget {}", list(variables)),
             Step::Source(Source::Shuffled(_)) => "the rows of an earlier stage".to_owned(),
             Step::Source(Source::Seeds(variables)) => format!("the values so far of {}", list(variables)),
-            Step::Source(Source::Values { variables, rows }) => {
+            Step::Source(Source::Tested(variables)) => format!("that row's values of {}", list(variables)),
+            Step::Source(Source::Values { variables, rows, .. }) => {
                 format!("{} values of {}", rows.len(), list(variables))
             }
             Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),

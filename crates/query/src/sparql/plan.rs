@@ -91,6 +91,14 @@ pub(super) enum Step {
     With(Plan),
     /// Keeps the rows that the plan cannot extend.
     Without(Plan),
+    /// The inside of an EXISTS that has a [`Source::Tested`]. Keeps the rows that the plan can extend, each by itself.
+    RowByRow {
+        plan: Plan,
+        /// Rows that agree on these have the same outcome, if any do.
+        reads: Option<Vec<Var>>,
+        /// The joins whose tables hold for one row only.
+        joins: Vec<usize>,
+    },
     Filter(Computation),
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
@@ -140,7 +148,9 @@ impl Step {
             Self::Graph(graph) => vec![&graph.plan, &graph.last],
             Self::Join(join) => vec![&join.other],
             Self::Union(plans) => plans.iter().collect(),
-            Self::Optional(plan) | Self::With(plan) | Self::Without(plan) => vec![plan],
+            Self::Optional(plan) | Self::With(plan) | Self::Without(plan) | Self::RowByRow { plan, .. } => {
+                vec![plan]
+            }
             Self::Match(matching) => vec![&matching.then],
             Self::Scan(step) => step.plans(),
             Self::Filter(computation) | Self::Bind(_, computation) => computation.plans(),
@@ -170,9 +180,14 @@ impl Step {
 pub(super) enum Source {
     /// The values that the [`Join`] around this plan wants rows for.
     Seeds(Vec<Var>),
+    /// The terms that these variables have in the row of the [`Step::RowByRow`] around this plan.
+    Tested(Vec<Var>),
     Values {
         variables: Vec<Var>,
         rows: Vec<Vec<Option<Term>>>,
+        /// For the labels of a search in `GRAPH ?g`: the graph that each row is for, and the variable to bind to it. Without a
+        /// variable, there are only the rows of the active graph.
+        graphs: Option<(Vec<Id>, Option<Var>)>,
     },
     Distinct {
         input: Plan,
@@ -213,7 +228,7 @@ impl Source {
             | Self::TopK { input, .. }
             | Self::Slice { input, .. }
             | Self::Group { input, .. } => Some(input),
-            Self::Seeds(_) | Self::Values { .. } | Self::Shuffled(_) => None,
+            Self::Seeds(_) | Self::Tested(_) | Self::Values { .. } | Self::Shuffled(_) => None,
         }
     }
 }

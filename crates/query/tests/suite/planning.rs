@@ -180,7 +180,8 @@ fn a_label_names_one_new_blank_node_in_each_solution() {
 fn comparisons_find_through_the_index_what_they_find_without() {
     let literals = "0 -0.0e0 1 01 1.0 1e0 '1'^^xsd:float '1'^^xsd:byte 0.1 1e-1 '0.1'^^xsd:float -0.1 '-0.1'^^xsd:float \
         16777217 '16777216'^^xsd:float 9007199254740993 9007199254740992e0 'INF'^^xsd:double '1e39'^^xsd:float 'NaN'^^xsd:double \
-        '-INF'^^xsd:float 'one'^^xsd:integer '1' '1'@en '1'^^:unit true '1'^^xsd:boolean false :a \
+        0.10000000000000000001 -100000000000000000000 2000000000000000000000000000000000000000 '0'^^xsd:float \
+        0.00000000000000000000000000000000000000000000000001 '-INF'^^xsd:float 'one'^^xsd:integer '1' '1'@en '1'^^:unit true '1'^^xsd:boolean false :a \
         '2020-01-01T00:00:00Z'^^xsd:dateTime '2020-01-01T02:00:00+02:00'^^xsd:dateTime '2019-12-31T24:00:00'^^xsd:dateTime \
         '2020-01-01T00:00:00'^^xsd:dateTime '2020-01-01T00:00:00.001Z'^^xsd:dateTime '1900-01-01T00:00:00'^^xsd:dateTime \
         '-5391559471917-01-01T00:00:00Z'^^xsd:dateTime \

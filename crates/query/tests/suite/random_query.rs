@@ -101,7 +101,7 @@ impl Draw {
         }
     }
 
-    fn group(&mut self, depth: u8) -> String {
+    pub fn group(&mut self, depth: u8) -> String {
         format!("{{ {} }}", self.several(if depth == 2 { 4 } else { 3 }, |draw| draw.element(depth)))
     }
 

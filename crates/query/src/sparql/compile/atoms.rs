@@ -92,7 +92,7 @@ impl Compiler<'_> {
         tests: &[&'q Expression],
     ) -> Vec<QueryAtom<'q>> {
         let mut atoms = Vec::new();
-        self.flatten(plan, pattern, &(&plan.maybe - &plan.substituted), &mut atoms);
+        self.flatten(plan, pattern, &(&plan.maybe - &plan.as_tested()), &mut atoms);
         self.add_tests(pattern, tests, 0, &mut atoms);
         keep_places(&mut atoms);
         atoms
@@ -296,7 +296,8 @@ fn keep_places(atoms: &mut [QueryAtom]) {
 impl Nested<'_> {
     /// Whether it means the same when it starts from rows that may bind `maybe`, and are those of `plan` or extend them.
     pub fn is_open_to(&self, maybe: &Vars, plan: &PlanBuilder) -> bool {
-        let is_hidden = |variable: &Var| !maybe.contains(variable) || plan.substituted.contains(variable);
+        let as_tested = plan.as_tested();
+        let is_hidden = |variable: &Var| !maybe.contains(variable) || as_tested.contains(variable);
         self.exposed.as_ref().is_some_and(|exposed| exposed.iter().all(is_hidden))
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct PlanBuilder {
     pub decoded: Vars,
     /// Variables from outside an EXISTS, which all of its parts are meant to see.
     pub substituted: Vars,
+    /// Those of them that the tested row may leave unbound, and that these steps may have bound since.
+    pub rebound: Vars,
     /// Variables whose values it starts from, and which the join that it is the other side of provides.
     pub seeds: Vars,
     pub size: Cardinality,
@@ -54,6 +56,7 @@ impl PlanBuilder {
             maybe: self.maybe.clone(),
             certain: self.certain.clone(),
             substituted: self.substituted.clone(),
+            rebound: self.rebound.clone(),
             size: self.size.clone(),
             ..PlanBuilder::default()
         }
@@ -75,6 +78,11 @@ impl PlanBuilder {
         self.substituted.is_empty() && Subtree::Pattern(pattern).is_volatile()
     }
 
+    /// The variables that hold just what the row has that an EXISTS tests.
+    pub fn as_tested(&self) -> Vars {
+        &self.substituted - &self.rebound
+    }
+
     pub fn is_at_start(&self) -> bool {
         !self.has_input && self.steps.is_empty()
     }
@@ -91,6 +99,7 @@ impl PlanBuilder {
     /// Notes that the last step may have bound `variables` to keys.
     pub fn may_bind(&mut self, variables: &Vars) {
         self.decoded = &self.decoded - &(variables - &self.certain);
+        self.rebound.extend(&(variables & &self.substituted) - &self.certain);
         self.maybe.extend(variables);
     }
 

@@ -151,8 +151,11 @@ impl Compiler<'_> {
         if method == JoinMethod::Hash || !nested.is_open_to(&plan.maybe, plan) {
             let seeds = if method == JoinMethod::Hash { Vars::new() } else { restrictable & &plan.certain };
             let size = plan.size.grouped(&seeds);
-            let start =
-                if seeds.is_empty() { PlanBuilder::default() } else { PlanBuilder::seeded(seeds, size) };
+            let start = match self.tested_row(plan, pattern) {
+                Some(start) => start,
+                None if seeds.is_empty() => PlanBuilder::default(),
+                None => PlanBuilder::seeded(seeds, size),
+            };
             let other = self.alone(pattern, true, start, tests)?;
             self.join(plan, other, None);
             return Ok(());
@@ -179,6 +182,13 @@ impl Compiler<'_> {
         right: &GraphPattern,
         tests: &[&Expression],
     ) -> Result<()> {
+        // Equal solutions travel as one row, and each has a draw of its own to be extended or not.
+        if tests.iter().any(|test| Subtree::Expression(test).is_volatile())
+            || !plan.must_evaluate_once(right) && Subtree::Pattern(right).is_volatile()
+        {
+            plan.decode(plan.maybe.clone());
+            plan.steps.push(Step::Repeat);
+        }
         let mut optional = PlanBuilder { needed: plan.needed.clone(), ..plan.clause() };
         optional.needed.iter_mut().for_each(|needed| needed.variables.extend(&plan.maybe));
         match plan.must_evaluate_once(right) {
@@ -200,7 +210,8 @@ impl Compiler<'_> {
         } else if shared.is_empty() {
             return Ok(());
         } else {
-            let other = self.alone(right, false, PlanBuilder::default(), &[])?;
+            let start = self.tested_row(plan, right).unwrap_or_default();
+            let other = self.alone(right, false, start, &[])?;
             self.join(&mut removed, other, Some(shared));
         }
         plan.decode(removed.maybe_decoded);

@@ -29,8 +29,7 @@ impl Compiler<'_> {
         if let Some((pattern, is_wanted)) =
             as_exists(test).filter(|_| !Subtree::Expression(test).is_volatile())
         {
-            let mut inner = PlanBuilder { substituted: plan.maybe.clone(), ..plan.branch() };
-            self.append(&mut inner, pattern, &[])?;
+            let inner = self.exists(plan, pattern)?;
             plan.decode(inner.maybe_decoded);
             plan.steps.push(if is_wanted { Step::With(inner.steps) } else { Step::Without(inner.steps) });
             return Ok(());
@@ -134,10 +133,9 @@ impl Compiler<'_> {
             .try_for_each(|operand| self.extract(plan, operand, extracted))?;
         match expression {
             Expression::Exists(pattern) => {
-                let mut inner = PlanBuilder { substituted: plan.maybe.clone(), ..plan.branch() };
                 // The pattern is a copy, whose addresses will be used again.
                 let relations = std::mem::take(&mut self.relations);
-                self.append(&mut inner, pattern, &[])?;
+                let inner = self.exists(plan, pattern)?;
                 self.relations = relations;
                 extracted.decoded.extend(inner.maybe_decoded);
                 *expression = extracted.add(Input::Exists(inner.steps));

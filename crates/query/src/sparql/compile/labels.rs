@@ -1,19 +1,20 @@
 //! `?thing <urn:tessera:search> ("some words" ?label ?property ?rank)`, of which the last three, or the brackets too, may be left out.
 //!
 //! It means `?thing ?property ?label`, joined with the [labels](crate::Closure::find_labels) that have those words as if `VALUES` listed them.
+//! Within `GRAPH ?g`, each graph has its own list.
 
 use oxrdf::vocab::rdf;
-use spargebra::term::{GroundTerm, NamedNodePattern, TermPattern, TriplePattern};
+use spargebra::term::{TermPattern, TriplePattern};
 
 use super::Compiler;
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
 use crate::Error;
+use crate::closure::literals::SearchedGraphs;
 use crate::error::Result;
-use crate::sparql::algebra::positions;
-use crate::sparql::plan::Place;
-
-const SEARCH: &str = "urn:tessera:search";
+use crate::sparql::algebra::{SEARCH, has_predicate, positions};
+use crate::sparql::plan::{Place, Source, Step};
+use crate::sparql::row::Term;
 
 impl Compiler<'_> {
     /// The parts of a basic graph pattern.
@@ -62,18 +63,20 @@ impl Compiler<'_> {
         let usage =
             format!(r#"a search is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank)"#);
         let words = words.ok_or(Error::BadQuery(usage))?;
-        let found =
-            self.statistics.closure.find_labels(self.statistics.view, &words, &|| self.budget.proceed())?;
-        let term = |text: Vec<u8>| GroundTerm::try_from(tessera_rdf::from_text(&text).ok()?).ok();
-        let values =
-            self.values(&variables, &Vec::from_iter(found.into_iter().map(|it| it.map(term).into())));
+        let (closure, view) = (self.statistics.closure, self.statistics.view);
+        let found = closure.find_labels(view, &self.searched, &words, &|| self.budget.proceed())?;
+        let (graphs, found): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let term = |text: Vec<u8>| Some(Term { text: text.into(), key: None });
+        let mut values = self.table(&variables, found.into_iter().map(|it| it.map(term).into()).collect());
+        if let (SearchedGraphs::Each(_), [Step::Source(Source::Values { graphs: of_rows, .. })]) =
+            (&self.searched, &mut values.steps[..])
+        {
+            *of_rows = Some((graphs, self.graph_variable()));
+            values.binds(self.graph_variable().into_iter().collect());
+        }
         self.join(plan, values, None);
         Ok(())
     }
-}
-
-fn has_predicate(triple: &TriplePattern, iri: &str) -> bool {
-    matches!(&triple.predicate, NamedNodePattern::NamedNode(predicate) if predicate.as_str() == iri)
 }
 
 /// The items of the list at `head`, whose triples are taken out of `triples`. What is no list is its only item.

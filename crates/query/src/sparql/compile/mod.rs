@@ -11,6 +11,7 @@ mod cardinality;
 mod conjunction;
 mod cost;
 mod estimate;
+mod exists;
 mod expression;
 mod graph;
 mod labels;
@@ -40,7 +41,9 @@ use super::budget::Budget;
 use super::dataset::DatasetIds;
 use super::plan::{CompiledQuery, Join, Place, QueryForm, Source, Step};
 use super::row::{Term, Var, Vars};
+use crate::closure::literals::SearchedGraphs;
 use crate::error::Result;
+use crate::request::quads::GraphFilter;
 use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
@@ -74,6 +77,8 @@ pub(super) fn compile(
             .then(|| Statistics::gather(pattern, closure, View::Asserted, is_shown))
             .transpose()?,
         active: if dataset.default.is_some() { ActiveGraph::Given } else { ActiveGraph::View },
+        searched: dataset.default.clone().map_or(SearchedGraphs::View, SearchedGraphs::Merged),
+        named_graphs: dataset.named.clone(),
         budget,
         base_iri: base_iri.clone(),
         now: oxsdatatypes::DateTime::now(),
@@ -113,6 +118,10 @@ struct Compiler<'a> {
     /// Those of the other side of `GRAPH`, if the two sides read different views.
     other_statistics: Option<Statistics<'a>>,
     active: ActiveGraph,
+    /// What is known of the active graph before the plan runs.
+    searched: SearchedGraphs,
+    /// Those that `GRAPH` sees.
+    named_graphs: GraphFilter,
     budget: &'a Budget<'a>,
     base_iri: Option<Iri<String>>,
     now: oxsdatatypes::DateTime,
@@ -196,15 +205,18 @@ impl<'a> Compiler<'a> {
             }
             _ => Term::new(&oxrdf::Term::from(term.clone())),
         };
-        let rows: Vec<Vec<_>> =
-            bindings.iter().map(|row| row.iter().map(|cell| cell.as_ref().map(term)).collect()).collect();
+        let rows = bindings.iter().map(|row| row.iter().map(|cell| cell.as_ref().map(term)).collect());
+        self.table(variables, rows.collect())
+    }
+
+    fn table(&mut self, variables: &[Variable], rows: Vec<Vec<Option<Term>>>) -> PlanBuilder {
         let variables: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();
         let always = (0..variables.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
         let all: Vars = variables.iter().copied().collect();
         PlanBuilder {
             size: Cardinality::of(rows.len() as f64, all.clone()),
             certain: always.map(|column| variables[column]).collect(),
-            steps: vec![Step::Source(Source::Values { variables, rows })],
+            steps: vec![Step::Source(Source::Values { variables, rows, graphs: None })],
             maybe: all.clone(),
             maybe_decoded: all.clone(),
             decoded: all,

@@ -32,8 +32,14 @@ impl Compiler<'_> {
             _ => rows_wanted,
         };
         match pattern {
-            GraphPattern::Values { variables, bindings } => plan = self.values(variables, bindings),
+            GraphPattern::Values { variables, bindings } if start.substituted.is_empty() => {
+                plan = self.values(variables, bindings)
+            }
             GraphPattern::Project { inner, variables } => {
+                if !start.substituted.is_empty() {
+                    start.keep_only(&self.variables(variables), false);
+                    start.substituted = start.maybe.clone();
+                }
                 start.needed = self.needed(pattern, variables, counted);
                 plan = self.alone(inner, counted, start, tests)?;
                 plan.keep_only(&self.variables(variables), counted);

@@ -13,11 +13,11 @@ use super::builder::PlanBuilder;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, certain, exposed};
 use crate::sparql::plan::{Seek, Step};
-use crate::sparql::row::{Var, Vars};
+use crate::sparql::row::{Term, Var, Vars};
 
 pub(super) enum ValueProposal<'q> {
     /// `?x = <a> || ?x IN (<b>, "c")`
-    Terms(&'q Variable, Vec<Vec<Option<GroundTerm>>>),
+    Terms(&'q Variable, Vec<GroundTerm>),
     /// `?x >= 3 && ?x < 5`
     Range(Var, ValueRange),
     /// `?x = ?y + 1`, or `sameTerm`: each side that is a variable, with the other side.
@@ -54,10 +54,9 @@ impl Compiler<'_> {
             return None;
         }
         if let Some((variable, terms)) = allowed_terms(test) {
-            let rows = terms.into_iter().map(|term| vec![Some(term)]).collect();
             return certain
                 .contains(&self.variable(variable))
-                .then_some(ValueProposal::Terms(variable, rows));
+                .then_some(ValueProposal::Terms(variable, Vec::from_iter(terms)));
         }
         let mut target = |side: &Expression| match side {
             Expression::Variable(variable) => Some(self.variable(variable)).filter(|it| matched.contains(it)),
@@ -120,7 +119,8 @@ impl Compiler<'_> {
     ) -> Result<()> {
         let candidates = match proposal {
             ValueProposal::Terms(variable, rows) => {
-                let values = self.values(std::slice::from_ref(variable), &rows);
+                let rows = rows.into_iter().map(|term| vec![Some(Term::new(&oxrdf::Term::from(term)))]);
+                let values = self.table(std::slice::from_ref(variable), rows.collect());
                 self.join(plan, values, None);
                 return Ok(());
             }

@@ -35,7 +35,10 @@ impl Compiler<'_> {
         else {
             return Ok(None);
         };
-        if !matches!(self.active, ActiveGraph::View) || !restrictable(pattern).contains(name) {
+        if !matches!(self.active, ActiveGraph::View)
+            || !start.substituted.is_empty()
+            || !restrictable(pattern).contains(name)
+        {
             return Ok(None);
         }
         let (key, whole) = (self.variable(name), self.relation(pattern, &[])?);

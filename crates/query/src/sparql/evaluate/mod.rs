@@ -20,7 +20,7 @@ mod terms;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, hash_map::Entry};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::Id;
@@ -56,6 +56,8 @@ pub(super) struct Evaluator<'a> {
     tables: Rc<RefCell<JoinTables<'a>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
+    /// The row of the innermost [`Step::RowByRow`].
+    tested: Option<Row>,
     /// Which rows it is for, if it runs a task.
     share: Rc<TaskShare>,
 }
@@ -81,7 +83,7 @@ impl<'a> Evaluator<'a> {
 
     fn within(closure: &'a Closure, budget: &'a Budget<'a>, context: QueryContext) -> Self {
         let (wanted_rows, (tables, seeds, share)) = (Cell::new(FETCH_ROWS), Default::default());
-        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, share }
+        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, tested: None, share }
     }
 
     /// The row that binds nothing.
@@ -156,6 +158,9 @@ impl<'a> Evaluator<'a> {
                 rows.retain(|_| found.next() == Some(matches!(step, Step::With(_))));
                 next(rows)
             }
+            Step::RowByRow { plan, reads, joins } => {
+                next(self.row_by_row(plan, reads.as_deref(), joins, rows)?)
+            }
             Step::Filter(test) => next(self.filter(test, rows)?),
             Step::Bind(variable, value) => next(self.bind(*variable, value, rows)?),
             Step::DecodeAlike(pair) => self.decode_alike(pair, rows, next),
@@ -179,6 +184,29 @@ impl<'a> Evaluator<'a> {
             Step::Service(service) => self.service(service, rows, next),
             Step::Source(source) => self.source(source, next),
         }
+    }
+
+    fn row_by_row(
+        &self,
+        plan: &Plan,
+        reads: Option<&[Var]>,
+        joins: &[usize],
+        rows: Vec<Row>,
+    ) -> Result<Vec<Row>> {
+        let (mut evaluator, mut known, mut kept) = (self.clone(), HashMap::new(), Vec::new());
+        for (position, row) in rows.into_iter().enumerate() {
+            let has_solution = match known.entry(reads.map(|reads| row.pick(reads)).ok_or(position)) {
+                Entry::Occupied(outcome) => *outcome.get(),
+                Entry::Vacant(place) => {
+                    evaluator.tested = Some(row.clone());
+                    let found = evaluator.extensible(plan, std::slice::from_ref(&row));
+                    self.tables.borrow_mut().retain(|(number, _), _| !joins.contains(number));
+                    *place.insert(found?[0])
+                }
+            };
+            kept.extend(has_solution.then_some(row));
+        }
+        Ok(kept)
     }
 
     fn optional(&self, plan: &Plan, rows: Vec<Row>, sink: Sink) -> Result<()> {

@@ -11,15 +11,31 @@ use crate::Error;
 use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
 use crate::sparql::plan::{Plan, Source};
-use crate::sparql::row::{Row, Term, Var, bytes_of};
+use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
 
 impl Evaluator<'_> {
     pub(super) fn source(&self, source: &Source, sink: Sink) -> Result<()> {
         match source {
             Source::Seeds(_) => sink(self.seeds.take()),
-            Source::Values { variables, rows } => self.batched(sink, |out| {
-                rows.iter().try_for_each(|cells| {
+            Source::Tested(variables) => {
+                let (tested, mut row) = (self.tested.as_ref().expect("a row that is tested"), self.unit());
+                for &at in variables {
+                    // Inside a `GRAPH` it has another key.
+                    row.values[at] =
+                        tested.values[at].term().map(|it| Term { key: None, ..it.clone() }).into();
+                }
+                sink(vec![row])
+            }
+            Source::Values { variables, rows, graphs } => self.batched(sink, |out| {
+                rows.iter().enumerate().try_for_each(|(position, cells)| {
                     let mut row = self.unit();
+                    match graphs {
+                        Some((graphs, Some(variable))) => {
+                            row.values[*variable] = Value::Key(graphs[position])
+                        }
+                        Some((graphs, None)) if self.graph != Some(graphs[position]) => return Ok(()),
+                        _ => {}
+                    }
                     variables.iter().zip(cells).for_each(|(&at, cell)| row.values[at] = cell.clone().into());
                     out.push(row)
                 })

@@ -13,10 +13,12 @@
 //! | a variable or a blank node with a character beyond U+FFFF | an error | [another name](encode_name) |
 //! | a prefixed name with such a character | an error | its IRI |
 //! | `TRUE` | an error | `true` |
+//! | `GROUP BY (?a AS ?b)` | `GROUP BY ?a` | `GROUP BY (COALESCE(?a) AS ?b)` |
 //! | `SERVICE` | a pattern, but not its text | [both](quoter) |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
 mod hint;
+mod mend;
 mod quoter;
 mod tokens;
 mod unicode;
@@ -29,6 +31,7 @@ use spargebra::{GraphUpdateOperation, SparqlParser, SparqlSyntaxError};
 use tessera_api::Prefixes;
 
 use self::hint::{broken_rule, excerpt, hint};
+use self::mend::{aliased_keys, describe_named_iris};
 use self::quoter::Quoter;
 use self::tokens::{Token, TokenKind, tokens};
 use self::unicode::{encode_name, unescape};
@@ -55,7 +58,10 @@ pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     let respelled = Respelled::new(request, base_iri, TextOrigin { request, start: 0, added: 0 })?;
     let variables = || respelled.variables.iter().map(|&name| name.to_owned()).collect();
     match parser(base_iri)?.parse_query(&respelled.text) {
-        Ok(query) => Ok(Parsed { query, appearances: respelled.selects_all.then(variables) }),
+        Ok(mut query) => {
+            describe_named_iris(&mut query, &respelled.variables);
+            Ok(Parsed { query, appearances: respelled.selects_all.then(variables) })
+        }
         Err(_) if parse_update(query, base_iri).is_ok_and(|statements| !statements.is_empty()) => {
             Err(Error::BadQuery(
                 "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
@@ -159,7 +165,7 @@ impl<'a> Respelled<'a> {
         let mut respelled = Self { origin, ..Self::default() };
         let (mut open_brackets, mut copied) = (Vec::new(), 0);
         let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
-        let mut quoter = Quoter::default();
+        let (mut quoter, aliased) = (Quoter::default(), aliased_keys(query));
         let mut previous = Token { kind: TokenKind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
             let in_parentheses = open_brackets.last() == Some(&"(");
@@ -190,7 +196,11 @@ impl<'a> Respelled<'a> {
                 _ => respelled.selects_all |= token.text == "*" && open_brackets.is_empty(),
             }
             let brace = quoter.read(query, token, || prologue.absolute(token));
-            if let Some(spelling) = brace.or_else(|| spelling(token, may_be_operator, &prologue)) {
+            let mut spelling = brace.or_else(|| spelling(token, may_be_operator, &prologue));
+            if aliased.binary_search(&token.start).is_ok() {
+                spelling = Some(format!("COALESCE({})", spelling.as_deref().unwrap_or(token.text)));
+            }
+            if let Some(spelling) = spelling {
                 respelled.text.extend([&query[copied..token.start], &spelling]);
                 respelled.changes.push((token, respelled.text.len()));
                 copied = token.start + token.text.len();

@@ -113,7 +113,14 @@ fn select(
     let mut writer = QueryResultsSerializer::from_format(format).serialize_solutions_to_writer(out, names)?;
     evaluator.solutions(plan, |row| {
         let cell = |&(ref name, variable): &(Variable, Var)| {
-            Some((name.clone(), row.values[variable].term()?.parsed()))
+            let term = match row.values[variable].term()?.parsed() {
+                // The library quotes only literals, and CSV writes an IRI just as it does a string.
+                oxrdf::Term::NamedNode(iri) if format == QueryResultsFormat::Csv => {
+                    oxrdf::Literal::from(iri.into_string()).into()
+                }
+                other => other,
+            };
+            Some((name.clone(), term))
         };
         let cells: Vec<_> = columns.iter().filter_map(cell).collect();
         if format == QueryResultsFormat::Xml {

@@ -22,8 +22,11 @@ pub(super) fn take_narrow_start(layout: &Layout, step: &mut Match) -> Option<Mat
     let count =
         step.patterns.iter().position(|(triple, _)| is_spread(layout, triple)).filter(|&count| count > 0)?;
     step.largest = None;
+    let patterns = step.patterns.drain(..count).collect();
+    let remaining = step.variables();
+    step.aggregated.retain(|variable| remaining.contains(variable));
     Some(Match {
-        patterns: step.patterns.drain(..count).collect(),
+        patterns,
         then: Vec::new(),
         aggregated: Vec::new(),
         keys: std::mem::replace(&mut step.keys, ALL_KEYS),
