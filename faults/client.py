@@ -154,6 +154,11 @@ class Client:
     def ready(self, node):
         return self._request("ready", node, "GET", "/readyz", {})["status"] == 200
 
+    def waits_for(self, node):
+        """What a node says that it is waiting for, if anything."""
+        told = self._request("ready", node, "GET", "/readyz", {})
+        return str(told.get("body")) if told["status"] == 503 else ""
+
     def metric(self, node, name):
         """None if the node does not tell it."""
 

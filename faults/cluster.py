@@ -19,7 +19,6 @@ from pathlib import Path
 from .network import PORT, Network, host, shell
 
 SETTINGS = {
-    "TESSERA_WAIT_FOR_VOTERS": "15s",
     "TESSERA_GONE_AFTER": "8s",
     "TESSERA_SCRUB_EVERY": "3s",
     "TESSERA_COLLECT_AFTER": "3s",

@@ -205,7 +205,7 @@ SUITE = {
     "salvage": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3, catalogs.salvage_without_catalog)),
     "salvage-damaged": Scenario(3, [], ending=backups.back_up_and_restore(3, catalogs.salvage_from_damaged_records)),
     "two-old-disks": Scenario(5, [catalogs.two_old_disks(late_by=5)] * 2),
-    # The last voter stays away for longer than it is waited for, but the sixth node has seen what it knows.
+    # The last voter stays away for long, and the sixth node has seen what it knows.
     "two-old-disks-of-six": Scenario(6, [catalogs.two_old_disks(late_by=25)]),
     "lost-history": Scenario(5, [], ending=catalogs.lose_history_and_take_it_back),
     "damaged-witness": Scenario(5, [], ending=catalogs.lose_history_with_a_damaged_witness),

@@ -12,6 +12,9 @@ from .history import History
 from .progress import Progress, Unmet
 from .workload import Workload
 
+# Seconds for which a cluster is seen to wait for an operator.
+NO_TIMER_WITHIN = 16
+
 
 def addresses(nodes):
     return [node.address for node in nodes]
@@ -149,6 +152,22 @@ class Trial:
     def operate(self, *arguments, without=None):
         what = f"`admin {arguments[0]}` succeeds"
         self.progress.demand(what, self.others(without), lambda node: self.cluster.command(node, "admin", *arguments))
+
+    def waits_only_for(self, node, voter):
+        return f"more of the voters ({voter.address})" in self.client.waits_for(node)
+
+    def go_on_without(self, voter):
+        """After a stop of the whole cluster, the others name a voter that stays away, and answer 503 until they are overridden."""
+        others = self.others(voter)
+        for node in others:
+            self.progress.demand("the missing voter is named", [node], lambda node: self.waits_only_for(node, voter))
+        until = self.history.now() + NO_TIMER_WITHIN
+        while self.history.now() < until:
+            told = [self.client.version(node) for node in others]
+            waits = all(event["status"] == 503 for event in told)
+            self.require("saved", "nobody goes on without a voter that may know more", waits, told=told)
+            time.sleep(0.5)
+        self.operate("recover", "--accept-data-loss", without=voter)
 
     def notice(self, victim, what="notice a failure"):
         def is_down(status):

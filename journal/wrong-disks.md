@@ -1,5 +1,7 @@
 # A node on the wrong disk
 
+This is how 0.2 did it. Its timers have [since been removed](bugs/timers-replaced-voters.md), and [the seeds decide](bugs/seeds-declare-the-cluster.md).
+
 An independent check started one node of five on the disk of a former cluster of one. That disk is a whole quorum, so the node founded its
 group, answered queries from the wrong data and acknowledged uploads that the real cluster never saw. Surveys left out the nodes of other
 clusters, so nothing told it. The disk of a cluster that is still running elsewhere did the same, by way of the voters that it remembers.

@@ -540,7 +540,8 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /admin/recover:
     post:
-      summary: Go on without voters that are gone for good, losing what only they knew
+      summary: Go on without voters or seeds that are gone for good, losing what only they knew
+      description: Changes nothing if any node reports a leader. A node that was removed answers 409.
       security: [token: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Status" }

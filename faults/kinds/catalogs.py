@@ -124,7 +124,7 @@ def two_old_disks(late_by):
 
 
 def lose_history_and_take_it_back(t, damage=lambda t, knowing: None):
-    """The only node that knows better stays away until the others have gone on. That breaks promises, as the README
+    """The only node that knows better stays away, until an operator has the others go on. That gives up promises, as the README
     says it does, so from there on the answers go into a history of their own."""
     t.carry_on()
     knowing, up, stop_and_roll_back = outrun_two_disks(t, must_go_on=True)
@@ -136,6 +136,7 @@ def lose_history_and_take_it_back(t, damage=lambda t, knowing: None):
 
     stop_and_roll_back()
     damage(t, knowing)
+    t.go_on_without(knowing)
     new, text = t.aside("forked"), data.deep("forked", lanes=1)
     t.history.keep_sent(text)
     saved = new.save(t.others(knowing), "forked", text)

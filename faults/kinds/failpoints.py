@@ -3,6 +3,7 @@
 import re
 import signal
 import threading
+from contextlib import contextmanager
 from pathlib import Path
 
 # This one fires again in each attempt, so no run could end if all nodes were armed with it.
@@ -10,6 +11,9 @@ IN_EVERY_ATTEMPT = "worker-after-round"
 
 # A run resumes only after a failure in its midst, and a restart at a random time may well fall between runs.
 BROUGHT_ABOUT_BY = {"attempt-resuming": ",round-10=crash"}
+
+# After a restart of all nodes, these come before there is a quorum.
+IN_RECOVERY = {"recovery-fenced", "recovery-founded", "catalog-before-sync"}
 
 
 def names():
@@ -27,6 +31,28 @@ def restart_all(t, failpoints):
         node.kill()
     for node in t.nodes:
         node.start(failpoints)
+
+
+@contextmanager
+def operator_at_hand(t, victim, may_lack_a_quorum):
+    """Voters that have lost their quorum wait for the last of them. If all others keep saying so, with a 503, they are overridden."""
+    over = threading.Event()
+
+    def watch():
+        seen = 0
+        while not over.wait(1):
+            waits = may_lack_a_quorum() and all(t.waits_only_for(node, victim) for node in t.others(victim))
+            seen = seen + 1 if waits else 0
+            if seen >= 3:
+                t.cluster.command(t.others(victim)[0], "admin", "recover", "--accept-data-loss")
+
+    operator = threading.Thread(target=watch, daemon=True)
+    operator.start()
+    try:
+        yield
+    finally:
+        over.set()
+        operator.join()
 
 
 def fault_at(name, action):
@@ -60,9 +86,13 @@ def fault_at(name, action):
                     if node is not victim:
                         node.signal(signal.SIGCONT)
 
+        def may_lack_a_quorum():
+            return name in IN_RECOVERY or any(has_struck(it, name, marks[it]) for it in t.nodes if it is not victim)
+
         threading.Thread(target=wake_others, daemon=True).start()
         try:
-            t.carry_on(victim)
+            with operator_at_hand(t, victim, may_lack_a_quorum):
+                t.carry_on(victim)
             victim.signal(signal.SIGCONT)
             t.progress.whole_job([victim.address])
         finally:

@@ -146,6 +146,8 @@ def stop_all(t, missing=0, old=0):
         if node not in away:
             node.start()
             t.linger(0.5)
+    for node in away:
+        t.go_on_without(node)
     t.carry_on(*away)
     for node in away:
         node.start()

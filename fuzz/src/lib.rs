@@ -111,7 +111,6 @@ pub fn lone_node(data: &Path) -> Config {
         allowed_services: Vec::new(),
         cors_origins: Vec::new(),
         scrub_every: never,
-        wait_for_voters: never,
         run_every: None,
     }
 }

@@ -43,7 +43,7 @@ pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};
 pub use lost::{Event, LostHistory};
-pub use nodes::{Copies, Health, Node, Profile};
+pub use nodes::{Copies, Health, Members, Node, Profile};
 pub use purge::{LastPurge, Purge, Remaining};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};

@@ -3,7 +3,7 @@
 //! Invariant: a node is up only if its current process has compared its disk with the catalog. Only
 //! copies on nodes that are up count towards a promise; the others are remembered, since they may return.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -66,10 +66,42 @@ pub struct Copies {
     pub segment: usize,
 }
 
+/// As much of a catalog as says who belongs to its cluster.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    /// The disk at each member's address.
+    pub disks: BTreeMap<String, u64>,
+    removed: BTreeSet<u64>,
+}
+
+impl Members {
+    /// Whether a member is at this address, or was until it was removed.
+    pub fn lists(&self, address: &str) -> bool {
+        self.disks.contains_key(address) || self.removed.contains(&hash_of(address))
+    }
+
+    /// Whether the node is a member or was one, by its address or by its disk.
+    pub fn knows(&self, node: &Profile) -> bool {
+        self.lists(&node.address)
+            || self.has_removed(node.disk)
+            || self.disks.values().any(|it| *it == node.disk)
+    }
+
+    /// Whether the node with this disk was removed.
+    pub fn has_removed(&self, disk: u64) -> bool {
+        self.removed.contains(&disk)
+    }
+}
+
+fn hash_of(address: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
+}
+
 impl Catalog {
-    /// Whether the disk is that of a member, or of one that was removed.
-    pub fn knows_disk(&self, disk: u64) -> bool {
-        self.removed_disks.contains(&disk) || self.nodes.values().any(|node| node.profile.disk == disk)
+    /// Who the members are, and were.
+    pub fn members(&self) -> Members {
+        let disks = self.nodes.values().map(|node| (node.profile.address.clone(), node.profile.disk));
+        Members { disks: disks.collect(), removed: self.removed_disks.iter().copied().collect() }
     }
 
     /// Whether the node is a member and up.
@@ -234,7 +266,7 @@ impl Catalog {
         self.forget_copies_on(id);
         self.nodes.remove(&id);
         self.drop_old_versions();
-        self.removed_disks.insert(node.profile.disk);
+        self.removed_disks.extend([node.profile.disk, hash_of(&node.profile.address)]);
         Ok(())
     }
 

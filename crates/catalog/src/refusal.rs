@@ -86,6 +86,8 @@ pub enum Refusal {
     Unfinished,
     #[error("the command makes no sense: {0}")]
     Invalid(String),
+    #[error("{0} is its own only seed, so it is a cluster of one; to grow, restart it with more --seeds")]
+    ClusterOfOne(String),
 }
 
 impl Refusal {

@@ -85,6 +85,7 @@ fn four_of_five_come_back_from_a_power_loss_with_one_disk_rolled_back() {
     [1, 3, 4].into_iter().for_each(|node| cluster.start_node(node, &[]));
     check_waiting_for_voters(&cluster);
     cluster.start_node(2, &[]);
+    cluster.go_on_without(0);
     check_known(&cluster, "on-three-disks");
     save(&cluster, 4, "later");
     wait_until("the copies are restored", || cluster.status(1)["under_replicated"] == 0);
@@ -195,6 +196,19 @@ fn a_voter_whose_disk_hangs_is_worked_around() {
         assert!(cluster.log(hanging).contains("failpoint"));
         check_known(&cluster, "batch-11");
     }
+}
+
+#[test]
+fn a_voter_with_a_full_disk_does_not_keep_the_others_from_starting() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };
+    cluster.start_all();
+    cluster.init();
+    save(&cluster, 0, "a");
+    kill_all(&mut cluster);
+    fs::write(cluster.data(0).join("ballast"), vec![1; 64 << 20]).unwrap_err();
+    cluster.start_all();
+    assert_eq!(retried(|| cluster.get(1, "/batches/a")).status, 200);
 }
 
 #[test]

@@ -195,7 +195,6 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
     let config = tessera_consensus::Config {
         dir: cluster.data(0).join("catalog"),
         history: cluster.data(0).join("history"),
-        wait_for_voters: Duration::ZERO,
         seeds: vec![address.clone()],
         address,
         machine: "machine-0".into(),

@@ -39,6 +39,12 @@ impl Request for Propose {
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let instance = instance_in(self.cluster, &node)?;
+        if let Command::Join { profile } = &*self.proposal.command {
+            let members = instance.applied.borrow().replica.catalog.members();
+            if let Err(refusal) = node.check_may_grow(&members, profile).await {
+                return Ok((Position::default(), Some(Err(refusal))));
+            }
+        }
         let written = instance.raft.client_write(self.proposal).await.map_err(Error::unavailable)?;
         Ok((Position { epoch: instance.epoch, index: written.log_id.index }, written.data))
     }

@@ -23,8 +23,6 @@ pub struct Config {
     pub workers: u32,
     /// After how long a silence a node's copies and vote are given to others.
     pub gone_after: Duration,
-    /// How long recovery waits for the last voters, once it could do without them.
-    pub wait_for_voters: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
     /// Lists the chunks on the node's disk whose jobs a catalog [never opened](Catalog::never_opened). May block.

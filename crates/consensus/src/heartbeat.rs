@@ -10,6 +10,9 @@ use crate::recovery::{Epoch, InstanceId};
 use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::Fitness;
 
+/// A node that has heard from no leader for this long stops saying that it is ready, and turns readers away.
+pub const LEADER_LOST: Duration = Duration::from_secs(4);
+
 /// A later leader is greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Leader {

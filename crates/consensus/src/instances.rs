@@ -227,11 +227,15 @@ impl Request for Fence {
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let mut kept = node.0.logs.lock().await;
         node.check_cluster(self.epoch.cluster)?;
-        let bound = node.latest_epoch(&kept).max(Some(node.identity().promised));
+        let bound = node.latest_epoch(&kept).max(Some(node.identity().promised)).max(kept.fenced_for);
         if self.incarnation != node.0.profile.incarnation || bound >= Some(self.epoch) {
             return Err(Error::unavailable("another node is founding the group"));
         }
-        node.remember(|identity| identity.promised = self.epoch).await?;
+        if let Err(error) = node.remember(|identity| identity.promised = self.epoch).await {
+            // Its log is evidence all the same. Once this process has ended, no group is founded without the others' promises.
+            node.identity().cluster.ok_or(error.clone())?;
+            tracing::warn!(%error, "cannot store a promise");
+        }
         node.stop_instance(&mut kept).await?;
         kept.fenced_for = Some(self.epoch);
         failpoint("recovery-fenced");
@@ -263,11 +267,20 @@ impl Request for Found {
     type Reply = ();
 
     async fn answer(self, node: Consensus) -> Result<(), Error> {
+        // Only `init` founds a group on a log that has never had a leader, and may take a node whose seeds say nothing yet.
+        let (cluster, (_, (term, _))) = (self.0.epoch.cluster, self.0.rank());
+        let is_empty = node.identity().cluster.is_none();
+        if is_empty && term > 0 {
+            node.confirm_cluster(cluster, &self.0.catalog.members()).await?;
+        }
         let mut kept = node.0.logs.lock().await;
         if kept.fenced_for != Some(self.0.epoch) {
             return Err(Error::unavailable("another node is founding the group"));
         }
         node.start_instance(&mut kept, (self.0.epoch, node.0.profile.incarnation), Some(self.0)).await?;
+        if is_empty {
+            node.accept_cluster(cluster).await?;
+        }
         failpoint("recovery-founded");
         Ok(())
     }

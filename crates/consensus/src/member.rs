@@ -7,13 +7,12 @@ use tessera_catalog::{Command, Holder, NodeId, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
-use crate::heartbeat::{Heartbeat, HeartbeatReply, Leader};
+use crate::heartbeat::{Heartbeat, HeartbeatReply, LEADER_LOST, Leader};
 use crate::replica::CatchUp;
 use crate::system::blocking;
 use crate::{Consensus, Error};
 
-/// A node that has heard from no leader for this long stops saying that it is ready, and turns readers away.
-const LEADER_LOST: Duration = Duration::from_secs(4);
+pub const NOT_ACCEPTED: &str = "the catalog to accept this node: ";
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -25,9 +24,6 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
-        if self.quorum_silence < LEADER_LOST && node.give_way_if_outgrown(&self.leader.address, epoch) {
-            node.report_history_to(&self.leader).await?;
-        }
         node.follow(self.leader).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
@@ -101,7 +97,7 @@ impl Consensus {
             was_ready |= ready.is_some();
             self.0.ready.send_if_modified(|before| std::mem::replace(before, ready) != ready);
             if let Err(error) = self.report_in().await {
-                self.wait_for(format!("the catalog to accept this node: {error}"));
+                self.wait_for(format!("{NOT_ACCEPTED}{error}"));
                 sleep(5 * PAUSE).await;
             }
             timeout(PAUSE, copy.changed()).await.ok();
@@ -148,7 +144,13 @@ impl Consensus {
     async fn join(&self) -> Result<(), Error> {
         // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
         let after = self.committed().await?.position;
-        self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await.map(drop)
+        let joined = self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await;
+        // Its disk may have history that the cluster lacks all the same.
+        if matches!(joined, Err(Error::Refused(_))) {
+            let leader = self.0.leader.borrow().clone();
+            self.0.other_leader.send_replace(leader);
+        }
+        joined.map(drop)
     }
 
     async fn check_files(&self, holder: Holder) -> Result<(), Error> {

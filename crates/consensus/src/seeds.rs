@@ -1,40 +1,29 @@
-//! Keeps a node that was started on another cluster's disk from serving that cluster's data as if it were the right one.
+//! The seeds declare the cluster. A disk may be another cluster's, or from before its own cluster grew, and any leader may call an
+//! address that it once knew. Only `--seeds` says what the operator meant.
 //!
-//! Only the seeds say which cluster the operator meant. But a seed may have the wrong disk too, or have been reused since.
-//! So a node gives way only if no other seed is of its cluster, and either a running cluster of a seed has a member at this
-//! node's address, or the node is the only voter of its own and is outnumbered among the seeds by strangers.
+//! A seed is *in doubt* if a catalog does not list it, and it is silent or of another cluster. No group is founded on that catalog then.
+//! Nor is its leader followed, unless another seed vouches for the cluster. No length of silence ends a doubt.
 //!
-//! An only voter also gives way if its disk turns out to be from before its cluster grew.
+//! A seed that the catalog lists may have the wrong disk itself, and that stops nobody.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tessera_catalog::{Members, Profile, Refusal};
 
 use crate::calls::Request;
-use crate::recovery::Epoch;
+use crate::heartbeat::Leader;
 use crate::{Consensus, Error};
 
-const SEEDS_ASKED: usize = 5;
+/// Of the seeds that the catalog lists. The others are all asked.
+const LISTED_SEEDS_ASKED: usize = 5;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
-const PAUSE: Duration = Duration::from_millis(500);
 
-const WAITS_FOR_ITS_CLUSTER: &str =
+const ANOTHER_DISK: &str =
     "an empty --data to join the cluster of its seeds, or the --seeds of its disk's cluster";
-const WAITS_FOR_A_RESTART: &str =
-    "a restart, as it has gone on alone from a disk that is from before the cluster grew";
-
-/// Whose disk this node takes its own to be. Only with [`Own`](Self::Own) does it follow a leader or found a group.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Disk {
-    Unchecked,
-    Own,
-    Foreign,
-    /// The node has founded a group of its own, beside the real one. It cannot go back to an earlier group, but its next process can.
-    Outgrown,
-}
 
 /// Which cluster are you of, and has it a member at this address?
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,10 +31,12 @@ pub struct Identify(String);
 
 #[derive(Serialize, Deserialize)]
 pub struct Affiliation {
-    incarnation: u64,
+    profile: Profile,
     cluster: Option<u64>,
-    /// False too until the node has heard from a leader.
     pub lists_caller: bool,
+    has_leader: bool,
+    /// Whether its own seeds have confirmed that cluster.
+    is_confirmed: bool,
 }
 
 impl Request for Identify {
@@ -53,11 +44,66 @@ impl Request for Identify {
     type Reply = Affiliation;
 
     async fn answer(self, node: Consensus) -> Result<Affiliation, Error> {
+        let (identity, members) = (node.identity(), node.known_members().await);
+        // A node without a vote has no log.
+        let is_remembered = members.disks.is_empty() && identity.voters.contains(&self.0);
         Ok(Affiliation {
-            incarnation: node.0.profile.incarnation,
-            cluster: node.identity().cluster,
-            lists_caller: node.local().nodes.values().any(|member| member.profile.address == self.0),
+            profile: node.0.profile.clone(),
+            cluster: identity.cluster,
+            lists_caller: members.disks.contains_key(&self.0) || is_remembered,
+            has_leader: node.recent_leader().is_some(),
+            is_confirmed: node.0.is_confirmed.load(SeqCst),
         })
+    }
+}
+
+/// Asks a node of this cluster for the members that it knows of.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListMembers(u64);
+
+impl Request for ListMembers {
+    const NAME: &'static str = "cluster.members";
+    type Reply = Members;
+
+    async fn answer(self, node: Consensus) -> Result<Members, Error> {
+        node.check_cluster(self.0)?;
+        Ok(node.known_members().await)
+    }
+}
+
+/// What became of asking one seed, other than this node.
+struct Seed<'a> {
+    address: &'a str,
+    is_listed: bool,
+    answer: Option<Affiliation>,
+}
+
+impl Seed<'_> {
+    fn cluster(&self) -> Option<u64> {
+        self.answer.as_ref()?.cluster
+    }
+
+    fn is_foreign_to(&self, cluster: u64) -> bool {
+        self.cluster().is_some_and(|its| its != cluster)
+    }
+
+    /// Two nodes on disks of the same foreign cluster must not convince each other.
+    fn vouches_for(&self, cluster: u64) -> bool {
+        self.cluster() == Some(cluster) && (self.is_listed || self.says(|it| it.is_confirmed))
+    }
+
+    fn says(&self, what: fn(&Affiliation) -> bool) -> bool {
+        self.answer.as_ref().is_some_and(what)
+    }
+
+    /// What to wait for, if this seed is silent or of another cluster.
+    fn doubt(&self, cluster: u64) -> Option<String> {
+        let address = self.address;
+        if self.answer.is_none() {
+            Some(format!("its seed {address}, which does not answer; or other --seeds"))
+        } else {
+            self.is_foreign_to(cluster).then(|| format!("{ANOTHER_DISK}, as {address} is of another"))
+        }
     }
 }
 
@@ -66,85 +112,140 @@ impl Consensus {
         self.call(address, Identify(self.0.profile.address.clone()), ANSWER_TIME_MAX).await
     }
 
-    /// Asks the seeds until another of them turns out to be of this node's cluster.
-    pub(crate) async fn check_seeds(self) {
-        while let Some(verdict) = self.ask_seeds().await {
-            let before = *self.0.disk.borrow();
-            match verdict {
-                // Seeds that fall silent take nothing back.
-                _ if matches!(before, Disk::Foreign | Disk::Outgrown) => {}
-                Disk::Foreign | Disk::Outgrown => self.give_way(verdict, WAITS_FOR_ITS_CLUSTER),
-                Disk::Own => self.set_disk(Disk::Own),
-                Disk::Unchecked if before == Disk::Own => {}
-                Disk::Unchecked => self.wait_for("its seeds, for a while, as it is the only voter".into()),
+    pub(crate) async fn members_known_to(&self, address: &str, cluster: u64) -> Result<Members, Error> {
+        self.call(address, ListMembers(cluster), ANSWER_TIME_MAX).await
+    }
+
+    /// Those of the latest catalog that this node has, in memory or in a log.
+    pub(crate) async fn known_members(&self) -> Members {
+        let mut replicas = vec![self.0.copy.borrow().replica.clone()];
+        replicas.extend(self.instance().map(|instance| instance.applied.borrow().replica.clone()));
+        // A leader has all that a log could add, and need not wait for its disk.
+        if self.0.leadership.borrow().is_none() {
+            replicas.extend(self.0.logs.lock().await.earlier.clone());
+        }
+        replicas.iter().max_by_key(|it| it.rank()).map(|it| it.catalog.members()).unwrap_or_default()
+    }
+
+    /// Whether every seed is this very process, under whatever name.
+    pub(crate) async fn is_own_only_seed(&self) -> bool {
+        for seed in &self.0.config.seeds {
+            if !self.identify(seed).await.is_ok_and(|it| it.profile == self.0.profile) {
+                return false;
             }
-            sleep(PAUSE).await;
         }
-        self.set_disk(Disk::Own);
+        true
     }
 
-    fn set_disk(&self, now: Disk) {
-        self.0.disk.send_modify(|disk| *disk = if *disk == Disk::Outgrown { *disk } else { now });
-    }
-
-    /// Takes note of a caller at `address` that follows the group of `epoch`, and returns whether this node's disk is outgrown.
-    /// It is if that group is earlier than this node's group of one, which has never heard of the caller.
-    pub(crate) fn give_way_if_outgrown(&self, address: &str, epoch: Epoch) -> bool {
-        let own = self.0.copy.borrow().replica.clone();
-        let was_outgrown = *self.0.disk.borrow() == Disk::Outgrown;
-        let is_outgrown = own.epoch.succeeds_unforced(epoch)
-            && own.voters().len() == 1
-            && own.catalog.nodes.values().all(|node| node.profile.address != address);
-        if is_outgrown && !was_outgrown {
-            self.give_way(Disk::Outgrown, WAITS_FOR_A_RESTART);
+    /// A node that is its own only seed starts without asking anybody. If it had let others in, it would do so from an old disk too.
+    pub(crate) async fn check_may_grow(&self, members: &Members, joining: &Profile) -> Result<(), Refusal> {
+        let is_new = joining.incarnation != self.0.profile.incarnation;
+        if is_new && members.disks.len() == 1 && self.is_own_only_seed().await {
+            return Err(Refusal::ClusterOfOne(self.0.profile.address.clone()));
         }
-        is_outgrown
+        Ok(())
     }
 
-    /// What the seeds' answers suggest, or `None` if the disk is beyond doubt.
-    async fn ask_seeds(&self) -> Option<Disk> {
-        let own = self.identity().cluster?;
-        let stored = self.0.logs.lock().await.earlier.as_ref().map(|log| log.catalog.clone());
-        let catalog = stored.unwrap_or_else(|| self.local());
-        let is_fellow = |seed: &str| {
-            catalog
-                .nodes
-                .values()
-                .any(|it| it.profile.address == seed && it.profile.disk != self.0.profile.disk)
+    /// Sends requests to this leader from now on, if the seeds allow that and no later one is known.
+    pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
+        let cluster = leader.epoch.cluster;
+        if !self.0.is_confirmed.load(SeqCst) {
+            self.check_cluster(cluster)?;
+            let members = match self.members_known_to(&leader.address, cluster).await {
+                Ok(members) => members,
+                // A firewall may let calls through one way only.
+                Err(_) => self.known_members().await,
+            };
+            self.confirm_cluster(cluster, &members).await?;
+        }
+        self.check_cluster(cluster)?;
+        self.take_leader(leader)
+    }
+
+    /// Makes this node one of `cluster`, whose catalog has these `members`, if the seeds allow it.
+    pub(crate) async fn confirm_cluster(&self, cluster: u64, members: &Members) -> Result<(), Error> {
+        if self.0.is_confirmed.load(SeqCst) {
+            return self.check_cluster(cluster);
+        }
+        let seeds = self.ask_seeds(cluster, members, LISTED_SEEDS_ASKED).await;
+        let is_empty = self.identity().cluster.is_none();
+        let doubt = |seed: &Seed| {
+            // Those may be the nodes of a cluster that is about to be created.
+            let is_unborn = is_empty && seed.cluster().is_none();
+            seed.doubt(cluster)
+                .or_else(|| is_unborn.then(|| "`tessera init`, or a seed that is part of a cluster".into()))
         };
-        let seeds = self.0.config.seeds.iter().take(SEEDS_ASKED);
-        let mut answers: FuturesUnordered<_> =
-            seeds.map(|seed| self.identify(seed).map(move |answer| (is_fellow(seed), answer))).collect();
-        let (mut is_seed, mut is_claimed, mut foreign, mut silent) = (false, false, 0, 0);
-        while let Some((is_fellow, answer)) = answers.next().await {
-            match answer {
-                Ok(seed) if seed.incarnation == self.0.profile.incarnation => is_seed = true,
-                Ok(seed) if seed.cluster == Some(own) => return None,
-                Ok(seed) => {
-                    foreign += usize::from(seed.cluster.is_some() && !is_fellow);
-                    is_claimed |= seed.lists_caller;
-                }
-                Err(_) => silent += usize::from(!is_fellow),
-            }
+        let is_vouched_for = seeds.iter().any(|seed| seed.vouches_for(cluster));
+        let doubt = seeds.iter().filter(|seed| !seed.is_listed && !is_vouched_for).find_map(doubt);
+        match self.rival(cluster, &seeds).or(doubt) {
+            Some(what) => Err(Error::Unavailable(what)),
+            None => self.accept_cluster(cluster).await,
         }
-        let is_alone = self.log_end().await.is_some_and(|log| log.voters.iter().all(|set| set.len() == 1));
-        let is_early = self.0.started_at.elapsed() < self.0.config.wait_for_voters;
-        Some(if is_claimed || (is_alone && foreign > usize::from(is_seed)) {
-            Disk::Foreign
-        } else if is_alone && is_early && silent + foreign > 0 {
-            Disk::Unchecked
-        } else {
-            Disk::Own
-        })
     }
 
-    /// Forgets the leader, so that clients are turned away from now on.
-    fn give_way(&self, disk: Disk, waits_for: &str) {
-        tracing::error!("this node has the wrong disk and will not serve; it needs {waits_for}");
-        self.set_disk(disk);
-        self.0.leader.send_replace(None);
-        *self.0.pushed_at.lock() = None;
-        *self.0.lost_at.lock() = Instant::now();
-        self.wait_for(waits_for.into());
+    /// The same without asking, on an operator's word.
+    pub(crate) async fn accept_cluster(&self, cluster: u64) -> Result<(), Error> {
+        self.belong_to(cluster).await?;
+        self.0.is_confirmed.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// What to wait for before a group may be founded on a catalog with these `members`, if any seed is in doubt.
+    /// Of an only voter all are: it may have gained the others' votes since, and then its one old disk would be a whole quorum.
+    pub(crate) async fn seed_in_doubt(
+        &self,
+        cluster: u64,
+        members: &Members,
+        is_only_voter: bool,
+    ) -> Option<String> {
+        let seeds = self.ask_seeds(cluster, members, if is_only_voter { usize::MAX } else { 0 }).await;
+        seeds.iter().find_map(|seed| seed.doubt(cluster))
+    }
+
+    /// Refuses if a seed's cluster has a better claim to this node than `cluster`.
+    pub(crate) async fn check_unclaimed(&self, cluster: u64, members: &Members) -> Result<(), Error> {
+        let seeds = self.ask_seeds(cluster, members, LISTED_SEEDS_ASKED).await;
+        self.rival(cluster, &seeds).map_or(Ok(()), |what| Err(Error::Unavailable(what)))
+    }
+
+    fn rival(&self, cluster: u64, seeds: &[Seed]) -> Option<String> {
+        let is_empty = self.identity().cluster.is_none();
+        let is_vouched_for = seeds.iter().any(|seed| seed.vouches_for(cluster));
+        let rival = seeds.iter().filter(|seed| seed.is_foreign_to(cluster)).find(|seed| {
+            let counts = !seed.is_listed || (seed.says(|it| it.has_leader) && !is_vouched_for);
+            counts && (is_empty || seed.says(|it| it.lists_caller))
+        })?;
+        match is_empty {
+            true => Some(format!("--seeds that are all of one cluster, which {} is not", rival.address)),
+            false => rival.doubt(cluster),
+        }
+    }
+
+    /// Asks all seeds that are not listed, and so many that are. Unless that is all of them, one that vouches is enough.
+    async fn ask_seeds(&self, cluster: u64, members: &Members, listed_max: usize) -> Vec<Seed<'_>> {
+        let (listed, unlisted): (Vec<_>, Vec<_>) =
+            self.0.config.seeds.iter().partition(|seed| members.lists(seed));
+        let (mut unlisted_left, mut seeds) = (unlisted.len(), Vec::<Seed>::new());
+        let mut answers = FuturesUnordered::new();
+        for address in unlisted.into_iter().chain(listed.into_iter().take(listed_max)) {
+            answers.push(self.identify(address).map(Result::ok).map(move |answer| (address, answer)));
+        }
+        while let Some((address, answer)) = answers.next().await {
+            unlisted_left -= usize::from(!members.lists(address));
+            if answer.as_ref().is_none_or(|it| it.profile != self.0.profile) {
+                // A seed may be named otherwise than it names itself.
+                let is_listed = members.lists(address)
+                    || answer.as_ref().is_some_and(|it| members.lists(&it.profile.address));
+                seeds.push(Seed { address, is_listed, answer });
+            }
+            if listed_max != usize::MAX
+                && unlisted_left == 0
+                && seeds.iter().any(|it| it.vouches_for(cluster))
+            {
+                break;
+            }
+        }
+        seeds.sort_by_key(|seed| seed.address);
+        seeds
     }
 }

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::commit::{PATIENCE, Propose, ReadIndex};
 use crate::heartbeat::Heartbeat;
-use crate::history::Confirm;
 use crate::history::{self, HistoryFile};
+use crate::history::{Confirm, Forked, SendCatalog};
 use crate::identity::Identity;
 use crate::instances::{Fence, Found, SendLog, StartInstance, StopInstance};
 use crate::member::Ping;
@@ -23,7 +23,7 @@ use crate::read::SharedRead;
 use crate::recovery::Probe;
 use crate::relay::Relay;
 use crate::scrub::Scrub;
-use crate::seeds::{Disk, Identify};
+use crate::seeds::{Identify, ListMembers};
 use crate::slow::link::Echo;
 use crate::state::{Consensus, Shared};
 use crate::system::{blocking, random};
@@ -57,8 +57,9 @@ impl Consensus {
             config,
             profile,
             network,
-            disk: watch::Sender::new(if identity.cluster.is_some() { Disk::Unchecked } else { Disk::Own }),
-            is_fork_reported: Default::default(),
+            is_confirmed: Default::default(),
+            has_given_way: Default::default(),
+            other_leader: Default::default(),
             identity: identity.into(),
             saving_identity: Default::default(),
             callers: Default::default(),
@@ -91,7 +92,7 @@ impl Consensus {
         }));
         node.serve_peers();
         let mut tasks = JoinSet::new();
-        tasks.spawn(node.clone().check_seeds());
+        tasks.spawn(node.clone().report_to_other_groups());
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().follow_relay());
@@ -111,6 +112,7 @@ impl Consensus {
         self.answer_to_own_name();
         self.serve::<Probe>();
         self.serve::<Identify>();
+        self.serve::<ListMembers>();
         self.serve::<Ping>();
         self.serve::<Echo>();
         self.serve::<Heartbeat>();
@@ -124,6 +126,8 @@ impl Consensus {
         self.serve::<Found>();
         self.serve::<Scrub>();
         self.serve::<Confirm>();
+        self.serve::<SendCatalog>();
+        self.serve::<Forked>();
         let node = Arc::downgrade(&self.0);
         raft::serve(&self.0.network, move |id| {
             let instance = Consensus(node.upgrade()?).instance();

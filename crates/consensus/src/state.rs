@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,13 +22,15 @@ use crate::raft::earlier::InstanceLogs;
 use crate::read::SharedRead;
 use crate::recovery::{Epoch, Rank};
 use crate::replica::{Applied, CatchUp, Position};
-use crate::seeds::Disk;
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
 use crate::{Config, Error, ScrubReport};
 
 /// A leader that has been silent for this long is looked for.
 const LEADER_RECENT: Duration = Duration::from_secs(1);
+
+const WAITS_FOR_A_RESTART: &str =
+    "a restart, as it has followed a group of voters beside which another has gone on";
 
 /// What a node remembers of another that has probed it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,9 +49,12 @@ pub(crate) struct Shared {
     pub network: Network,
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
-    pub disk: watch::Sender<Disk>,
-    /// Whether a node whose disk is [outgrown](Disk::Outgrown) has told the real leader what it saved alone.
-    pub is_fork_reported: AtomicBool,
+    /// Whether the seeds, or an operator, have confirmed to this process that its cluster is the one that was meant.
+    pub is_confirmed: AtomicBool,
+    /// Whether this process has left its group for good, since the history has forked.
+    pub has_given_way: AtomicBool,
+    /// A leader of this cluster whose group this node cannot join, and who may lack some of its history.
+    pub other_leader: watch::Sender<Option<Leader>>,
     /// Who has probed this node, by address.
     pub callers: Mutex<BTreeMap<String, Caller>>,
     /// The latest committed entry that any of them has told of, since this node last had a leader.
@@ -175,25 +181,25 @@ impl Consensus {
     }
 
     /// Sends requests to this leader from now on, unless a later one is known.
-    pub(crate) async fn follow(&self, leader: Leader) -> Result<(), Error> {
-        self.belong_to(leader.epoch.cluster).await?;
-        let disk = self.0.disk.subscribe().wait_for(|disk| *disk != Disk::Unchecked).await.map(|disk| *disk);
-        if !matches!(disk, Ok(Disk::Own)) {
-            return Err(Error::unavailable("the node has the wrong disk"));
-        }
-        let leader = Some(leader);
+    pub(crate) fn take_leader(&self, leader: Leader) -> Result<(), Error> {
         self.0.leader.send_if_modified(|known| {
-            let is_later = leader > *known;
+            let is_later = Some(&leader) > known.as_ref() && !self.has_given_way();
             if is_later {
-                known.clone_from(&leader);
+                *known = Some(leader.clone());
             }
             is_later
         });
-        if *self.0.leader.borrow() == leader {
-            Ok(())
-        } else {
-            Err(Error::unavailable("a later leader is known"))
+        let known = self.0.leader.borrow().clone();
+        if known.as_ref() == Some(&leader) {
+            return Ok(());
+        } else if known.is_none_or(|known| known.epoch != leader.epoch) {
+            self.0.other_leader.send_replace(Some(leader));
         }
+        Err(Error::unavailable("a later leader than the one that it hears of"))
+    }
+
+    pub(crate) fn has_given_way(&self) -> bool {
+        self.0.has_given_way.load(SeqCst)
     }
 
     pub(crate) fn identity(&self) -> Identity {
@@ -228,8 +234,9 @@ impl Consensus {
         self.check_cluster(cluster)
     }
 
-    /// Says what stands between the node and being ready. A failing disk comes before all else.
+    /// Says what stands between the node and being ready. A failing disk comes before all else, and then a fork.
     pub(crate) fn wait_for(&self, what: String) {
+        let what = if self.has_given_way() { WAITS_FOR_A_RESTART.into() } else { what };
         let what = self.0.disk_fault.lock().as_ref().map_or(what, |fault| format!("its disk, which {fault}"));
         let mut waiting_for = self.0.waiting_for.lock();
         if *waiting_for != what {

@@ -42,8 +42,6 @@ pub struct Config {
     pub disk_reserve_bytes: Option<u64>,
     /// How long a node may be silent before its copies are made anew elsewhere.
     pub gone_after: Duration,
-    /// How long a cluster that was stopped waits for its last voter, once it could do without.
-    pub wait_for_voters: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
     /// With fewer nodes than this, a packet for every other costs a run less than a second trip over the network.

@@ -50,7 +50,6 @@ impl Node {
             machine: config.machine.clone(),
             workers: config.workers.try_into()?,
             gone_after: config.gone_after,
-            wait_for_voters: config.wait_for_voters,
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
         };

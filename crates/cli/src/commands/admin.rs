@@ -67,7 +67,7 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Go on without voters that will never return. What only they knew is lost, even if acknowledged
+    /// Go on without voters or seeds that will never return. What only they knew is lost, even if acknowledged
     Recover {
         /// Required: the missing voters are gone for good, and the loss is accepted
         #[arg(long, required = true)]

@@ -33,7 +33,7 @@ pub struct Args {
     /// Clients use PORT; PORT+1 to PORT+9 are the node's own
     #[arg(long, env = "TESSERA_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = parse_address)]
     listen: String,
-    /// Some of the cluster's nodes, the same on all of them [default: this node]
+    /// Some of the cluster's nodes, the same on all of them. A node that is its own only seed lets no second one join [default: this node]
     #[arg(long, env = "TESSERA_SEEDS", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     seeds: Vec<String>,
     /// Where others reach this node [default: --listen, with the host name for 0.0.0.0]
@@ -82,9 +82,9 @@ pub struct Args {
     /// How long a node may be silent before its copies are made anew elsewhere
     #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
     gone_after: Duration,
-    /// After a stop of the whole cluster, how long to wait for the last voter once the others could do without it; and how long a cluster's only voter waits for its seeds
-    #[arg(long, env = "TESSERA_WAIT_FOR_VOTERS", value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
-    wait_for_voters: Duration,
+    /// Has no effect. It is still taken, so that the settings of 0.2 start a node
+    #[arg(long, hide = true)]
+    wait_for_voters: Option<String>,
     /// How long a file stays after it has ceased to be needed
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
@@ -199,7 +199,6 @@ impl Args {
             allowed_services: self.allow_service,
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
-            wait_for_voters: self.wait_for_voters,
             collect_after: self.collect_after,
             grid_from: self.grid_from,
             scrub_every: self.scrub_every,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use serde_json::json;
-use tessera_testkit::cluster::{Cluster, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::{TESSERA, lines, save_batches};
 
@@ -217,8 +217,14 @@ fn roll_back_two_of_five_voters_after(cluster: &mut Cluster, more: fn(&Cluster))
     2
 }
 
-pub fn start_all_but(cluster: &mut Cluster, nodes: usize, away: usize) {
+fn start_all_but(cluster: &mut Cluster, nodes: usize, away: usize) {
     (0..nodes).rev().filter(|node| *node != away).for_each(|node| cluster.start_node(node, &[]));
+}
+
+/// The same for five voters, who go on by an operator's override.
+pub fn go_on_without(cluster: &mut Cluster, away: usize) {
+    start_all_but(cluster, 5, away);
+    cluster.go_on_without(away);
 }
 
 /// Until node 0 says that it waits for `what`, it must not serve.
@@ -237,12 +243,11 @@ fn start_the_last_and_find_nothing_lost(mut cluster: Cluster) {
 }
 
 #[test]
-fn two_old_disks_of_five_lose_nothing_if_the_last_voter_comes_in_time() {
+fn two_old_disks_of_five_lose_nothing_as_the_last_voter_is_awaited() {
     let mut cluster = Cluster::stopped(TESSERA, 5);
     let knowing = roll_back_two_of_five_voters(&mut cluster);
-    cluster.environment.push(("TESSERA_WAIT_FOR_VOTERS".into(), "1h".into()));
     start_all_but(&mut cluster, 5, knowing);
-    await_waiting_for(&cluster, "the last voter");
+    await_waiting_for(&cluster, &format!("more of the voters ({})", cluster.address(knowing)));
     start_the_last_and_find_nothing_lost(cluster);
 }
 
@@ -250,16 +255,51 @@ fn two_old_disks_of_five_lose_nothing_if_the_last_voter_comes_in_time() {
 fn a_node_that_never_voted_keeps_the_others_from_going_on_from_old_disks() {
     let mut cluster = Cluster::stopped(TESSERA, 6);
     let knowing = roll_back_two_of_five_voters(&mut cluster);
-    start_all_but(&mut cluster, 6, knowing);
+    // Every voter answers, but the last of them on an empty disk.
+    let aside = cluster.directory().join("aside");
+    fs::rename(cluster.data(knowing), &aside).unwrap();
+    cluster.start_node(5, &[]);
+    wait_until("it answers", || cluster.get(5, "/readyz").text.contains("waiting"));
+    cluster.start_all();
     await_waiting_for(&cluster, "those that answer have old disks");
+    cluster.kill(knowing);
+    copy_folder(&aside, &cluster.data(knowing));
     start_the_last_and_find_nothing_lost(cluster);
+}
+
+#[test]
+fn a_paused_node_that_has_followed_a_later_group_raises_the_alarm_over_a_purge() {
+    let mut cluster = Cluster::start(TESSERA, 6);
+    save_batches(&cluster, "early", 1);
+    let patch = format!("D {}", lines(0..1));
+    assert_eq!(
+        retried(|| cluster.send(0, "PUT", "/batches/patch", "application/rdf-patch", &patch)).status,
+        201
+    );
+    cluster.tessera(&["run"]);
+    stop_all(&mut cluster);
+    let disks = [0, 1, 2, 3, 4].map(|node| (cluster.data(node), cluster.data(node).with_extension("old")));
+    disks.iter().for_each(|(disk, old)| copy_folder(disk, old));
+    for _ in 0..3 {
+        stop_all(&mut cluster);
+        cluster.start_all();
+        cluster.wait_ready();
+    }
+    cluster.tessera(&["admin", "purge"]);
+    cluster.signal(5, Signal::STOP);
+    (0..5).for_each(|node| cluster.kill(node));
+    disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
+    cluster.start_all();
+    assert_eq!(cluster.status(0)["version"], 1);
+    cluster.signal(5, Signal::CONT);
+    wait_until("the alarm", || cluster.get(0, "/readyz").text.contains("what a purge left of early-0"));
 }
 
 /// The cluster goes on without the only node that knows better, and publishes a version 2 of its own.
 fn forked() -> (Cluster, usize) {
     let mut cluster = Cluster::stopped(TESSERA, 5);
     let knowing = roll_back_two_of_five_voters(&mut cluster);
-    start_all_but(&mut cluster, 5, knowing);
+    go_on_without(&mut cluster, knowing);
     assert_eq!(retried(|| cluster.put_batch(0, "other", lines(200..205))).json()["version"], 2);
     assert!(cluster.tessera(&["run"]).contains("version 2"));
     assert_eq!(retried(|| cluster.put_batch(0, "pending", lines(300..307))).json()["version"], 3);
@@ -336,7 +376,7 @@ fn a_purge_that_was_lost_is_taken_back_with_what_it_had_deleted() {
         );
         cluster.tessera(&["admin", "purge"]);
     });
-    start_all_but(&mut cluster, 5, knowing);
+    go_on_without(&mut cluster, knowing);
     assert_eq!(asserted(&cluster), 20);
     take_back(&mut cluster, knowing);
     assert_eq!(asserted(&cluster), 10 - 1 + 3);
@@ -348,7 +388,7 @@ fn a_purge_does_not_erase_history_that_turns_up_after_it() {
     let mut cluster = Cluster::stopped(TESSERA, 5);
     let knowing = roll_back_two_of_five_voters(&mut cluster);
     cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1s".into()));
-    start_all_but(&mut cluster, 5, knowing);
+    go_on_without(&mut cluster, knowing);
     assert_eq!(retried(|| cluster.put_batch(0, "other", lines(200..205))).status, 201);
     cluster.tessera(&["admin", "purge"]);
     take_back(&mut cluster, knowing);
@@ -361,7 +401,7 @@ fn forked_with_a_damaged_witness(damage: impl Fn(&Path, &Path)) -> (Cluster, usi
     let mut cluster = Cluster::stopped(TESSERA, 5);
     let knowing = roll_back_two_of_five_voters(&mut cluster);
     damage(&cluster.data(knowing), &cluster.data(0));
-    start_all_but(&mut cluster, 5, knowing);
+    go_on_without(&mut cluster, knowing);
     assert_eq!(retried(|| cluster.get(0, "/batches/late")).status, 404);
     cluster.start_all();
     (cluster, knowing)
@@ -419,7 +459,10 @@ fn a_chunk_of_another_cluster_stops_nobody_and_is_not_collected() {
     stop_all(&mut other);
     fs::create_dir(cluster.data(knowing)).unwrap();
     copy_folder(&other.data(0).join("files"), &cluster.data(knowing).join("files"));
+    cluster.kill(0);
+    cluster.set_seeds(2);
     cluster.start_node(knowing, &[]);
+    cluster.start_all();
     cluster.wait_ready();
     wait_until("it says so", || cluster.log(knowing).contains("keeping a chunk"));
     // Garbage that is newer than the chunk has gone.

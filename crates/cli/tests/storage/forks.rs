@@ -8,7 +8,7 @@ use tessera_rdf::Chunk;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::TESSERA;
-use crate::catalog::{assert_says, copy_folder, metric, salvage, salvaged, start_all_but, stop_all};
+use crate::catalog::{assert_says, copy_folder, go_on_without, metric, salvage, salvaged, stop_all};
 
 const KNOWING: usize = 4;
 /// What neither side has deleted or replaced.
@@ -79,7 +79,7 @@ fn forked(their_purges: usize, our_purges: usize) -> Cluster {
     }
 
     disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
-    start_all_but(&mut cluster, 5, KNOWING);
+    go_on_without(&mut cluster, KNOWING);
     save(&cluster, "our-patch", &["D we-delete", "A our-addition"]);
     save(&cluster, "our-release?graph=x:h&replace=true", &["we-delete"]);
     save(&cluster, "our-correction?graph=x:h", &["D we-delete"]);

@@ -95,6 +95,12 @@ impl HistoryFile {
         self.is_in_doubt.then(|| labels.map(|label| label.id.job).collect())
     }
 
+    /// The same records, to be compared with a group that the node does not follow. It must never be written.
+    pub fn detached(&self) -> Self {
+        let (paths, earlier, catalog) = (Default::default(), self.earlier.clone(), self.catalog.clone());
+        Self { paths, file: None, earlier, catalog, ..*self }
+    }
+
     pub fn has_batches(&self) -> bool {
         self.records().iter().any(|record| matches!(record.item, Item::Batch(..)))
     }

@@ -4,31 +4,29 @@
 //! - A client is told of a change only once several machines have it in that file, so `tessera salvage` needs no catalog.
 //! - Recovery does not go on from a log that ends before what some node's file has seen committed.
 //! - After each restart and each recovery a node compares its file with the catalog, and reports what that lacks.
-//!   Until then it answers no read and collects no file.
+//!   Until then it answers no read and collects no file. It also reports to any group of its cluster that it meets and cannot join.
 //! - The node may be the only one that knows, so it keeps the file twice. If the two are not whole and alike, it also
 //!   reports the chunks on its disk of which neither they nor the catalog know.
 
 mod file;
 mod progress;
+mod report;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, Event, NodeId};
+use tessera_catalog::{Catalog, Command, Event, JobId, NodeId};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::file::HistoryFile;
 pub use self::file::{Item, Record, read};
 pub(crate) use self::progress::Progress;
+pub(crate) use self::report::{Forked, SendCatalog};
 use crate::calls::Request;
-use crate::commit::{PATIENCE, Propose, ReadIndex};
-use crate::entry::Proposal;
-use crate::heartbeat::Leader;
 use crate::replica::{Position, Replica};
 use crate::system::blocking;
 use crate::{Consensus, Damage, Error};
@@ -40,6 +38,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// While too few nodes have confirmed a record, one more is asked this often.
 const STAND_IN_EVERY: Duration = Duration::from_millis(200);
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The events that a catalog lacks; and if records may be missing, the jobs that those events account for.
+type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
+
+fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
+    (file.compare(replica), file.jobs_if_in_doubt())
+}
 
 /// Answered once the node's history file has all up to this position.
 #[derive(Clone, Serialize, Deserialize)]
@@ -144,16 +149,26 @@ impl Consensus {
         }
     }
 
-    async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
-        let (epoch, catalog) = (replica.epoch, replica.catalog.clone());
-        let (mut events, recorded_jobs) =
-            self.with_history(move |file| (file.compare(&replica), file.jobs_if_in_doubt())).await?;
+    /// What this node knows of and `replica` does not. `compare` is given the history file, and says what that has.
+    async fn events_lacking(
+        &self,
+        replica: Replica,
+        compare: fn(&mut HistoryFile, &Replica) -> Comparison,
+    ) -> Result<Vec<Event>, Error> {
+        let catalog = replica.catalog.clone();
+        let (mut events, recorded_jobs) = self.with_history(move |file| compare(file, &replica)).await?;
         if let Some(recorded_jobs) = recorded_jobs {
             let unknown_chunks = self.0.config.unknown_chunks.clone();
             let chunks = blocking(move || unknown_chunks(&catalog)).await??;
             let jobs = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job));
             events.extend(jobs.difference(&recorded_jobs).map(|&job| Event::Uploaded { job }));
         }
+        Ok(events)
+    }
+
+    async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
+        let epoch = replica.epoch;
+        let events = self.events_lacking(replica, compare).await?;
         if !events.is_empty() {
             self.propose_after(self.position(), self.report_of(events)).await?;
             if let Err(refusal) = self.local().check_serving() {
@@ -162,22 +177,6 @@ impl Consensus {
         }
         self.drop_lost_log(epoch).await?;
         self.0.history_progress.send_modify(|progress| progress.compared_with = Some(epoch));
-        Ok(())
-    }
-
-    /// Tells the `leader` of another group, once, all that this node's catalog has. That group picks out what it lacks.
-    pub(crate) async fn report_history_to(&self, leader: &Leader) -> Result<(), Error> {
-        if self.0.is_fork_reported.load(Relaxed) {
-            return Ok(());
-        }
-        let (catalog, cluster) = (self.local(), leader.epoch.cluster);
-        let batches = catalog.batches.iter().flat_map(|(id, batch)| Event::of_batch(id, batch));
-        let events = batches.chain(catalog.versions.values().map(|it| Event::of_version(it))).collect();
-        let after = self.call(&leader.address, ReadIndex { cluster }, PATIENCE).await?.position;
-        let proposal = Proposal::new(after.index, self.report_of(events));
-        let (_, verdict) = self.call(&leader.address, Propose { cluster, proposal }, PATIENCE).await?;
-        verdict.ok_or(Error::unavailable("the report came too late"))??;
-        self.0.is_fork_reported.store(true, Relaxed);
         Ok(())
     }
 

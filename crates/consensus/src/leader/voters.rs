@@ -74,7 +74,8 @@ impl LeaderState {
         let idle: BTreeSet<_> = membership.non_write_voter_ids().collect();
         if *membership.get_joint_config() != [instances.clone()] && !instances.is_empty() {
             tracing::info!(voters = ?wanted, "changing the voters");
-            self.change(ChangeMembers::ReplaceAllVoters(instances)).await?;
+            let _changing = self.changing.lock().await;
+            self.instance.change_voters(instances).await?;
         } else if !idle.is_empty() {
             self.change(ChangeMembers::RemoveNodes(idle)).await?;
         } else {

@@ -7,12 +7,13 @@ mod log;
 mod machine;
 mod transport;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use openraft::SnapshotPolicy;
+use openraft::{ChangeMembers, EntryPayload, Membership, Precondition, SnapshotPolicy};
 use tessera_peer::Network;
 use tokio::sync::watch;
 
@@ -53,6 +54,24 @@ impl Instance {
         })
     }
 
+    /// Has a leader move towards these voters, always by way of a joint entry. openraft skips that for a single voter, and so
+    /// commits the change on fewer of the old voters than [`recovery`](crate::recovery) relies on.
+    /// A change that is under way is only finished.
+    pub async fn change_voters(&self, wanted: BTreeSet<InstanceId>) -> Result<(), Error> {
+        let stored = self.applied.borrow().replica.membership.clone();
+        let mut sets = stored.membership().get_joint_config().clone();
+        if sets.len() == 1 {
+            sets.push(wanted);
+            let nodes = BTreeMap::from_iter(stored.membership().nodes().map(|(id, at)| (*id, at.clone())));
+            let joint = Membership::new(sets.clone(), nodes).map_err(Error::unavailable)?;
+            let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+            let appended = self.raft.append_membership(joint, EntryPayload::Blank, [unchanged]);
+            appended.await.map_err(Error::unavailable)?;
+        }
+        let last = ChangeMembers::ReplaceAllVoters(sets.pop().expect("a group has voters"));
+        self.raft.change_membership(last, false).await.map(drop).map_err(Error::unavailable)
+    }
+
     /// Afterwards the instance acknowledges nothing, and all that it has acknowledged is in its file.
     /// Says whether the rest of its log is there too.
     pub async fn stop(&self) -> bool {
@@ -82,4 +101,37 @@ fn config() -> Arc<openraft::Config> {
         ..openraft::Config::default()
     };
     Arc::new(config.validate().expect("the timeouts fit together"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::entry::{LogId, StoredMembership};
+    use crate::recovery::Location;
+
+    #[tokio::test]
+    async fn even_a_single_voter_is_added_by_way_of_a_joint_entry() {
+        let (dir, mut replica) = (tempfile::tempdir().unwrap(), Replica::default());
+        // The second is a learner that never answers, so the log ends with the first entry of the change.
+        let nodes =
+            BTreeMap::from([1, 2].map(|id| (id, Location { disk: id, address: "127.0.0.1:1".into() })));
+        replica.applied = Some(LogId::new_term_index(0, 1));
+        replica.membership =
+            StoredMembership::new(replica.applied, Membership::new(vec![[1].into()], nodes).unwrap());
+        let start = Instance::start(
+            dir.path().join("seat"),
+            (Epoch::default(), 1),
+            Some(replica),
+            Network::new(None),
+        );
+        let instance = start.await.unwrap();
+        instance.applied.clone().wait_for(|it| it.replica.catalog.term > 0).await.unwrap();
+        let sizes = || Vec::from_iter(instance.log.log_end().unwrap().voters.iter().map(BTreeMap::len));
+        while sizes() == [1] {
+            _ = tokio::time::timeout(Duration::from_millis(50), instance.change_voters([1, 2].into())).await;
+        }
+        assert_eq!(sizes(), [1, 2]);
+    }
 }

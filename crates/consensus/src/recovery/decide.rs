@@ -21,15 +21,6 @@ pub struct Epoch {
 /// A group founded by force outranks any that the missing voters might found among themselves.
 pub(super) const FORCED_EPOCHS: u64 = 1 << 32;
 
-impl Epoch {
-    /// Whether this is a later group of the same cluster as `earlier`, with no operator's override in between.
-    pub(crate) fn succeeds_unforced(self, earlier: Self) -> bool {
-        self > earlier
-            && self.cluster == earlier.cluster
-            && self.count / FORCED_EPOCHS == earlier.count / FORCED_EPOCHS
-    }
-}
-
 /// Orders the entries of all groups: the epoch, then the term and the index.
 pub type Rank = (Epoch, (u64, u64));
 
@@ -87,12 +78,14 @@ pub struct Bootstrap {
     pub best: LogEnd,
     /// Those of them that stand for a voter of that log, in a fixed order.
     pub founders: Vec<Witness>,
+    /// One that has the best log, if no founder does: a leader that had just given up its vote.
+    pub former_voter: Option<Witness>,
     /// The voters of the new group: the founders in new instances, and the absent in their old ones.
     pub voters: Voters,
     /// How many more voters must answer before it is safe.
     pub missing: usize,
-    /// How many voters have not answered. Each that does allows for more stale disks.
-    pub absent: usize,
+    /// The addresses of the voters that have not answered. Each may have the only log that is not stale.
+    pub absent: BTreeSet<String>,
     /// The latest entry that any of them knows to have been committed.
     pub committed: Option<Rank>,
     /// Whether enough of the old instances are live to elect a leader, so that no new group is needed.
@@ -114,13 +107,14 @@ impl Bootstrap {
     pub fn new(witnesses: &[Witness], needed: fn(usize) -> usize) -> Option<Self> {
         let best = witnesses.iter().filter_map(|it| it.log_end.as_ref()).max_by_key(|it| it.rank())?.clone();
         let (mut founders, mut voters) = (BTreeSet::new(), Voters::new());
-        let (mut missing, mut absent, mut has_live_quorum) = (0, 0, true);
+        let (mut missing, mut absent, mut has_live_quorum) = (0, BTreeSet::new(), true);
         for old in &best.voters {
             let (mut new, mut intact, mut emptied, mut live) = (BTreeMap::new(), 0, 0, 0);
             let stand_ins = stand_ins(old, witnesses);
             for (id, location) in old {
                 let Some(witness) = stand_ins.get(id).copied() else {
                     new.insert(*id, location.clone());
+                    absent.insert(location.address.clone());
                     continue;
                 };
                 // Before its first leader a voter has no log to lose.
@@ -136,14 +130,17 @@ impl Bootstrap {
             }
             // An emptied disk is known to be stale, and only one stale disk is allowed for.
             missing = missing.max(needed(old.len()).saturating_sub(intact + usize::min(emptied, 1)));
-            absent = absent.max(old.len() - stand_ins.len());
             has_live_quorum &= live >= majority(old.len());
             voters.push(new);
         }
         voters.dedup();
-        let committed = witnesses.iter().filter_map(|witness| witness.committed).max();
+        let committed = witnesses.iter().filter_map(|witness| witness.committed);
+        let committed = committed.filter(|(epoch, _)| epoch.cluster == best.epoch.cluster).max();
         let founders = Vec::from_iter(founders);
-        Some(Self { best, founders, voters, missing, absent, committed, has_live_quorum })
+        let has_best = |witness: &&Witness| witness.log_end.as_ref() == Some(&best);
+        let former_voter =
+            founders.iter().chain(witnesses).find(has_best).filter(|it| !founders.contains(it)).cloned();
+        Some(Self { best, founders, former_voter, voters, missing, absent, committed, has_live_quorum })
     }
 
     /// Whether the best log lacks a committed entry, which shows that too many disks are stale.
@@ -151,14 +148,29 @@ impl Bootstrap {
         Some(self.best.rank()) < self.committed
     }
 
-    /// Whether the group may be founded without an operator.
+    /// Whether founding the group loses nothing, if at most one disk is stale.
     pub fn is_safe(&self) -> bool {
         self.missing == 0 && !self.is_behind()
     }
 
+    /// Whether no voter is left out that could know more. A live majority has forgotten nothing.
+    pub fn is_complete(&self) -> bool {
+        self.absent.is_empty() || self.has_live_quorum
+    }
+
+    /// The most voters in any set of the best log.
+    pub fn voter_count(&self) -> usize {
+        self.best.voters.iter().map(BTreeMap::len).max().unwrap_or(0)
+    }
+
+    /// Those whose logs the founding rests on.
+    pub fn to_fence(&self) -> Vec<Witness> {
+        self.founders.iter().chain(&self.former_voter).cloned().collect()
+    }
+
     /// An epoch above all that the founders know of.
     pub fn epoch(&self, nonce: u64) -> Epoch {
-        let promised = self.founders.iter().map(|founder| founder.promised.count);
+        let promised = self.founders.iter().chain(&self.former_voter).map(|founder| founder.promised.count);
         Epoch { count: promised.fold(self.best.epoch.count, u64::max) + 1, nonce, ..self.best.epoch }
     }
 
@@ -166,7 +178,7 @@ impl Bootstrap {
     /// If the voters have changed since the survey, one may have an instance that it started after its fence.
     pub fn is_confirmed_by(&self, fenced: &Self) -> bool {
         fenced.missing == 0
-            && fenced.absent <= self.absent
+            && fenced.absent.is_subset(&self.absent)
             && Some(fenced.best.rank()) >= self.committed
             && (fenced.best.epoch, &fenced.best.voters) == (self.best.epoch, &self.best.voters)
     }

@@ -9,25 +9,28 @@
 //! 2. In fact two of them did, by [`witnesses_needed`], and at most one of the two has lost its log. So the
 //!    best log among them holds every committed entry, by the argument of Raft's own elections.
 //! 3. Witnesses are counted among the voters of that best log. Had the group moved on to other voters, the
-//!    change would be a committed entry, which by 2 is in that log. All its instances existed before the survey,
+//!    change would have begun with a joint entry, which a majority of these committed, and which by 2 is in that log.
+//!    All its instances existed before the survey,
 //!    so the fence has ended those of the witnesses.
 //! 4. The new group commits nothing until a majority of the same voters has stored its starting state, and
 //!    from then on 2 holds for it. Promises are durable, so a founder who comes later has a greater epoch.
 //!
-//! With fewer witnesses the cluster answers nothing until they return, or an operator accepts the loss.
+//! But no node can tell how many disks are stale, nor a dead voter from a slow one that has the only new log. So unless a majority of
+//! the instances is still live, a founder also waits for every voter, for any seed that is in doubt, and for whatever any member that it
+//! can reach knows to be committed. No timer ends that wait: the cluster answers nothing until they return, or an operator accepts the loss.
 //!
-//! More stale disks are survived where the evidence allows. A founder waits a while for every voter, and for good if
-//! any node knows of a committed entry that the best log lacks. If that evidence turns up too late, see [`crate::history`].
+//! If every node that knows better is stale or out of reach, and the evidence turns up too late, see [`crate::history`].
 
 mod decide;
+mod seek;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use openraft::Membership;
-use tessera_catalog::{Command, Refusal, Rules, policy};
+use tessera_catalog::{Command, Members, Refusal, Rules, policy};
 use tokio::time::{Instant, sleep};
 
 use decide::FORCED_EPOCHS;
@@ -38,23 +41,12 @@ pub(crate) use survey::Probe;
 use crate::entry::{LogId, StoredMembership};
 use crate::instances::{Fence, Found, SendLog};
 use crate::replica::Replica;
-use crate::seeds::Disk;
 use crate::system::random;
 use crate::{Consensus, Error};
 
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 const INIT_PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
-const PAUSE_MAX: Duration = Duration::from_millis(500);
-/// Founders take turns, so that they seldom undo each other's work.
-const TURN: Duration = Duration::from_secs(2);
-/// Live instances that have elected nobody for this long are replaced all the same.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
-/// A log with one voter may be from before the cluster grew, and then names nobody to ask. So that voter waits this long to
-/// be called. It is enough for the others to elect a leader, or for a call that was under way to time out.
-const SOLE_VOTER_PATIENCE: Duration = Duration::from_secs(5);
-/// Asking all the seeds each time would cost the square of the nodes.
-const SEEDS_ASKED: usize = 3;
 
 impl Consensus {
     /// Creates the cluster from the nodes that have appeared, if there are at least so many and none of them
@@ -102,31 +94,40 @@ impl Consensus {
         self.synchronise().await
     }
 
-    /// An operator's override: goes on from the best log that can be reached, with only the voters that
-    /// answer. Whatever only the others knew is lost, acknowledged or not. Does nothing if there is a leader.
+    /// An operator's override: goes on from the best log that can be reached, with only the voters that answer, and whatever
+    /// seeds are in doubt. What only the others knew is lost, acknowledged or not. Does nothing if any node reports a leader.
     pub fn force_recovery(&self) -> BoxFuture<'_, Result<(), Error>> {
         Box::pin(self.recover_from_those_that_answer())
     }
 
     async fn recover_from_those_that_answer(&self) -> Result<(), Error> {
+        if self.has_given_way() {
+            return Err(self.waiting());
+        }
         let observations = self.survey(self.0.config.seeds.clone(), true).await;
-        if observations.iter().any(|observation| observation.leader.is_some())
-            && self.synchronise().await.is_ok()
-        {
-            return Ok(());
+        let (observations, members) = self.survey_members(observations).await?;
+        if members.has_removed(self.0.profile.disk) {
+            return Err(Refusal::Removed.into());
+        }
+        if let Some(leader) = observations.iter().filter_map(|it| it.leader.as_ref()).max() {
+            let address = &leader.address;
+            return self.synchronise().await.map_err(|_| {
+                Error::unavailable(format!(
+                    "{address} leads the cluster, but this node is out of touch with it"
+                ))
+            });
         }
         let (slack, witnesses) = (transfer_time(&observations), witnesses(observations));
-        let no_log =
-            || Error::unavailable("no node that answers has a log of the catalog; see `tessera salvage`");
-        let mut bootstrap = Bootstrap::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
-        // The best log may be that of a node that no longer votes.
-        let has_best =
-            witnesses.into_iter().find(|witness| witness.log_end.as_ref() == Some(&bootstrap.best));
-        bootstrap.founders.extend(has_best.filter(|witness| !bootstrap.founders.contains(witness)));
+        let bootstrap = Bootstrap::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
+        self.check_unclaimed(bootstrap.best.epoch.cluster, &members).await?;
+        self.accept_cluster(bootstrap.best.epoch.cluster).await?;
         let mut epoch = bootstrap.epoch(random());
         epoch.count += FORCED_EPOCHS;
-        let founders = self.fence(&bootstrap.founders, epoch, slack).await;
+        let founders = self.fence(&bootstrap.to_fence(), epoch, slack).await;
         let mut replica = self.best_log(&founders, slack).await?;
+        if replica.rank() < bootstrap.best.rank() {
+            return Err(Error::unavailable("the node with the best log has failed meanwhile"));
+        }
         replica.command(&recovered())?;
         replica.command(&Command::Overridden)?;
         tracing::warn!(voters = founders.len(), "recovering by force");
@@ -134,79 +135,34 @@ impl Consensus {
         self.synchronise().await
     }
 
-    /// Whenever no leader is heard from: looks for one, and founds a new group if none can be elected.
-    pub(crate) async fn seek_leader(self) {
-        let (mut lost_at, mut possible_since) = (Instant::now(), None);
-        let mut safe_since = None;
-        for turn in 0.. {
-            self.0.disk.subscribe().wait_for(|disk| *disk == Disk::Own).await.ok();
-            if self.recent_leader().is_some() {
-                (lost_at, possible_since, safe_since) = (Instant::now(), None, None);
-                *self.0.callers_committed.lock() = None;
-            } else if let Some((bootstrap, slack)) = self.look_around(turn).await
-                // A live majority has forgotten nothing, so then there is nobody to wait for.
-                && (bootstrap.absent == 0
-                    || bootstrap.has_live_quorum
-                    || safe_since.get_or_insert_with(Instant::now).elapsed() >= self.0.config.wait_for_voters)
-                && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
-                && (bootstrap.founders.len() > 1 || self.seems_alone(&bootstrap.best))
-                && let Some(place) =
-                    bootstrap.founders.iter().position(|it| it.location.disk == self.0.profile.disk)
-            {
-                if possible_since.get_or_insert_with(Instant::now).elapsed() >= (TURN + slack) * place as u32
-                {
-                    if let Err(error) = self.recover(&bootstrap, slack).await {
-                        tracing::warn!(%error, "could not found a new group of voters");
-                    }
-                    (lost_at, possible_since) = (Instant::now(), None);
-                }
-            } else {
-                possible_since = None;
+    /// Repeats a survey with every seed, and every member that the best log lists. Returns those members too.
+    async fn survey_members(
+        &self,
+        mut observations: Vec<Observation>,
+    ) -> Result<(Vec<Observation>, Members), Error> {
+        let mut asked = BTreeSet::new();
+        loop {
+            let members = self.members_of_best_log(&observations).await?;
+            let known = observations.iter().map(|it| &it.profile.address);
+            let all =
+                BTreeSet::from_iter(known.chain(members.disks.keys()).chain(&self.0.config.seeds).cloned());
+            // One of them may have a better log, with other members.
+            if all.is_subset(&asked) {
+                return Ok((observations, members));
             }
-            sleep((lost_at.elapsed() / 10).clamp(PAUSE, PAUSE_MAX)).await;
+            asked.extend(all);
+            observations = self.survey(Vec::from_iter(asked.iter().cloned()), true).await;
         }
     }
 
-    /// Whether the only voter of `log` has waited long enough, and has heard of no leader but itself.
-    fn seems_alone(&self, log: &LogEnd) -> bool {
-        let is_own = |leader: String| log.voters.iter().flatten().any(|(_, voter)| voter.address == leader);
-        self.0.started_at.elapsed() > SOLE_VOTER_PATIENCE && self.leader_address().is_none_or(is_own)
-    }
-
-    /// Follows any leader that the others know of. Failing that, returns the configuration of a new group, if founding one is safe,
-    /// and how much longer each step of that may take.
-    async fn look_around(&self, turn: usize) -> Option<(Bootstrap, Duration)> {
-        let seeds = &self.0.config.seeds;
-        let asked = seeds.iter().take(SEEDS_ASKED).chain(seeds.get(turn % seeds.len().max(1)));
-        let observations = self.survey(asked.cloned().collect(), false).await;
-        let is_created = observations.iter().any(|observation| observation.cluster.is_some());
-        if let Some(leader) = observations.iter().filter_map(|observation| observation.leader.clone()).max() {
-            self.follow(leader.clone()).await.ok();
-            self.wait_for(match self.rejoin_if_displaced(&leader).await {
-                Ok(()) => "the leader".into(),
-                Err(error) => format!("the catalog to accept this node: {error}"),
-            });
-            return None;
+    async fn members_of_best_log(&self, observations: &[Observation]) -> Result<Members, Error> {
+        if BTreeSet::from_iter(observations.iter().filter_map(|it| it.cluster)).len() > 1 {
+            return Err(Error::unavailable("the seeds lead to several clusters"));
         }
-        let has_orphans = observations.iter().any(|observation| observation.is_orphan);
-        let slack = transfer_time(&observations);
-        let bootstrap = Bootstrap::new(&witnesses(observations), witnesses_needed);
-        self.wait_for(match &bootstrap {
-            None if has_orphans => "a node that has the catalog; if none has, see `tessera salvage`".into(),
-            None if !is_created => "`tessera init`, or a seed that is part of a cluster".into(),
-            None => "a voter with a log of the catalog; if none has one, see `tessera salvage`".into(),
-            Some(bootstrap) if bootstrap.has_live_quorum => "an election".into(),
-            Some(bootstrap) if bootstrap.missing > 0 => {
-                format!("{} more of the voters with their disks, or an operator's override", bootstrap.missing)
-            }
-            Some(bootstrap) if bootstrap.is_behind() => {
-                "a voter with all that was committed, as those that answer have old disks; or an operator's override".into()
-            }
-            Some(bootstrap) if bootstrap.absent > 0 => "the last voter, for a while".into(),
-            Some(bootstrap) if bootstrap.founders.len() == 1 => "a call from other members, for a while".into(),
-            Some(_) => "an election".into(),
-        });
-        Some((bootstrap.filter(Bootstrap::is_safe)?, slack))
+        let logs =
+            observations.iter().filter_map(|it| Some((it.witness.log_end.as_ref()?, &it.profile.address)));
+        let (best, address) = logs.max_by_key(|(log, _)| log.rank()).ok_or_else(no_log)?;
+        self.members_known_to(address, best.epoch.cluster).await
     }
 
     async fn recover(&self, bootstrap: &Bootstrap, slack: Duration) -> Result<(), Error> {
@@ -216,7 +172,7 @@ impl Consensus {
             founders = bootstrap.founders.len(),
             "founding a new group of voters"
         );
-        let fenced = self.fence(&bootstrap.founders, epoch, slack).await;
+        let fenced = self.fence(&bootstrap.to_fence(), epoch, slack).await;
         let confirmed =
             Bootstrap::new(&fenced, witnesses_needed).filter(|fenced| bootstrap.is_confirmed_by(fenced));
         let bootstrap = confirmed.ok_or(Error::unavailable("the voters changed meanwhile"))?;
@@ -267,6 +223,10 @@ impl Consensus {
         }
         results.into_iter().collect()
     }
+}
+
+fn no_log() -> Error {
+    Error::unavailable("no node that answers has a log of the catalog; see `tessera salvage`")
 }
 
 fn recovered() -> Command {

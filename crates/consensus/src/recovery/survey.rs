@@ -7,10 +7,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Profile;
 
-use super::decide::{Epoch, Location, Rank, Witness};
+use super::decide::{Location, Rank, Witness};
 use crate::calls::Request;
 use crate::heartbeat::Leader;
-use crate::seeds::Disk;
 use crate::state::Caller;
 use crate::{Consensus, Error};
 
@@ -22,12 +21,9 @@ const CALLERS_MAX: usize = 10_000;
 pub struct Probe {
     from: String,
     caller: Caller,
-    disk: u64,
-    /// The group that the caller's process has followed, if any.
-    epoch: Epoch,
-    /// What the caller's history file shows to be committed. A survey may never reach a node that does not vote, so such a node says it when it calls.
+    /// What the caller knows to be committed. A survey may be unable to reach it, so it says that when it calls.
     committed: Option<Rank>,
-    /// Whether to name everyone who has called, which only `init` needs.
+    /// Whether to name everyone who has called, which only a founder needs.
     everyone: bool,
 }
 
@@ -51,11 +47,7 @@ impl Request for Probe {
     type Reply = Observation;
 
     async fn answer(self, node: Consensus) -> Result<Observation, Error> {
-        // Before the caller can learn of this node's group, since it could not return from there.
-        if !node.local().knows_disk(self.disk) {
-            node.give_way_if_outgrown(&self.from, self.epoch);
-        }
-        if *node.0.disk.borrow() == Disk::Outgrown {
+        if node.has_given_way() {
             return Err(Error::unavailable("the node's log is of a history that was given up"));
         }
         let (log_end, identity, profile) = (node.log_end().await, node.identity(), node.0.profile.clone());
@@ -86,13 +78,14 @@ impl Request for Probe {
             let is_ours = |entry: &Rank| Some(entry.0.cluster) == identity.cluster;
             let mut heard = node.0.callers_committed.lock();
             *heard = heard.max(self.committed.filter(is_ours));
-            heard.max(node.committed_here().filter(is_ours))
+            // A node that has lost its identity still has its history.
+            heard.max(node.committed_here().filter(|entry| identity.cluster.is_none() || is_ours(entry)))
         };
         let is_orphan = identity.cluster.is_none() && node.with_history(|file| file.has_batches()).await?;
         let witness = Witness {
             location: Location { disk: profile.disk, address: profile.address.clone() },
             incarnation: profile.incarnation,
-            promised: identity.promised,
+            promised: identity.promised.max(node.0.logs.lock().await.fenced_for.unwrap_or_default()),
             instance: node.instance().map(|instance| (instance.epoch, instance.id)),
             log_end,
             committed,
@@ -111,17 +104,18 @@ impl Request for Probe {
 
 impl Consensus {
     fn committed_here(&self) -> Option<Rank> {
-        self.0.history_progress.borrow().committed
+        // A node says that it leads only once it has committed in its term.
+        let led = self.0.leader.borrow().as_ref().map(|leader| (leader.epoch, (leader.term, 0)));
+        self.0.history_progress.borrow().committed.max(led)
     }
 
-    /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out.
+    /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out,
+    /// unless this node is of none.
     pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Observation> {
-        let mut cluster = self.identity().cluster;
+        let cluster = self.identity().cluster;
         let probe = Probe {
             from: self.0.profile.address.clone(),
             caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
-            disk: self.0.profile.disk,
-            epoch: self.position().epoch,
             committed: self.committed_here(),
             everyone,
         };
@@ -131,8 +125,7 @@ impl Consensus {
             let answers = join_all(next.iter().map(|to| self.call(to, probe.clone(), PROBE_TIME_MAX))).await;
             asked.append(&mut next);
             for observation in answers.into_iter().flatten() {
-                cluster = cluster.or(observation.cluster);
-                if observation.cluster.is_none() || observation.cluster == cluster {
+                if cluster.zip(observation.cluster).is_none_or(|(own, its)| own == its) {
                     next.extend(observation.others.iter().filter(|other| !asked.contains(*other)).cloned());
                     // A process may answer under several addresses.
                     observations.insert(observation.profile.incarnation, observation);

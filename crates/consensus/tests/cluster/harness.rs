@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tempfile::TempDir;
-use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Rules};
+use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Refusal, Rules};
 use tessera_consensus::{Config, Consensus, Error};
 use tessera_peer::{Call, Network};
 use tokio::net::{TcpListener, TcpSocket};
@@ -73,10 +73,16 @@ impl Cluster {
 
     pub async fn created(nodes: usize) -> Self {
         let mut cluster = Self::new(nodes);
-        cluster.start(0..nodes).await;
-        cluster.node(nodes - 1).init(nodes, Rules::default()).await.unwrap();
-        cluster.ready().await;
+        cluster.create(0..nodes).await;
         cluster
+    }
+
+    /// Starts these nodes, and makes a cluster of them.
+    pub async fn create(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let nodes = Vec::from_iter(nodes);
+        self.start(nodes.clone()).await;
+        self.node(nodes[nodes.len() - 1]).init(nodes.len(), Rules::default()).await.unwrap();
+        self.ready().await;
     }
 
     pub fn node(&self, index: usize) -> &Consensus {
@@ -104,7 +110,7 @@ impl Cluster {
         self.ports[index].local_addr().unwrap().port()
     }
 
-    fn address(&self, index: usize) -> String {
+    pub fn address(&self, index: usize) -> String {
         format!("127.0.0.1:{}", self.peer_port(index) - 1)
     }
 
@@ -118,7 +124,6 @@ impl Cluster {
                 machine: format!("machine-{index}"),
                 workers: 1,
                 gone_after: Duration::from_secs(3),
-                wait_for_voters: Duration::from_secs(1),
                 holds: Arc::new(|_| true),
                 unknown_chunks: Arc::new(|_| Ok(Vec::new())),
             };
@@ -147,6 +152,12 @@ impl Cluster {
         let listener = bind(self.peer_port(index)).listen(1024).unwrap();
         let (_, server, network) = self.running[index].as_mut().unwrap();
         *server = tokio::spawn(network.clone().serve(listener));
+    }
+
+    /// Has a node also take the calls to the address of a stopped one.
+    pub fn answer_for(&self, index: usize, stopped: usize) {
+        let listener = bind(self.peer_port(stopped)).listen(1024).unwrap();
+        tokio::spawn(self.running[index].as_ref().unwrap().2.clone().serve(listener));
     }
 
     /// Has every running node answer calls of this type with `reply`, and waits until there have been so many `calls`.
@@ -180,6 +191,21 @@ impl Cluster {
     pub fn replace_disk(&mut self, index: usize, disk: &Path) {
         self.replacements[index] += 1;
         copy_dir(disk, &self.disk(index));
+    }
+
+    /// Gives a stopped node the disk that was last [backed up](Self::back_up).
+    pub fn restore(&mut self, index: usize) {
+        self.replace_disk(index, &self.disk(index).with_extension("old"));
+    }
+
+    /// Starts a node that no other can call.
+    pub async fn start_unreachable(&mut self, index: usize) {
+        self.start([index]).await;
+        self.close_port(index);
+    }
+
+    pub fn knows_of_loss(&self, index: usize) -> bool {
+        matches!(self.node(index).local().check_serving(), Err(Refusal::LostHistory { .. }))
     }
 
     /// Waits until the node says that it is waiting for this, and checks that it neither reads nor writes.

@@ -1,6 +1,8 @@
 //! Creation, restarts with every kind of disk, and recovery.
 
+mod forks;
 mod harness;
+mod waiting;
 mod wrong_disks;
 
 use std::time::Duration;
@@ -73,6 +75,8 @@ async fn four_of_five_recover_though_only_one_has_the_last_entry() {
     cluster.start([1, 3, 4]).await;
     cluster.check_waiting_for_voters().await;
     cluster.start([2]).await;
+    cluster.check_refuses(2, &format!("more of the voters ({})", cluster.address(0))).await;
+    cluster.node(2).force_recovery().await.unwrap();
     cluster.check_nothing_lost().await;
     cluster.save(4).await;
     cluster.start([0]).await;
@@ -201,6 +205,7 @@ async fn a_node_answers_only_calls_that_name_its_cluster_its_number_and_its_proc
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
     let mut cluster = Cluster::new(4);
+    cluster.seeds = vec![0, 1];
     cluster.start([0]).await;
     cluster.node(0).init(1, Rules::default()).await.unwrap();
     cluster.save(0).await;

@@ -1,6 +1,4 @@
-//! Nodes that are started on the disk of another cluster or of another node, or on their own from when they were alone.
-
-use tessera_catalog::Refusal;
+//! Nodes that are started on the disk of another cluster or of another node, or that another cluster calls.
 
 use crate::harness::{Cluster, eventually};
 
@@ -32,33 +30,32 @@ async fn a_node_on_a_foreign_disk_serves_nothing_and_stops_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_of_one_outlives_its_seeds_but_gives_way_if_they_return_as_another() {
+async fn the_disk_of_a_cluster_of_one_waits_for_its_seeds_and_gives_way_if_they_are_of_another() {
     let (other, mut cluster) = (other_cluster(1).await, Cluster::new(2));
-    cluster.start([0]).await;
-    cluster.node(0).init(1, Default::default()).await.unwrap();
+    cluster.create([0]).await;
     cluster.kill([0]).await;
     cluster.replace_disk(1, &other.disk(0));
     cluster.start([1]).await;
-    cluster.ready().await;
+    cluster.check_refuses(1, &format!("its seed {}", cluster.address(0))).await;
     cluster.start([0]).await;
     cluster.check_refuses(1, GIVES_WAY).await;
     cluster.save(0).await;
     cluster.kill([0]).await;
-    cluster.check_refuses(1, GIVES_WAY).await;
+    cluster.check_refuses(1, "its seed").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_restarts_although_its_only_other_seed_has_a_foreign_disk() {
-    for (nodes, seeds) in [(1, vec![0, 1]), (3, vec![3])] {
+async fn a_cluster_whose_only_other_seed_has_a_foreign_disk_restarts_by_an_override() {
+    for (nodes, seeds) in [(1, vec![0, 1]), (3, vec![0, 3])] {
         let (other, mut cluster) = (other_cluster(1).await, Cluster::new(nodes + 1));
-        cluster.start(0..nodes).await;
-        cluster.node(0).init(nodes, Default::default()).await.unwrap();
-        cluster.ready().await;
+        cluster.create(0..nodes).await;
         cluster.save(0).await;
         cluster.kill(0..nodes).await;
         cluster.replace_disk(nodes, &other.disk(0));
         cluster.seeds = seeds;
         cluster.start((0..=nodes).rev()).await;
+        cluster.check_refuses(0, &format!("{} is of another", cluster.address(nodes))).await;
+        cluster.node(0).force_recovery().await.unwrap();
         eventually("the cluster ready", || (0..nodes).all(|node| cluster.node(node).is_ready())).await;
         cluster.save(0).await;
     }
@@ -85,85 +82,51 @@ async fn a_node_whose_place_was_taken_by_a_copy_of_its_disk_joins_again() {
     assert_eq!(cluster.node(original).holder().unwrap().node, id);
 }
 
-/// Node 0 has been stopped, and given its disk from before the four others joined.
-async fn grown_and_rolled_back() -> Cluster {
-    let mut cluster = Cluster::new(5);
-    cluster.start([0]).await;
-    cluster.node(0).init(1, Default::default()).await.unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn seeds_that_are_silent_or_have_no_leader_keep_a_node_from_the_running_cluster_of_its_disk() {
+    let (other, mut cluster) = (other_cluster(3).await, Cluster::created(3).await);
     cluster.save(0).await;
-    cluster.back_up(0);
-    cluster.start(1..5).await;
-    cluster.ready().await;
-    eventually("five voters", || cluster.voters().len() == 5).await;
-    cluster.kill([0]).await;
-    cluster.replace_disk(0, &cluster.disk(0).with_extension("old"));
-    cluster.save(1).await;
-    cluster
+    cluster.kill(0..3).await;
+    cluster.replace_disk(2, &other.disk(2));
+    cluster.start([2]).await;
+    cluster.check_refuses(2, "which does not answer").await;
+    cluster.start(0..2).await;
+    cluster.check_refuses(2, GIVES_WAY).await;
+    assert!(cluster.node(2).force_recovery().await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_from_before_the_cluster_grew_catches_up() {
-    let mut cluster = grown_and_rolled_back().await;
-    cluster.start([0]).await;
-    cluster.check_nothing_lost().await;
+async fn a_new_node_is_not_misled_by_a_seed_with_a_foreign_disk() {
+    let (other, mut cluster) = (other_cluster(3).await, Cluster::new(4));
+    // A survey hears the lowest address first.
+    let mut nodes = [0, 1, 2, 3];
+    nodes.sort_by_key(|node| cluster.address(*node));
+    let [first, second, third, new] = nodes;
+    cluster.seeds = vec![first, second, third];
+    cluster.create([first, second, third]).await;
+    cluster.kill([first]).await;
+    cluster.save(second).await;
+    cluster.replace_disk(first, &other.disk(2));
+    cluster.start([first, new]).await;
+    cluster.node(new).ready().await;
+    assert_eq!(cluster.node(new).read().await.unwrap().batches.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_node_joins_the_cluster_of_its_seeds_and_not_the_one_that_calls() {
+    let mut cluster = Cluster::new(4);
+    cluster.create(0..3).await;
     cluster.save(0).await;
-    cluster.check_nothing_lost().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn if_that_disk_saves_a_batch_alone_all_stop_once_it_can_be_called() {
-    for restarts_first in [false, true] {
-        let mut cluster = grown_and_rolled_back().await;
-        cluster.start([0]).await;
-        cluster.close_port(0);
-        cluster.save(0).await;
-        if restarts_first {
-            cluster.node(0).confirm_history(None).await.unwrap();
-        } else {
-            cluster.reopen_port(0);
-            eventually("the lost history on the others", || (1..5).all(|it| knows_of_loss(&cluster, it)))
-                .await;
-            cluster.check_refuses(0, "a restart").await;
-        }
-        cluster.kill([0]).await;
-        cluster.start([0]).await;
-        eventually("the lost history on every node", || (0..5).all(|it| knows_of_loss(&cluster, it))).await;
-    }
-}
-
-fn knows_of_loss(cluster: &Cluster, node: usize) -> bool {
-    matches!(cluster.node(node).local().check_serving(), Err(Refusal::LostHistory { .. }))
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn if_it_has_saved_nothing_the_others_go_on_even_through_a_restart() {
-    let mut cluster = grown_and_rolled_back().await;
-    cluster.start([0]).await;
-    cluster.close_port(0);
-    cluster.ready().await;
-    cluster.reopen_port(0);
-    cluster.check_refuses(0, "a restart").await;
-    cluster.save(1).await;
-    cluster.kill(1..5).await;
-    cluster.start(1..5).await;
-    cluster.save(1).await;
-    cluster.kill([0]).await;
-    cluster.start([0]).await;
-    cluster.ready().await;
-    cluster.check_nothing_lost().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn nodes_that_have_no_leader_for_the_moment_do_not_follow_the_one_that_went_on_alone() {
-    let mut cluster = grown_and_rolled_back().await;
-    cluster.start([0]).await;
-    (0..5).for_each(|node| cluster.close_port(node));
-    eventually("only that node ready", || (0..5).all(|it| cluster.node(it).is_ready() == (it == 0))).await;
-    cluster.reopen_port(0);
-    cluster.check_refuses(0, "a restart").await;
-    (1..5).for_each(|node| cluster.reopen_port(node));
-    cluster.kill([0]).await;
-    cluster.ready().await;
-    cluster.save(1).await;
-    cluster.check_nothing_lost().await;
+    cluster.kill([2]).await;
+    cluster.wipe(2);
+    cluster.seeds = vec![3];
+    cluster.start([3]).await;
+    cluster.node(3).init(1, Default::default()).await.unwrap();
+    cluster.kill([3]).await;
+    cluster.seeds = vec![2, 3];
+    cluster.start([2]).await;
+    cluster.check_refuses(2, "").await;
+    cluster.start([3]).await;
+    cluster.node(2).ready().await;
+    assert!(cluster.node(2).read().await.unwrap().batches.is_empty());
 }

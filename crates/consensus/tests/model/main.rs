@@ -25,6 +25,7 @@ enum Bug {
     SecondStaleDisk,
     LastVoterNotAwaited,
     HistoryFilesIgnored,
+    NoJointEntry,
 }
 
 /// What goes wrong, and so what is promised.
@@ -216,7 +217,7 @@ impl Model {
         }
     }
 
-    /// The leader finishes a change, or begins to add a node: in its own place if it has one.
+    /// The leader finishes a change, or begins one: it gives a node a new instance, or adds, replaces or drops a voter.
     fn change_voters(&mut self, leader: usize, chosen: usize) -> Option<()> {
         let instance = self.nodes[leader].disk.instance.as_ref()?;
         let (mut voters, epoch, value) = (instance.settled_voters()?, instance.epoch, self.random.u64(100..));
@@ -231,9 +232,18 @@ impl Model {
             }
             let (id, mut instances) = (node.disk.instance.as_ref()?.id, voters[0].clone());
             let own = instances.iter().find(|(_, it)| it.address == location.address).map(|(id, _)| *id);
-            (own != Some(id)).then_some(())?;
-            instances.remove(&own.or(instances.keys().nth(self.random.usize(..instances.len())).copied())?);
-            instances.insert(id, location);
+            let may_resize = self.case != Case::TwoStaleDisksAndAllAnswer && self.random.bool();
+            let other = instances.keys().nth(self.random.usize(..instances.len())).copied();
+            if own == Some(id) {
+                // An only voter cannot tell that its disk is stale.
+                (may_resize && instances.len() > 2).then(|| instances.remove(&id))?;
+            } else {
+                own.or(other.filter(|_| !may_resize)).map(|leaving| instances.remove(&leaving));
+                instances.insert(id, location);
+            }
+            if self.bug == Some(Bug::NoJointEntry) && instances.len() != voters[0].len() {
+                voters.clear();
+            }
             voters.push(instances);
         }
         self.nodes[leader].disk.instance.as_mut()?.append(value, Some(voters));
@@ -262,13 +272,17 @@ impl Model {
         let is_in = |bootstrap: &Bootstrap| {
             bootstrap.founders.iter().any(|founder| founder.incarnation == witness.incarnation)
         };
+        let is_fenced = |bootstrap: &Bootstrap| {
+            bootstrap.to_fence().iter().any(|fenced| fenced.incarnation == witness.incarnation)
+        };
         match founder {
             Founder::Surveying { seen, logs } => {
                 logs.extend(node.best_log());
                 seen.push(witness);
             }
             Founder::Fencing { bootstrap, epoch, fenced, logs, .. }
-                if is_in(bootstrap) && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
+                if is_fenced(bootstrap)
+                    && node.latest_epoch().max(Some(node.disk.promised)) < Some(*epoch) =>
             {
                 (node.disk.promised, node.fenced_for) = (*epoch, Some(*epoch));
                 if self.bug != Some(Bug::InstanceOutlivesFence) {
@@ -299,7 +313,7 @@ impl Model {
                 let bootstrap = Bootstrap::new(&seen, needed).filter(Bootstrap::is_safe)?;
                 let waits = self.case == Case::TwoStaleDisksAndAllAnswer
                     && self.bug != Some(Bug::LastVoterNotAwaited);
-                (bootstrap.absent == 0 || !waits).then_some(())?;
+                (bootstrap.is_complete() || !waits).then_some(())?;
                 // A real founder goes ahead despite a live quorum only when it has lost patience.
                 (!bootstrap.has_live_quorum || self.random.usize(..4) == 0).then_some(())?;
                 logs.retain(|_| self.bug == Some(Bug::SurveyedLogIsUsed));
@@ -372,6 +386,7 @@ fn each_precaution_is_needed() {
         PromiseNotDurable,
         LastVoterNotAwaited,
         HistoryFilesIgnored,
+        NoJointEntry,
     ] {
         let case = match bug {
             LastVoterNotAwaited => Case::TwoStaleDisksAndAllAnswer,

@@ -23,11 +23,10 @@ use self::ports::Ports;
 pub use self::small_disk::{Frozen, SmallDisk};
 
 /// Small nodes that tidy up promptly.
-const SETTINGS: [(&str, &str); 6] = [
+const SETTINGS: [(&str, &str); 5] = [
     ("TESSERA_WORKERS", "2"),
     ("TESSERA_MEMORY", "1GiB"),
     ("TESSERA_GONE_AFTER", "5s"),
-    ("TESSERA_WAIT_FOR_VOTERS", "2s"),
     ("TESSERA_COLLECT_AFTER", "1s"),
     ("TESSERA_SCRUB_EVERY", "1s"),
 ];
@@ -104,6 +103,25 @@ impl Cluster {
         for node in self.running() {
             assert_eq!(retried(|| self.get(node, "/readyz")).status, 200);
         }
+    }
+
+    /// Checks that every running node waits for this voter alone and answers 503, and then overrides them as an operator would.
+    pub fn go_on_without(&self, voter: usize) {
+        let missing = format!("more of the voters ({})", self.address(voter));
+        for node in self.running() {
+            wait_until(&missing, || {
+                let answer = self.get(node, "/readyz");
+                assert_ne!(answer.status, 200, "the cluster goes on without a voter");
+                answer.text.contains(&missing)
+            });
+        }
+        assert_eq!(self.get(self.running()[0], "/versions/latest").status, 503);
+        self.tessera(&["admin", "recover", "--accept-data-loss"]);
+    }
+
+    /// Names so many nodes as the seeds of those that are started from now on.
+    pub fn set_seeds(&mut self, seeds: usize) {
+        self.seeds = seeds;
     }
 
     /// Sends a signal, such as `STOP` or `CONT`, to a node's own process.

@@ -1,0 +1,130 @@
+//! Raises the alarm in a group that this node cannot join: one of an earlier epoch than it has followed, a later one that has never
+//! heard of it, or one that turns it away.
+//!
+//! A group that is succeeded has been fenced. So if an earlier one still has a quorum, the history has forked, and either side may be
+//! the one from old disks. The node tells that group's leader what its catalog lacks. The earlier group's nodes go over to the later one
+//! when they hear of it, and report there. If they never will, the node *gives way*: it stops serving. A process cannot go back to an
+//! earlier epoch, but its successor can.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{RETRY_PAUSE, compare};
+use crate::calls::Request;
+use crate::commit::{PATIENCE, Propose, ReadIndex};
+use crate::entry::Proposal;
+use crate::heartbeat::{LEADER_LOST, Leader};
+use crate::recovery::{Epoch, Rank};
+use crate::replica::Replica;
+use crate::{Consensus, Error};
+
+const COPY_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// Asks a leader for the catalog of its group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SendCatalog(Epoch);
+
+impl Request for SendCatalog {
+    const NAME: &'static str = "history.catalog";
+    type Reply = Replica;
+
+    async fn answer(self, node: Consensus) -> Result<Replica, Error> {
+        let instance = node.instance().filter(|instance| instance.epoch == self.0);
+        let replica = instance.map(|instance| instance.applied.borrow().replica.clone());
+        replica.ok_or(Error::unavailable("the leader has stepped down"))
+    }
+}
+
+/// Tells a node of the same group that an earlier one has this leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Forked(Leader);
+
+impl Request for Forked {
+    const NAME: &'static str = "history.forked";
+    type Reply = ();
+
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        node.check_cluster(self.0.epoch.cluster)?;
+        node.0.other_leader.send_replace(Some(self.0));
+        Ok(())
+    }
+}
+
+impl Consensus {
+    pub(crate) async fn report_to_other_groups(self) {
+        let (mut leaders, mut reported) = (self.0.other_leader.subscribe(), BTreeSet::new());
+        leaders.mark_changed();
+        while leaders.changed().await.is_ok() {
+            let Some(leader) = leaders.borrow_and_update().clone() else { continue };
+            if let Err(error) = self.meet(&leader, &mut reported).await {
+                tracing::debug!(%error, "cannot compare histories with {}", leader.address);
+                // It has stopped looking for leaders, and may not be called again.
+                if self.has_given_way() {
+                    leaders.mark_changed();
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// `reported` has the groups that have been told, each with how far this node's history went then.
+    async fn meet(
+        &self,
+        leader: &Leader,
+        reported: &mut BTreeSet<(Epoch, Option<Rank>)>,
+    ) -> Result<(), Error> {
+        let cluster = leader.epoch.cluster;
+        // In this order, or the quorum could be from before the later group.
+        let own = self.0.leader.borrow().as_ref().map(|own| own.epoch);
+        let after = self.call(&leader.address, ReadIndex { cluster }, PATIENCE).await?.position;
+        if after.epoch != leader.epoch {
+            return Err(Error::unavailable("that group has been succeeded"));
+        }
+        if own > Some(leader.epoch) {
+            self.give_way_unless_they_will(leader).await;
+        }
+        let history = (leader.epoch, self.0.history_progress.borrow().committed);
+        if reported.contains(&history) {
+            return Ok(());
+        }
+        let limit = COPY_TIME_MAX + self.transfer_time().await;
+        let replica = self.call(&leader.address, SendCatalog(leader.epoch), limit).await?;
+        let events =
+            self.events_lacking(replica, |file, replica| compare(&mut file.detached(), replica)).await?;
+        if !events.is_empty() {
+            tracing::error!("this node has history that the group of {} lacks", leader.address);
+            let proposal = Proposal::new(after.index, self.report_of(events));
+            let (_, verdict) = self.call(&leader.address, Propose { cluster, proposal }, PATIENCE).await?;
+            verdict.ok_or(Error::unavailable("the report came too late"))??;
+        }
+        reported.insert(history);
+        Ok(())
+    }
+
+    /// They will if this node's group has a leader, and that calls theirs.
+    async fn give_way_unless_they_will(&self, leader: &Leader) {
+        let members = self.local().members();
+        let is_stranger = !members.disks.is_empty() && !members.disks.contains_key(&leader.address);
+        if !is_stranger && self.was_pushed_within(LEADER_LOST) {
+            return;
+        }
+        self.0.has_given_way.store(true, SeqCst);
+        self.0.leader.send_replace(None);
+        *self.0.pushed_at.lock() = None;
+        *self.0.lost_at.lock() = Instant::now();
+        self.wait_for(String::new());
+        tracing::error!("the history has forked, and this node gives way to the group of {}", leader.address);
+        // That group may not know all of this one's nodes.
+        if is_stranger {
+            let others = members.disks.keys().filter(|address| **address != self.0.profile.address);
+            join_all(others.map(|address| self.call(address, Forked(leader.clone()), PATIENCE))).await;
+        }
+        self.leave_for_good().await;
+        self.until_recorded().await.ok();
+    }
+}

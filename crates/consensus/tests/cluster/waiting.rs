@@ -1,0 +1,108 @@
+//! Whom a cluster without a quorum waits for, and what an operator's override may do.
+
+use tessera_catalog::{Command, Refusal};
+
+use crate::harness::{Cluster, eventually};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_and_an_empty_one_do_not_stand_in_for_the_last_voter() {
+    let mut cluster = Cluster::created(5).await;
+    cluster.kill([3, 4]).await;
+    cluster.back_up(0);
+    cluster.save(2).await;
+    cluster.kill(0..3).await;
+    cluster.restore(0);
+    cluster.wipe(1);
+    cluster.start([0, 1, 3, 4]).await;
+    cluster.check_refuses(0, &format!("more of the voters ({})", cluster.address(2))).await;
+    cluster.start([2]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_never_voted_is_asked_before_the_voters_go_on() {
+    let mut cluster = Cluster::created(6).await;
+    let voters = cluster.voters();
+    let witness = (0..6).find(|node| !voters.contains(node)).unwrap();
+    voters.iter().for_each(|node| cluster.back_up(*node));
+    cluster.save(witness).await;
+    cluster.node(witness).until_recorded().await.unwrap();
+    cluster.kill(0..6).await;
+    // It has nobody to call.
+    std::fs::remove_file(cluster.disk(witness).join("identity")).unwrap();
+    std::fs::remove_file(cluster.disk(witness).join("identity.copy")).unwrap();
+    cluster.seeds = vec![witness];
+    cluster.start([witness]).await;
+    voters.iter().for_each(|node| cluster.restore(*node));
+    cluster.seeds = voters.clone();
+    cluster.start(voters.clone()).await;
+    cluster.check_refuses(voters[0], "those that answer have old disks").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_the_cluster_grew_waits_for_its_seeds_and_catches_up() {
+    let mut cluster = Cluster::new(4);
+    cluster.seeds = vec![0, 1];
+    cluster.create([0]).await;
+    cluster.back_up(0);
+    cluster.start(1..4).await;
+    cluster.ready().await;
+    eventually("four voters", || cluster.voters().len() == 4).await;
+    cluster.save(1).await;
+    cluster.kill([0]).await;
+    cluster.restore(0);
+    cluster.close_port(1);
+    cluster.start_unreachable(0).await;
+    cluster.check_refuses(0, &format!("its seed {}", cluster.address(1))).await;
+    (0..2).for_each(|node| cluster.reopen_port(node));
+    cluster.check_nothing_lost().await;
+    cluster.save(0).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_its_own_only_seed_grows_only_once_it_has_more() {
+    let mut cluster = Cluster::new(2);
+    cluster.create([0]).await;
+    cluster.save(0).await;
+    cluster.start([1]).await;
+    cluster.check_refuses(1, "restart it with more --seeds").await;
+    cluster.kill([0]).await;
+    cluster.seeds = vec![0, 1];
+    cluster.start([0]).await;
+    cluster.ready().await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seed_that_was_removed_is_not_waited_for_and_overrides_nobody() {
+    let mut cluster = Cluster::new(4);
+    cluster.seeds = vec![0, 3];
+    cluster.create(0..4).await;
+    let node = cluster.node(3).holder().unwrap().node;
+    cluster.node(0).propose(Command::Remove { node }).await.unwrap();
+    eventually("three voters", || cluster.node(0).status().voters.len() == 3).await;
+    // It is ready only once it has a vote in place of its old one, and that change follows the other.
+    cluster.kill([1]).await;
+    cluster.start([1]).await;
+    cluster.node(1).ready().await;
+    cluster.save(0).await;
+    cluster.kill(0..3).await;
+    cluster.start([0]).await;
+    assert_eq!(cluster.node(3).force_recovery().await, Err(Refusal::Removed.into()));
+    cluster.kill([3]).await;
+    cluster.start(1..3).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_is_refused_beside_a_leader_that_the_node_cannot_hear() {
+    let mut cluster = Cluster::created(3).await;
+    let far = (1..3).find(|node| cluster.node(*node).leadership().borrow().is_none()).unwrap();
+    cluster.close_port(far);
+    cluster.save(0).await;
+    let refusal = cluster.node(far).force_recovery().await.unwrap_err();
+    assert!(refusal.to_string().contains("leads the cluster"), "{refusal}");
+    cluster.reopen_port(far);
+    cluster.check_nothing_lost().await;
+}
