@@ -129,7 +129,7 @@ impl Consensus {
 
     /// Whether every seed is this very process, under whatever name.
     pub(crate) async fn is_own_only_seed(&self) -> bool {
-        for seed in &self.0.config.seeds {
+        for seed in self.0.config.seeds.iter().filter(|seed| **seed != self.0.profile.address) {
             if !self.identify(seed).await.is_ok_and(|it| it.profile == self.0.profile) {
                 return false;
             }
