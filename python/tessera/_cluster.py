@@ -72,6 +72,8 @@ class Cluster(Closure):
     def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True) -> None:
         """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI."""
         with as_files(data) as files:
+            if not files:
+                raise InputError("there is no file to replace the graph with. To empty it, give an empty rdflib.Graph")
             self._ingest(files, imports, _options(graph=str(graph), replace=True))
 
     def withdraw(self, *batches: str) -> None:

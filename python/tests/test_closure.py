@@ -185,6 +185,8 @@ def test_a_cluster_is_edited(url: str) -> None:
         assert cluster.query("SELECT ?o { ?s ?p ?o } ORDER BY ?o").o.tolist() == [0, number]
     assert cluster.changes()[["object", "added"]].values.tolist() == [[2, False], [1, True]]
     assert cluster.changes(since=1).empty and cluster.graphs().values.tolist() == [[str(EX.g), 2]]
+    with pytest.raises(tessera.InputError, match="empty rdflib.Graph"):
+        cluster.replace(EX.g, [])  # type: ignore[arg-type]
 
     with pytest.raises(tessera.Error, match="412"):
         cluster.update("CLEAR ALL", if_version=0)

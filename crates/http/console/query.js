@@ -141,6 +141,8 @@ function create() {
     view.selectedIndex = Math.max(0, Object.values(VIEWS).findIndex(([arg]) => arg?.name === names));
   }
   yasgui.on("tabSelect", (_, id) => showView(yasgui.getTab(id)));
+  // A tab that is added is not said to be selected, and becomes the current one only after this event.
+  yasgui.on("tabAdd", () => queueMicrotask(() => showView(yasgui.getTab())));
   showView(yasgui.getTab());
 
   function open(name, value, args = []) {

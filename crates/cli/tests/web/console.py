@@ -172,6 +172,9 @@ def a_shared_query(page):
     page.goto(link + "&endpoint=http://elsewhere.invalid/")
     expect(answer(page).locator("tbody tr")).to_have_text(["1:Gene"])
     expect(page.get_by_label("What to see")).to_have_value("only what is asserted")
+    page.locator(".addTab").click()
+    expect(page.get_by_label("What to see")).to_have_value("with all that is inferred")
+    expect(ask(page, "ASK { ?x a <http://example.org/Locus> }")).to_contain_text("True")
 
 
 def the_editor_declares_prefixes(page):
