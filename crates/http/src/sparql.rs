@@ -13,16 +13,20 @@ use axum::routing::{delete, get};
 use axum::{Extension, Json, Router};
 use futures::future::{Either, select};
 use tessera_api::{BatchKind, RunningQueries, RunningQuery};
-use tessera_node::Node;
-use tessera_query::sparql::Outline;
+use tessera_catalog::Refusal;
+use tessera_ingest::Condition;
+use tessera_node::{Error, Node};
 use tessera_rdf::Scope;
 use tessera_read::{QueryOutput, QueryRequest, Reads, UpdateRequest, VersionReader};
 
 use crate::metrics::QueryTimer;
 use crate::output::{body, version_headers};
 use crate::parameters::{Parameters, header};
-use crate::write::WriteRequest;
+use crate::write::{WriteRequest, publish_waiting};
 use crate::{Caller, Problem};
+
+/// How often an update that must see every batch is evaluated before the client is asked to come back.
+const TRIES_MAX: usize = 20;
 
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
@@ -140,33 +144,73 @@ async fn update(
     });
     let reader = Arc::new(reads.versions.open(None).await?);
     let _stop = reader.stop_on_drop();
-    let Outline { kind, graph, reads: has_where } =
-        reads.queries.outline(reader.clone(), request.clone()).await?;
+    let outline = reads.queries.outline(reader.clone(), request.clone()).await?;
     let first_outcome = async || {
         let catalog = node.catalog().await?;
         Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
     };
     // A retry may find other solutions than the first try did, so their contents cannot be compared.
-    if has_where && let Some(batch) = first_outcome().await? {
+    if outline.reads
+        && let Some(batch) = first_outcome().await?
+    {
         drop(reader);
         return write.respond(reads, batch, StatusCode::OK).await;
     }
 
-    let new = write.batch(kind, graph);
-    let saved = if kind == BatchKind::Replace {
+    let save = |reader: Arc<VersionReader>, unchanged_since: Option<u64>| {
+        let (mut new, request, uploads) =
+            (write.batch(outline.kind, outline.graph.clone()), request.clone(), &write.uploads);
+        new.condition = new.condition.or(unchanged_since.map(Condition::Unchanged));
+        async move {
+            if new.kind == BatchKind::Replace {
+                drop(reader);
+                return uploads.save_chunks(new, std::iter::empty()).await;
+            }
+            let _stop = reader.stop_on_drop();
+            let (sender, scope) = (Caller::of(head).principal(), Scope::of_batch(&new.id));
+            uploads.save_chunks(new, reads.queries.changes(reader, request, sender, scope).await?).await
+        }
+    };
+    let must_see_all = outline.clears_after_copying;
+    let saved = if write.if_match.is_none() && (must_see_all || (outline.copies_and_clears && wait)) {
         drop(reader);
-        write.uploads.save_chunks(new, std::iter::empty()).await
+        save_after_publishing(node, reads, must_see_all, save).await
     } else {
-        let (sender, scope) = (Caller::of(head).principal(), Scope::of_batch(&write.id));
-        write.uploads.save_chunks(new, reads.queries.changes(reader, request, sender, scope).await?).await
+        save(reader, None).await
     };
     let batch = match saved {
         Ok((_, batch)) => batch,
         // The first try may have been under way all this while.
-        Err(error) if has_where => first_outcome().await?.ok_or(error)?,
+        Err(error) if outline.reads => first_outcome().await?.ok_or(error)?,
         Err(error) => return Err(error.into()),
     };
     write.respond(reads, batch, StatusCode::OK).await
+}
+
+/// Publishes the batches that wait, and has `save` work from that version. If it `must_see_all`, it saves on condition that
+/// nothing has come since.
+async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
+    node: &Node,
+    reads: &Reads,
+    must_see_all: bool,
+    save: impl Fn(Arc<VersionReader>, Option<u64>) -> F,
+) -> Result<T, Error> {
+    for _ in 0..TRIES_MAX {
+        if !publish_waiting(node).await? && must_see_all {
+            return Err(Error::unavailable(
+                "what the update copies depends on batches that no run has published",
+            ));
+        }
+        let reader = Arc::new(reads.versions.open(None).await?);
+        let unchanged_since = must_see_all.then_some(reader.version);
+        match save(reader, unchanged_since).await {
+            Err(Error::Refused(Refusal::Changed(_))) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(Error::unavailable(
+        "other changes keep coming between the copying and the clearing. MOVE does not mind those",
+    ))
 }
 
 /// What the relative IRIs of a query or an update are relative to.

@@ -20,7 +20,7 @@ use tessera_read::Reads;
 use crate::batches::save_body;
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
-use crate::write::{WriteRequest, publish};
+use crate::write::{WriteRequest, publish_waiting};
 use crate::{Problem, sparql};
 
 #[derive(Deserialize)]
@@ -96,9 +96,7 @@ pub(crate) async fn write(
 
 /// The latest version, unless `graph` exists in it. Changes that are only saved are published first.
 async fn version_without(node: Arc<Node>, reads: Arc<Reads>, graph: Option<String>) -> Result<u64, Error> {
-    let catalog = node.catalog().await?;
-    let latest = catalog.latest().version;
-    if !catalog.has_all_changes(latest) && !publish(&node, latest + 1).await.map_err(Error::unavailable)? {
+    if !publish_waiting(&node).await? {
         return Err(Error::unavailable(
             "whether the graph exists depends on batches that no run has published",
         ));

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_api::{BATCH_HEADER, Batch, BatchKind, VERSION_HEADER, Written};
 use tessera_catalog::Catalog;
 use tessera_ingest::{Condition, NewBatch, Uploads, check_id};
-use tessera_node::Node;
+use tessera_node::{Error, Node};
 use tessera_read::Reads;
 use tessera_run::start_run;
 use tokio::time::timeout;
@@ -28,7 +28,7 @@ pub(crate) struct WriteRequest {
     /// That of its batch.
     pub id: String,
     sender: String,
-    if_match: Option<u64>,
+    pub if_match: Option<u64>,
     /// Whether it starts a run and waits for it.
     wait: bool,
 }
@@ -72,8 +72,15 @@ impl WriteRequest {
     }
 }
 
+/// Has a run publish the changes that are only saved, if there are any, and says whether that succeeded.
+pub(crate) async fn publish_waiting(node: &Node) -> Result<bool, Error> {
+    let catalog = node.catalog().await?;
+    let latest = catalog.latest().version;
+    Ok(catalog.has_all_changes(latest) || publish(node, latest + 1).await.map_err(Error::unavailable)?)
+}
+
 /// Has a run publish `version` unless one has, and says whether that succeeded.
-pub(crate) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
+async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
     let is_published = |catalog: &Catalog| catalog.latest().version >= version;
     if is_published(&node.consensus.local()) {
         return Ok(true);

@@ -6,6 +6,7 @@ mod first_questions;
 mod kept_changes;
 mod long_reads;
 mod manifest;
+mod moves;
 mod protocol;
 mod replicas;
 mod results;

@@ -15,13 +15,13 @@ pub fn update(cluster: &Cluster, parameters: &str, headers: &[(&str, &str)], tex
     retried(|| request("POST", &cluster.url(1, &format!("/sparql?{parameters}")), &headers, text.as_bytes()))
 }
 
-fn apply(cluster: &Cluster, text: &str) -> Answer {
+pub fn apply(cluster: &Cluster, text: &str) -> Answer {
     let answer = update(cluster, "", &[], &format!("{PREFIXES}{text}"));
     assert_eq!(answer.status, 200, "{text}: {}", answer.text);
     answer
 }
 
-fn found(cluster: &Cluster, pattern: &str) -> String {
+pub fn found(cluster: &Cluster, pattern: &str) -> String {
     rows(cluster, 2, "", &format!("{PREFIXES} SELECT * {{ {pattern} }}")).join(", ").replace('\t', " ")
 }
 

@@ -42,22 +42,26 @@ pub(super) struct DatasetIds {
     pub default: Option<GraphFilter>,
     /// Those that `GRAPH` sees, if they hold anything.
     pub named: GraphFilter,
+    /// Whether `GRAPH` sees the unnamed graph when it is given one of its names. A variable never stands for it.
+    pub has_unnamed: bool,
 }
 
 impl DatasetIds {
     pub fn look_up(dataset: Option<&QueryDataset>, closure: &Closure) -> Result<Self> {
         let Some(QueryDataset { default, named }) = dataset else {
-            return Ok(Self { default: None, named: GraphFilter::Named });
+            return Ok(Self { default: None, named: GraphFilter::Named, has_unnamed: true });
         };
         let ids = |graphs: &[NamedNode]| {
             let texts = Vec::from_iter(graphs.iter().map(tessera_rdf::to_text));
             let keys = closure.keys(View::Asserted, &Vec::from_iter(texts.iter().map(Vec::as_slice)))?;
             Ok::<_, Error>(keys.into_iter().flatten())
         };
-        let unnamed = default.iter().any(|it| means_unnamed_graph(it.as_str())).then_some(Id::UNNAMED_GRAPH);
+        let has_unnamed = |graphs: &[NamedNode]| graphs.iter().any(|it| means_unnamed_graph(it.as_str()));
+        let unnamed = has_unnamed(default).then_some(Id::UNNAMED_GRAPH);
         Ok(Self {
             default: Some(GraphFilter::among(ids(default)?.chain(unnamed))),
             named: named.as_deref().map(ids).transpose()?.map_or(GraphFilter::Named, GraphFilter::among),
+            has_unnamed: named.as_deref().is_none_or(has_unnamed),
         })
     }
 }

@@ -279,6 +279,8 @@ impl Match {
 pub(super) struct GraphStep {
     /// If there is one, the plan is run for each graph that it may be. Otherwise the plan finds the graphs itself.
     pub name: Option<Place>,
+    /// Whether that is one of the names of the unnamed graph.
+    pub is_unnamed: bool,
     /// Whether the plan makes nothing of a graph that holds nothing.
     pub needs_a_triple: bool,
     pub plan: Plan,

@@ -10,7 +10,9 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
+use spargebra::term::{
+    GraphNamePattern, GroundQuad, GroundQuadPattern, NamedNodePattern, Quad, QuadPattern, TermPattern,
+};
 use tessera_api::BatchKind;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
 
@@ -54,6 +56,10 @@ pub struct Outline {
     pub graph: Option<String>,
     /// Whether its changes depend on the version.
     pub reads: bool,
+    /// Whether it copies from the version and also empties a graph, as `COPY` and `MOVE` do.
+    pub copies_and_clears: bool,
+    /// Whether it empties a graph after the copying. What its version lacks would then be lost without having been copied.
+    pub clears_after_copying: bool,
 }
 
 impl Update<'_> {
@@ -74,7 +80,12 @@ impl Update<'_> {
             _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
             _ => (BatchKind::Patch, None),
         };
-        Ok(Outline { kind, graph, reads })
+        let copies =
+            |it: &&Operation| matches!(it, Operation::DeleteInsert { insert, .. } if !insert.is_empty());
+        let clears = |it: &&Operation| matches!(it, Operation::Clear { .. } | Operation::Drop { .. });
+        let copies_and_clears = operations.iter().any(copies) && operations.iter().any(clears);
+        let clears_after_copying = operations.iter().skip_while(|it| !copies(it)).any(clears);
+        Ok(Outline { kind, graph, reads, copies_and_clears, clears_after_copying })
     }
 
     /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.
@@ -112,7 +123,10 @@ impl Update<'_> {
     fn parse(self) -> Result<Vec<UpdateStatement>> {
         let refuse = |why: &str| Err(Error::BadQuery(why.to_owned()));
         let (mut statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
-        statements.iter_mut().filter(|statement| statement.copies).for_each(resolve_unnamed_graph);
+        for statement in statements.iter_mut().filter(|statement| statement.copies) {
+            resolve_unnamed_graph(statement);
+            delete_only_what_is_moved(statement);
+        }
         for operation in statements.iter().flat_map(|statement| &statement.operations) {
             match operation {
                 Operation::Load { .. } => return refuse(LOAD_REFUSAL),
@@ -156,6 +170,28 @@ fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
     if is_onto_itself {
         statement.operations.clear();
     }
+}
+
+/// The parser ends a `MOVE` by emptying its source. That would also take the triples of batches that the version lacks.
+fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
+    let [.., Operation::DeleteInsert { pattern, .. }, last] = &mut statement.operations[..] else { return };
+    let source = match last {
+        Operation::Drop { graph: GraphTarget::NamedNode(iri), .. } => iri.clone(),
+        _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
+    };
+    let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
+    let moved = GroundQuadPattern {
+        subject: subject.into(),
+        predicate: predicate.into(),
+        object: object.into(),
+        graph_name: source.into(),
+    };
+    *last = Operation::DeleteInsert {
+        delete: vec![moved],
+        insert: Vec::new(),
+        using: None,
+        pattern: pattern.clone(),
+    };
 }
 
 fn reads(statement: &UpdateStatement) -> bool {

@@ -7,6 +7,7 @@ use std::mem::{replace, swap};
 
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{NamedNodePattern, TermPattern};
+use tessera_rdf::means_unnamed_graph;
 
 use super::builder::PlanBuilder;
 use super::{ActiveGraph, Compiler};
@@ -28,6 +29,8 @@ impl Compiler<'_> {
         let inside = self.variables(Subtree::Pattern(pattern).mentioned());
         let changes_view = self.statistics.view != View::Asserted;
         self.swap_statistics_if(changes_view);
+        let is_unnamed =
+            matches!(name, NamedNodePattern::NamedNode(iri) if means_unnamed_graph(iri.as_str()));
         let name = self.place(&TermPattern::from(name.clone()));
         let own = name.variable().into_iter().chain(inside.iter().copied()).collect();
         // The variables whose keys must not pass from one view to the other.
@@ -61,6 +64,7 @@ impl Compiler<'_> {
         plan.decoded.extend(last.decoded);
         plan.steps.push(Step::Graph(Box::new(GraphStep {
             name: fourth_place.is_none().then_some(name),
+            is_unnamed,
             needs_a_triple,
             plan: inner.steps,
             last: last.steps,

@@ -85,6 +85,10 @@ impl Evaluator<'_> {
         let Some(name) = &step.name else {
             return inside.run(&step.plan, rows, &mut |rows| inside.run(&step.last, rows, leave));
         };
+        if step.is_unnamed && self.context.dataset.has_unnamed {
+            let unnamed = self.inside(Some(Id::UNNAMED_GRAPH));
+            return unnamed.run(&step.plan, rows, &mut |rows| inside.run(&step.last, rows, leave));
+        }
 
         let variable = Vec::from_iter(name.variable());
         inside.look_up(&variable, &mut rows)?;
