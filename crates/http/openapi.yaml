@@ -33,6 +33,7 @@ paths:
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them." }
+        - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -86,7 +87,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Batch"]
     get:
       summary: The later batches that remove something that a batch adds, or add something that it removes
-      description: If a purge has erased what would tell, or there is too much to read, all that might do so are listed.
+      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
       responses:
         "200":
@@ -740,7 +741,7 @@ components:
         sender: { type: string, description: The name in its token if any and the address that it came from. Empty if it was saved by 0.1. }
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
-        imports: { $ref: "#/components/schemas/Names", description: The graphs that were replaced along with it. }
+        imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
     ListedBatch:
       type: object
       required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]

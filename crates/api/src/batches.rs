@@ -66,7 +66,7 @@ pub struct Source {
     pub saved_ms: u64,
     /// The prefixes that it was the first to declare.
     pub prefixes: Prefixes,
-    /// The graphs that were replaced along with it, because it is an ontology that imports them.
+    /// What it imports, if it is a replacement: the graphs that were replaced along with it, and any other `owl:imports`.
     pub imports: Vec<String>,
 }
 

@@ -124,6 +124,15 @@ impl Client {
         })
     }
 
+    /// Whether the graph `iri` holds anything in the latest version.
+    pub fn has_graph(&self, iri: &str) -> Result<bool, Error> {
+        let query = format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}");
+        let answer: serde_json::Value = self.call(Method::GET, &["sparql"], |request| {
+            request.query(&[("query", &query)]).header(ACCEPT, "application/sparql-results+json")
+        })?;
+        Ok(serde_json::from_value(answer["boolean"].clone())?)
+    }
+
     /// The queries that are being evaluated, as far as the token may see them.
     pub fn running_queries(&self) -> Result<tessera_api::RunningQueries, Error> {
         self.call(Method::GET, &["queries"], |request| request)

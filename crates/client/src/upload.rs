@@ -38,11 +38,13 @@ pub struct Target<'a> {
     pub replace: bool,
     /// The IRIs of the graphs that were replaced along with it, for its record.
     pub imports: &'a [String],
+    /// The id under which the same file was first sent. It then gets no new blank nodes.
+    pub again: Option<&'a str>,
 }
 
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
     fn from(id: &'a T) -> Self {
-        Self { id: id.as_ref(), graph: None, replace: false, imports: &[] }
+        Self { id: id.as_ref(), graph: None, replace: false, imports: &[], again: None }
     }
 }
 
@@ -75,10 +77,14 @@ impl Client {
         (format, compression): (Format, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, imports } = target.into();
+        let Target { id, graph, replace, imports, again } = target.into();
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
-        let parameters =
-            [("graph", graph), ("replace", replace.then_some("true")), ("imports", imports.as_deref())];
+        let parameters = [
+            ("graph", graph),
+            ("replace", replace.then_some("true")),
+            ("imports", imports.as_deref()),
+            ("again", again),
+        ];
         self.put(&["batches", id], &parameters, (format.media_type(), compression), content)
     }
 

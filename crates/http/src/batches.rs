@@ -45,13 +45,14 @@ struct SaveOptions {
     /// IRIs, with spaces between them.
     #[serde(default)]
     imports: String,
+    again: Option<String>,
 }
 
 async fn save(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(SaveOptions { graph, replace, imports }): Query<SaveOptions>,
+    Query(SaveOptions { graph, replace, imports, again }): Query<SaveOptions>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -63,7 +64,8 @@ async fn save(
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
     let imports = imports.split_whitespace().map(str::to_owned).collect();
     let condition = if_match(&headers)?.map(Condition::Unchanged);
-    let new = NewBatch { id, kind, graph, sender: caller.sender(), imports, condition, is_patient: false };
+    let new =
+        NewBatch { id, kind, graph, sender: caller.sender(), imports, again, condition, is_patient: false };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

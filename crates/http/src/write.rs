@@ -57,7 +57,7 @@ impl WriteRequest {
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
         let (id, sender) = (self.id.clone(), self.sender.clone());
         let condition = self.if_match.map(Condition::Unchanged);
-        NewBatch { id, kind, graph, sender, imports: Vec::new(), condition, is_patient: true }
+        NewBatch { id, kind, graph, sender, imports: Vec::new(), again: None, condition, is_patient: true }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.

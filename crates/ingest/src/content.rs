@@ -4,16 +4,19 @@
 //! known, and are then labelled by their structure. If they do not fit in memory they keep the labels of their batch,
 //! which is as right, but replaces every one of them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, label_by_component};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, imports_in, label_by_component};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What labelling takes for each term and for each triple, beside two copies of the text.
 const LABELLING_BYTES: usize = 96;
+/// Bounds the memory of the imports that are noted for a replacement's record.
+const IMPORTS_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) struct Content {
     pub kind: BatchKind,
@@ -22,6 +25,8 @@ pub(crate) struct Content {
     /// In KiB, and shared by all uploads.
     memory: Arc<Semaphore>,
     held: Mutex<Held>,
+    /// What a replacement says that it imports.
+    imports: Mutex<BTreeSet<String>>,
     /// Of a restored batch that this cluster has purged too, what that left.
     pub survivors: Option<Survivors>,
 }
@@ -36,7 +41,14 @@ pub(crate) struct Held {
 
 impl Content {
     pub fn new(kind: BatchKind, graph: Option<&[u8]>, memory: Arc<Semaphore>) -> Self {
-        Self { kind, graph: graph.map(<[u8]>::to_vec), memory, held: Mutex::default(), survivors: None }
+        Self {
+            kind,
+            graph: graph.map(<[u8]>::to_vec),
+            memory,
+            held: Mutex::default(),
+            imports: Mutex::default(),
+            survivors: None,
+        }
     }
 
     /// The chunks to save before those that were sent.
@@ -59,7 +71,26 @@ impl Content {
                 )));
             }
         }
-        Ok(if self.kind == BatchKind::Replace { self.hold_blank(chunk) } else { chunk })
+        if self.kind != BatchKind::Replace {
+            return Ok(chunk);
+        }
+        for iri in imports_in(&chunk) {
+            let mut imports = self.imports.lock();
+            if imports.iter().chain([&iri]).map(|it| size_of::<String>() + it.len()).sum::<usize>()
+                <= IMPORTS_BYTES_MAX
+            {
+                imports.insert(iri);
+            }
+        }
+        Ok(self.hold_blank(chunk))
+    }
+
+    /// The imports that the request has `named`, and then the others that its triples have.
+    pub fn imports(&self, mut named: Vec<String>) -> Vec<String> {
+        let mut others = std::mem::take(&mut *self.imports.lock());
+        others.retain(|iri| !named.contains(iri));
+        named.extend(others);
+        named
     }
 
     /// What is to be saved of a chunk from a backup.

@@ -53,6 +53,8 @@ pub struct NewBatch {
     pub sender: String,
     /// The graphs that were replaced along with it.
     pub imports: Vec<String>,
+    /// The id under which the same file was first sent, so that its blank nodes are the same ones.
+    pub again: Option<String>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
@@ -74,7 +76,7 @@ impl NewBatch {
         if self.graph.as_ref().is_some_and(|graph| graph.len() > GRAPH_BYTES_MAX) {
             return Err(Error::bad_input(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
         }
-        Ok(Scope::of_batch(&self.id).in_graph(self.graph.as_deref())?)
+        Ok(Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?)
     }
 }
 

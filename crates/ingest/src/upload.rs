@@ -70,8 +70,8 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
-        let NewBatch { id, kind, graph, sender, imports, condition, is_patient } = new;
-        let source = Source { kind, graph, sender, imports, ..Source::default() };
+        let NewBatch { id, kind, graph, sender, imports, condition, is_patient, .. } = new;
+        let source = Source { kind, graph, sender, ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
@@ -94,7 +94,8 @@ impl Uploads {
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
-        let source = Source { saved_ms: now_ms(), prefixes, ..source };
+        let source =
+            Source { saved_ms: now_ms(), prefixes, imports: state.content.imports(imports), ..source };
         let upload = Upload { content_hash, chunks, source, if_match: None };
         let save =
             |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);

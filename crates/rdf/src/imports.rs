@@ -14,10 +14,12 @@ use std::rc::Rc;
 use hashbrown::{HashMap, HashSet};
 use quick_xml::events::{BytesStart, Event};
 
-use crate::{Budget, Error, Format, Pieces, Scope};
+use crate::{Budget, Chunk, Error, Format, Pieces, Scope};
 
 const CATALOG: &str = "catalog-v001.xml";
 const START_BYTES: usize = 256 << 10;
+const OWL: &[u8] = b"<http://www.w3.org/2002/07/owl#";
+const TYPE: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
 /// What some files import, directly or not, and do not supply themselves.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -29,8 +31,8 @@ pub struct Imports {
 }
 
 impl Imports {
-    /// Fails on a malformed catalog, and on an import that is not among `paths` and lies neither in its input's folder nor in
-    /// a `trusted` one. What is wrong with a file shows when that is read.
+    /// Fails on a file or catalog that cannot be read, and on an import that is not among `paths` and lies neither in its
+    /// input's folder nor in a `trusted` one. Bad lines of N-Triples and N-Quads are left to whoever reads the file.
     pub fn of(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<Self, Error> {
         let trusted = Vec::from_iter(trusted.iter().filter_map(|folder| folder.canonicalize().ok()));
         let (mut imports, mut supplied, mut wanted) = (Self::default(), HashSet::new(), VecDeque::new());
@@ -38,7 +40,7 @@ impl Imports {
         for path in paths.iter().filter(|path| path.is_file() && *path != Path::new("-")) {
             let folder = path.with_file_name(".").canonicalize()?;
             let input = Rc::new(NamedFile { folder, catalog: Catalog::beside(path)? });
-            let header = Header::of(path, input.catalog.is_some());
+            let header = Header::of(path, input.catalog.is_some())?;
             supplied.extend(header.names);
             wanted.extend(header.imports.into_iter().map(|iri| (iri, path.clone(), input.clone())));
         }
@@ -67,7 +69,7 @@ impl Imports {
                 );
                 return Err(Error::unusable(message).in_file(&importer.to_string_lossy()));
             }
-            let header = Header::of(&file, true);
+            let header = Header::of(&file, true)?;
             supplied.extend(header.names);
             wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), input.clone())));
             imports.found.push((iri, file));
@@ -84,7 +86,6 @@ struct NamedFile {
     catalog: Option<Catalog>,
 }
 
-#[derive(Default)]
 struct Header {
     /// The IRIs of the ontology and of its version.
     names: Vec<String>,
@@ -92,11 +93,12 @@ struct Header {
 }
 
 impl Header {
-    fn of(path: &Path, whole: bool) -> Self {
-        let mut header = Self::default();
-        let (Ok((format, compression)), Ok(file)) = (Format::of_path(path), File::open(path)) else {
-            return header;
-        };
+    fn of(path: &Path, whole: bool) -> Result<Self, Error> {
+        let (format, compression) = Format::of_path(path)?;
+        let explain = |error: Error| error.in_file(&path.to_string_lossy()).with_advice(format);
+        let file = File::open(path).map_err(|error| {
+            explain(Error::unusable(format!("cannot open it: {error}. Check its name and permissions")))
+        })?;
         let pieces = Pieces::new(file, format, compression, Scope::of_file(0), &Budget::unlimited());
         let count = if format == Format::Patch {
             0
@@ -105,19 +107,43 @@ impl Header {
         } else {
             1
         };
-        let pieces = pieces.with_piece_bytes(START_BYTES).take(count);
-        for chunk in pieces.map_while(|piece| piece.and_then(|it| it.parse_with(|_| Ok(()))).ok()) {
+        // Each name is beside the ontology that has it. Those that another refers to are only mentioned here.
+        let (mut imports, mut names, mut mentioned) = (Vec::new(), Vec::new(), HashSet::new());
+        for piece in pieces.with_piece_bytes(START_BYTES).take(count) {
+            let chunk = piece.and_then(|it| it.parse_with(|_| Ok(()))).map_err(explain)?;
+            imports.extend(imports_in(&chunk));
             for [subject, predicate, object] in chunk.iter() {
-                match (predicate, object) {
-                    (b"<http://www.w3.org/2002/07/owl#imports>", _) => header.imports.extend(iri(object)),
-                    (b"<http://www.w3.org/2002/07/owl#versionIRI>", _) => header.names.extend(iri(object)),
-                    (_, b"<http://www.w3.org/2002/07/owl#Ontology>") => header.names.extend(iri(subject)),
+                match (predicate.strip_prefix(OWL), object.strip_prefix(OWL)) {
+                    (Some(b"versionIRI>"), _) => names.push((subject.to_vec(), iri(object))),
+                    (
+                        Some(
+                            b"imports>"
+                            | b"priorVersion>"
+                            | b"backwardCompatibleWith>"
+                            | b"incompatibleWith>",
+                        ),
+                        _,
+                    ) if object != subject => {
+                        mentioned.insert(object.to_vec());
+                    }
+                    (_, Some(b"Ontology>")) if predicate == TYPE => {
+                        names.push((subject.to_vec(), iri(subject)))
+                    }
                     _ => {}
                 }
             }
         }
-        header
+        let own = names.into_iter().filter(|(ontology, _)| !mentioned.contains(ontology));
+        Ok(Self { names: own.filter_map(|(_, name)| name).collect(), imports })
     }
+}
+
+/// The objects of `owl:imports` in a chunk.
+pub fn imports_in(chunk: &Chunk) -> impl Iterator<Item = String> {
+    let property = chunk.terms.iter().position(|term| term.strip_prefix(OWL) == Some(b"imports>"));
+    let triples =
+        property.into_iter().flat_map(|it| chunk.triples.iter().filter(move |[_, p, _]| *p as usize == it));
+    triples.filter_map(|&[.., object]| iri(chunk.terms.get(object as usize)))
 }
 
 fn iri(term: &[u8]) -> Option<String> {
@@ -134,7 +160,8 @@ struct Catalog {
 impl Catalog {
     fn beside(file: &Path) -> Result<Option<Self>, Error> {
         let path = file.with_file_name(CATALOG);
-        let Some(Ok(text)) = path.is_file().then(|| std::fs::read(&path)) else { return Ok(None) };
+        let Some(text) = path.is_file().then(|| std::fs::read(&path)) else { return Ok(None) };
+        let text = text.map_err(|error| Error::from(error).in_file(&path.to_string_lossy()))?;
         let unusable = |error| Error::unusable(format!("{error}. Mend it, or pass --no-imports"));
         let catalog = Self::parse(&text, file.parent().unwrap_or(Path::new("")));
         catalog.map(Some).map_err(|error| unusable(error).in_file(&path.to_string_lossy()))

@@ -38,7 +38,7 @@ pub use document::Parse;
 pub use error::Error;
 pub use fingerprint::{Fingerprint, TermDigest};
 pub use format::Format;
-pub use imports::Imports;
+pub use imports::{Imports, imports_in};
 pub use interner::Interner;
 pub use opening::Opening;
 pub use operation::{Action, Operation};

@@ -150,6 +150,11 @@ impl Source {
         Some(self.bytes_read.load(Relaxed) as f64 / self.bytes()?.max(1) as f64)
     }
 
+    /// Whether any line has been left out so far.
+    pub fn has_skipped(&self) -> bool {
+        self.inputs.iter().any(|input| lock(&input.skipped).count > 0)
+    }
+
     /// What the user must be told, once all is read: the lines that were skipped.
     pub fn notices(&self) -> Vec<String> {
         let mut notices = Vec::new();

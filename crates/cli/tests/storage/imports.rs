@@ -30,7 +30,7 @@ fn imports_are_reasoned_over_and_replaced_with_their_ontology() {
 }
 
 /// The names in the triples `<e:NAME> <e:is> <e:here>` of the next version.
-fn published(cluster: &Cluster) -> String {
+pub fn published(cluster: &Cluster) -> String {
     cluster.tessera(&["run"]);
     let export = cluster.tessera(&["export"]);
     let names = export.lines().filter_map(|it| it.strip_prefix("<e:")?.strip_suffix("> <e:is> <e:here> ."));

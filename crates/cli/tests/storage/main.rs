@@ -10,6 +10,7 @@ mod costly_variants;
 mod forks;
 mod hostile;
 mod imports;
+mod ingest;
 mod operations;
 
 use std::collections::BTreeMap;

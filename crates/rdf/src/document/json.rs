@@ -15,6 +15,22 @@ use crate::Error;
 /// Without any base, the parser would silently leave out every triple that has a relative IRI.
 const NO_BASE: &str = "no-base:/";
 
+/// The keywords that an object at the top of a document may have.
+const KEYWORDS: [&str; 12] = [
+    "@context",
+    "@graph",
+    "@id",
+    "@included",
+    "@index",
+    "@language",
+    "@list",
+    "@nest",
+    "@reverse",
+    "@set",
+    "@type",
+    "@value",
+];
+
 pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
     let text = read_whole(text)?;
     let document: Value = serde_json::from_str(&text).map_err(|error| {
@@ -37,7 +53,9 @@ pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
 /// define, it leaves out the key but wrongly keeps what is said below it. `all` are the quads of a lenient reading.
 fn check_left_out(all: impl Iterator<Item = Quad>) -> Result<(), Error> {
     let (mut described, mut undefined) = (HashSet::new(), Vec::new());
+    let mut has_keys = false;
     for quad in all {
+        has_keys = true;
         if quad.predicate.as_str().contains(':') {
             check_terms(&quad)?;
             described.insert(quad.subject.to_string());
@@ -45,6 +63,11 @@ fn check_left_out(all: impl Iterator<Item = Quad>) -> Result<(), Error> {
         } else if !quad.object.is_literal() {
             undefined.push((quad.predicate.into_string(), quad.object.to_string()));
         }
+    }
+    if has_keys && described.is_empty() {
+        return Err(Error::unusable(
+            "it is JSON, but says nothing in JSON-LD: no @context defines any of its keys",
+        ));
     }
     match undefined.iter().find(|(_, object)| described.contains(object)) {
         Some((key, _)) => Err(Error::unusable(format!(
@@ -106,17 +129,19 @@ fn check_kind(document: &Value) -> Result<(), Error> {
     } else if document.get("graphs").is_some() {
         Err(Error::unusable("it is OBO Graphs JSON, which is not read. Use the ontology's .owl or .obo file"))
     } else {
-        Err(Error::unusable("it is JSON, but no JSON-LD: it has no @context, @id or other keyword"))
+        Err(Error::unusable(
+            "it is JSON, but no JSON-LD: it has no @context, @id or other keyword at its top",
+        ))
     }
 }
 
-/// Or an IRI as a key.
+/// Or an IRI as a key. Without either at the top, all that is below is left out.
 fn has_keywords(value: &Value) -> bool {
     match value {
         Value::Array(items) => items.iter().any(has_keywords),
-        Value::Object(entries) => entries
-            .iter()
-            .any(|(key, value)| key.starts_with('@') || key.contains(':') || has_keywords(value)),
+        Value::Object(entries) => {
+            entries.keys().any(|key| KEYWORDS.contains(&key.as_str()) || key.contains(':'))
+        }
         _ => false,
     }
 }

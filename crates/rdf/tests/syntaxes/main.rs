@@ -1,6 +1,7 @@
 //! JSON-LD and the syntaxes of OWL against the same in Turtle; telling them apart; and following imports.
 
 mod curators;
+mod imports;
 mod xml;
 
 use std::path::{Path, PathBuf};
@@ -100,6 +101,11 @@ fn what_a_failed_download_leaves_is_refused_in_every_format() {
         "! nothing",
         r#"{"error": "not found", "code": 404}"#,
         r#"[{"message": "forbidden"}]"#,
+        r#"{"@timestamp": "2026-01-01T00:00:00Z", "status": 502}"#,
+        r#"{"@odata.context": "http://e/$metadata", "error": {"@type": "http://e/Error"}}"#,
+        r#"{"@context": {}, "@id": "http://e/errors/1", "error": "gone"}"#,
+        "error: no such release\n[]\n",
+        "error: no such release\n[exit status 1]\n",
         "null",
         r#""gone""#,
         "<?xml version='1.0'?>",

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Chunk};
 use tessera_node::{Error, Node};
-use tessera_rdf::Removals;
+use tessera_rdf::{ChunkBuilder, Removals};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
@@ -17,8 +17,11 @@ use super::origins::Batches;
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;
 const LATER_TRIPLES_MAX: u64 = 20_000_000;
-/// The rows of patches are held in memory.
-const PATCH_ROWS_MAX: u64 = 100_000;
+/// Removals are compared as soon as they take this part of the node's memory.
+const MEMORY_DIVISOR: u64 = 64;
+
+/// A chunk, after the position of its batch among the later ones.
+type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
     /// Up to `limit` of the later batches that undo the batch `id`, the replacements first.
@@ -28,10 +31,12 @@ impl Batches {
         let mut later = Vec::from_iter(catalog.batches.iter().filter(|(_, other)| may_undo(other, batch)));
         later.sort_by_key(|(_, other)| other.sequence);
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
-        if !others.is_empty() && can_compare(batch, &others) {
+        // A purge that has taken rows out of it has not recorded which.
+        if !others.is_empty() && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
-            let undoing = undoing(&self.versions.node, batch, &others).await?;
-            later = undoing.into_iter().map(|position| later[position as usize]).collect();
+            if let Some(undoing) = undoing(&self.versions.node, batch, &others).await? {
+                later = undoing.into_iter().map(|position| later[position as usize]).collect();
+            }
         }
         later.sort_by_key(|(_, other)| other.source.kind != BatchKind::Replace);
         let listed = later.into_iter().take(limit.unwrap_or(usize::MAX));
@@ -49,48 +54,74 @@ fn may_undo(other: &Batch, batch: &Batch) -> bool {
     can_clash && other.sequence > batch.sequence && other.withdrawn.is_none()
 }
 
-/// The chunks of `other` that can undo `batch`.
-fn clashing<'a>(other: &'a Batch, batch: &'a Batch) -> impl Iterator<Item = &'a Chunk> {
-    other.chunks.iter().filter(|chunk| batch.source.kind != BatchKind::Add || other.may_remove_in(chunk.file))
+fn is_little(chunks: &[Placed]) -> bool {
+    chunks.len() <= LATER_CHUNKS_MAX
+        && chunks.iter().map(|(_, it)| it.triples).sum::<u64>() <= LATER_TRIPLES_MAX
 }
 
-fn can_compare(batch: &Batch, later: &[&Batch]) -> bool {
-    let chunks = later.iter().flat_map(|other| clashing(other, batch));
-    let (count, triples) = chunks.fold((0, 0), |(count, triples), it| (count + 1, triples + it.triples));
-    let patches = later.iter().chain([&batch]).filter(|it| it.source.kind == BatchKind::Patch);
-    batch.is_as_sent()
-        && count <= LATER_CHUNKS_MAX
-        && triples <= LATER_TRIPLES_MAX
-        && patches.flat_map(|it| &it.chunks).map(|it| it.triples).sum::<u64>() <= PATCH_ROWS_MAX
-}
-
-/// The positions among the `later` batches of those that undo `batch`.
-async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<BTreeSet<u32>, Error> {
-    let mut own = Removals::new(fastrand::u64(..));
-    for chunk in batch.chunks.iter().filter(|chunk| batch.may_remove_in(chunk.file)) {
-        let note = move |chunk| {
-            own.note(0, &chunk);
-            own
-        };
-        own = with_chunk(node, chunk.file, note).await?;
+/// The positions among the `later` batches of those that undo `batch`, unless there is too much to read.
+async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<BTreeSet<u32>>, Error> {
+    let theirs =
+        (0..).zip(later).flat_map(|(position, other)| other.chunks.iter().map(move |it| (position, it)));
+    let theirs = Vec::from_iter(theirs);
+    let removing =
+        theirs.iter().copied().filter(|(position, it)| later[*position as usize].may_remove_in(it.file));
+    let removing = Vec::from_iter(removing);
+    if !is_little(&removing) {
+        return Ok(None);
     }
-    let (own, mut theirs, mut found) = (Arc::new(own), Removals::new(fastrand::u64(..)), BTreeSet::new());
-    for (position, other) in (0..).zip(later) {
-        for chunk in clashing(other, batch) {
-            let own = own.clone();
-            let note = move |chunk| {
-                theirs.note(position, &chunk);
-                (theirs, !own.removers(&chunk).is_empty())
-            };
-            let adds_back;
-            (theirs, adds_back) = with_chunk(node, chunk.file, note).await?;
-            found.extend(adds_back.then_some(position));
+    let mut found = BTreeSet::new();
+
+    let own = batch
+        .chunks
+        .iter()
+        .filter(|chunk| batch.source.kind == BatchKind::Patch && batch.may_remove_in(chunk.file));
+    let (mut own, mut removals) = (own.map(|chunk| (0, chunk)), Removals::new(fastrand::u64(..)));
+    if batch.source.kind == BatchKind::Replace {
+        // A purge leaves this only in its record.
+        let mut clearing = ChunkBuilder::default();
+        clearing
+            .clear(batch.source.graph.as_ref().map(|iri| format!("<{iri}>")).as_ref().map(String::as_bytes));
+        removals.note(0, &clearing.finish());
+    }
+    while let Some(noted) = gather(node, removals, &mut own).await? {
+        if !is_little(&theirs) {
+            return Ok(None);
+        }
+        for &(position, chunk) in &theirs {
+            found.extend((!removers(node, &noted, chunk).await?.is_empty()).then_some(position));
+        }
+        removals = Removals::new(fastrand::u64(..));
+    }
+
+    let mut removing = removing.into_iter();
+    while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
+        for chunk in &batch.chunks {
+            found.extend(removers(node, &noted, chunk).await?);
         }
     }
-    let theirs = Arc::new(theirs);
-    for chunk in batch.chunks.iter().filter(|_| theirs.bytes() > 0) {
-        let theirs = theirs.clone();
-        found.extend(with_chunk(node, chunk.file, move |chunk| theirs.removers(&chunk)).await?);
+    Ok(Some(found))
+}
+
+/// Notes what the next `chunks` remove, for as long as that fits in memory. `None` if there are no more removals.
+async fn gather(
+    node: &Node,
+    mut removals: Removals,
+    chunks: &mut (dyn Iterator<Item = Placed<'_>> + Send),
+) -> Result<Option<Arc<Removals>>, Error> {
+    while removals.bytes() as u64 <= node.config.memory_bytes / MEMORY_DIVISOR
+        && let Some((position, chunk)) = chunks.next()
+    {
+        let note = move |chunk| {
+            removals.note(position, &chunk);
+            removals
+        };
+        removals = with_chunk(node, chunk.file, note).await?;
     }
-    Ok(found)
+    Ok((removals.bytes() > 0).then(|| Arc::new(removals)))
+}
+
+async fn removers(node: &Node, removals: &Arc<Removals>, chunk: &Chunk) -> Result<BTreeSet<u32>, Error> {
+    let removals = removals.clone();
+    Ok(with_chunk(node, chunk.file, move |chunk| removals.removers(&chunk)).await?)
 }

@@ -2,12 +2,13 @@
 //!
 //! An id takes effect only once. It is derived from the file's name, its content and its graph, so a file that has been
 //! saved is passed over. But if a later batch has undone it, the file is sent again, with `-2`, `-3` and so on after that id.
+//! It keeps its blank nodes then, so no harm is done if the cluster could only tell that it may have been undone.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ListedBatch};
+use tessera_api::{Batch, ListedBatch};
 use tessera_rdf::means_unnamed_graph;
 
 use super::spool::BUFFER_BYTES;
@@ -59,13 +60,15 @@ impl Ingest {
 
     /// To send a file under the id that it had before its graph was replaced would succeed, and do nothing.
     fn check_not_replaced(&self, upload: &Upload, id: &str) -> anyhow::Result<()> {
-        if self.client.batch(id)?.is_none() {
-            return Ok(());
-        }
-        match self.client.undone_by(id, 1)?.pop() {
-            Some(ListedBatch { batch, source, .. })
-                if source.kind == BatchKind::Replace && source.graph.as_deref() == upload.named_graph() =>
-            {
+        let Some(saved) = self.client.batch(id)? else { return Ok(()) };
+        let replaces_it = |it: &ListedBatch| {
+            it.batch.sequence > saved.sequence
+                && it.withdrawn.is_none()
+                && it.source.graph.as_deref() == upload.named_graph()
+        };
+        match self.client.replacements()?.into_iter().find(replaces_it) {
+            // The file may have had nothing in that graph.
+            Some(ListedBatch { batch, .. }) if !self.client.undone_by(id, 1)?.is_empty() => {
                 let (name, later) = (upload.path.display(), batch.batch);
                 Err(bad_input(format!(
                     "{name}: batch {id} was saved before, and batch {later} has replaced it. To go back, give a new --id"
@@ -92,7 +95,10 @@ impl Upload {
     }
 }
 
-fn derive_id(Upload { path, graph, is_import, imports, .. }: &Upload, replace: bool) -> io::Result<String> {
+fn derive_id(
+    Upload { path, stamp, graph, is_import, imports, .. }: &Upload,
+    replace: bool,
+) -> io::Result<String> {
     let mut content = xxhash_rust::xxh3::Xxh3::new();
     if let Some(graph) = graph {
         content.update(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
@@ -104,6 +110,7 @@ fn derive_id(Upload { path, graph, is_import, imports, .. }: &Upload, replace: b
         let read = bytes.len();
         file.consume(read);
     }
+    stamp.check(file.get_ref())?;
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
     let name: String = name.chars().take(100).map(plain).collect();

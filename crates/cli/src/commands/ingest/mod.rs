@@ -2,9 +2,11 @@
 //!
 //! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
+mod by_hand;
 mod ids;
 mod release;
 mod spool;
+mod stamp;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -12,12 +14,13 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tessera_api::Problem;
+use tessera_api::{Batch, Problem};
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
 
 use self::ids::Choice;
 use self::spool::{BUFFER_BYTES, Spool};
+use self::stamp::Stamp;
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::imports;
@@ -89,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if ingest.args.replace {
         return ingest.save_release();
     }
-    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload))
+    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload).map(drop))
 }
 
 /// A file that becomes a batch.
@@ -98,6 +101,7 @@ struct Upload {
     /// Its place among the command's.
     position: usize,
     path: PathBuf,
+    stamp: Stamp,
     /// The one that the user gave.
     id: Option<String>,
     graph: Option<String>,
@@ -110,15 +114,16 @@ struct Upload {
 
 /// The imports come first, so that a patch among the files may change them.
 fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
+    let stamps = Vec::from_iter(args.files.iter().map(|path| Stamp::of(path)));
     let found = args.imports.follow(&args.files)?;
     let imports = Vec::from_iter(found.iter().filter(|_| args.replace).map(|(iri, _)| iri.clone()));
     let imported = found.into_iter().map(|(iri, path)| {
         let graph = if args.replace { Some(iri) } else { args.graph.clone() };
-        Upload { path, graph, is_import: args.replace, ..Upload::default() }
+        Upload { stamp: Stamp::of(&path), path, graph, is_import: args.replace, ..Upload::default() }
     });
-    let named = args.files.iter().cloned().map(|path| {
+    let named = args.files.iter().cloned().zip(stamps).map(|(path, stamp)| {
         let (id, graph, imports) = (args.id.clone(), args.graph.clone(), imports.clone());
-        Upload { path, id, graph, imports, ..Upload::default() }
+        Upload { path, stamp, id, graph, imports, ..Upload::default() }
     });
     Ok(imported.chain(named).zip(0..).map(|(upload, position)| Upload { position, ..upload }).collect())
 }
@@ -133,7 +138,7 @@ struct Ingest {
 }
 
 impl Ingest {
-    fn save(&self, upload: &Upload) -> anyhow::Result<()> {
+    fn save(&self, upload: &Upload) -> anyhow::Result<Batch> {
         let saved = match self.choose_id(upload)? {
             Choice::Send(id) => self.send(upload, &id)?,
             Choice::InForce(batch) => {
@@ -141,29 +146,40 @@ impl Ingest {
                 Saved { batch, already: true }
             }
         };
-        self.report(upload, &saved)
+        self.report(upload, &saved)?;
+        Ok(saved.batch)
     }
 
-    fn send(&self, Upload { path, graph, imports, .. }: &Upload, id: &str) -> anyhow::Result<Saved> {
+    fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
+        let Upload { path, graph, imports, derived_id, .. } = upload;
+        // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
+        let again = derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
         let (format, compression) =
             if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
-        let target = Target { id, graph: graph.as_deref(), replace: self.args.replace, imports };
+        let target = Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again };
         if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
-            return self.send_good_lines(target, path);
+            return self.send_good_lines(target, upload);
         }
         let outcome = match file_bytes(path) {
-            Some(_) => self.send_file(target, path, format, compression),
+            Some(_) => self.send_file(target, upload, format, compression),
             None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
             None => self.send_stream(target, compression.unpack(File::open(path)?), format),
         };
         outcome.map_err(|error| explain(error, path, format))
     }
 
-    fn send_file(&self, target: Target<'_>, path: &Path, format: Format, packed: Compression) -> SendResult {
-        let mut file = Metered { reader: File::open(path)?, ingest: self, position: 0, furthest: 0 };
+    fn send_file(
+        &self,
+        target: Target<'_>,
+        upload: &Upload,
+        format: Format,
+        packed: Compression,
+    ) -> SendResult {
+        let mut file = Metered { reader: File::open(&upload.path)?, ingest: self, position: 0, furthest: 0 };
         let mut copy = |body: &mut dyn Write| {
             file.rewind()?;
-            io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body).map(drop)
+            io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body)?;
+            upload.stamp.check(&file.reader)
         };
         if packed == Compression::None {
             self.client.upload_text(target, format, copy)
@@ -177,10 +193,17 @@ impl Ingest {
         self.client.upload(target, (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
 
-    fn send_good_lines(&self, target: Target<'_>, path: &Path) -> anyhow::Result<Saved> {
+    fn send_good_lines(&self, target: Target<'_>, upload: &Upload) -> anyhow::Result<Saved> {
+        let path = &upload.path;
         let source = Source::open(&[path.to_owned()], BadLines::Skip)?.in_graph(target.graph)?;
         let unnamed: &[u8] = if target.graph.is_some() { b"_:g" } else { b"" };
-        let good_lines = GoodLines { source: &source, unnamed, unread: io::Cursor::default() };
+        let good_lines = GoodLines {
+            source: &source,
+            upload,
+            unnamed,
+            would_empty: target.replace,
+            unread: io::Cursor::default(),
+        };
         let saved = self.send_stream(target, good_lines, Format::NQuads);
         source.notices().iter().for_each(|notice| self.progress.line(notice));
         saved.map_err(|error| explain(error, path, Format::NTriples))
@@ -272,17 +295,28 @@ impl<R: Read> Read for Metered<'_, R> {
 /// The triples of a source as N-Quads.
 struct GoodLines<'a> {
     source: &'a Source,
+    upload: &'a Upload,
     /// What to write for the unnamed graph. Where no name would mean another graph, a blank node means this one.
     unnamed: &'static [u8],
+    /// Whether it is a replacement that has had no triple so far.
+    would_empty: bool,
     unread: io::Cursor<Vec<u8>>,
 }
 
 impl Read for GoodLines<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.unread.fill_buf()?.is_empty()
-            && let Some(chunk) = self.source.next_chunk()?
-        {
-            self.unread = io::Cursor::new(quads(&chunk, self.unnamed));
+        if self.unread.fill_buf()?.is_empty() {
+            match self.source.next_chunk()? {
+                Some(chunk) => {
+                    (self.unread, self.would_empty) = (io::Cursor::new(quads(&chunk, self.unnamed)), false)
+                }
+                None if self.would_empty && self.source.has_skipped() => {
+                    let message =
+                        "all its lines are bad, so it would empty the graph. Is it a failed download?".into();
+                    return Err(tessera_rdf::Error::Unusable { file: String::new(), message }.into());
+                }
+                None => self.upload.stamp.check_path(&self.upload.path)?,
+            }
         }
         self.unread.read(buffer)
     }

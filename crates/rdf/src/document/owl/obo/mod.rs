@@ -16,6 +16,8 @@ use crate::document::owl::axioms::{Fault, Node, Reader};
 use crate::document::text::Position;
 use crate::line_ends::LineFeeds;
 
+const HEADINGS: [&str; 3] = ["[Term]", "[Typedef]", "[Instance]"];
+
 pub struct Obo {
     text: String,
     /// Where the next stanza begins.
@@ -37,7 +39,8 @@ impl Obo {
             String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
         // Any `word: text` is a line of a header, and so is many an error message.
         let header = Stanza::first_of(&text);
-        let has_stanzas = !header.kind.is_empty() || header.text.len() < text.len();
+        let has_stanzas =
+            text.lines().any(|line| HEADINGS.iter().any(|it| line.trim_start().starts_with(it)));
         if !has_stanzas
             && !["format-version", "ontology", "import"].iter().any(|it| header.word(it).is_some())
         {

@@ -1,0 +1,171 @@
+//! `tessera ingest` empties no graph on a guess, and says "already saved" only of what is in force.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use tessera_testkit::cluster::{Cluster, Signal, retried};
+
+use crate::TESSERA;
+use crate::imports::published;
+
+/// One node, and a folder in which `<e:NAME.nt>` is imported from `NAME.nt`.
+struct Scene(Cluster);
+
+impl Scene {
+    fn new() -> Self {
+        let scene = Self(Cluster::start(TESSERA, 1));
+        let entries = "<rewriteURI uriStartString='e:' rewritePrefix=''/>\
+            <uri name='urn:tessera:unnamed' uri='upper.nt'/>";
+        scene.write("catalog-v001.xml", &format!("<catalog>{entries}</catalog>"));
+        scene
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.0.directory().join(name), text).unwrap();
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = self.0.command(&["ingest"]);
+        command.args(arguments.split(' ')).current_dir(self.0.directory());
+        command
+    }
+
+    /// The exit status, and how many files were sent.
+    fn ingest(&self, arguments: &str) -> (i32, usize) {
+        let output = self.command(arguments).output().unwrap();
+        eprintln!("{arguments}: {output:?}");
+        (output.status.code().unwrap(), String::from_utf8_lossy(&output.stdout).matches(": saved as").count())
+    }
+
+    /// Replaces the graph `<e:NAME.nt>` with that file, and gives the exit status.
+    fn release(&self, name: &str, text: &str, options: &str) -> i32 {
+        self.write(&format!("{name}.nt"), text);
+        self.ingest(&format!("{name}.nt --graph=e:{name}.nt --replace{options}")).0
+    }
+
+    fn put(&self, path: &str, media_type: &str, text: &str) {
+        assert!(retried(|| self.0.send(0, "PUT", path, media_type, text)).status < 300, "{path}");
+    }
+}
+
+fn here(name: &str) -> String {
+    format!("<e:{name}> <e:is> <e:here> .\n")
+}
+
+fn imports(iri: &str) -> String {
+    format!("<e:it> <http://www.w3.org/2002/07/owl#imports> <{iri}> .\n")
+}
+
+#[test]
+fn a_file_of_bad_lines_replaces_nothing() {
+    let scene = Scene::new();
+    assert_eq!(scene.release("go", &format!("oops\n{}", here("go")), " --skip-bad-lines"), 0);
+    assert_eq!(scene.release("go", "<html>\n502 Bad Gateway\n</html>\n", " --skip-bad-lines"), 2);
+    assert_eq!(published(&scene.0), "go");
+    assert_eq!(scene.release("go", "", " --skip-bad-lines"), 0);
+    assert_eq!(published(&scene.0), "");
+}
+
+#[test]
+fn an_import_replaces_no_graph_that_was_filled_by_hand() {
+    let scene = Scene::new();
+    scene.put("/batches/unnamed", "text/turtle", &here("unnamed"));
+    scene.put("/batches/added?graph=e:added.nt", "text/turtle", &here("added"));
+    scene.put("/batches/quad", "application/n-quads", "<e:quad> <e:is> <e:here> <e:quad.nt> .");
+    scene.put("/batches/replaced?graph=e:replaced.nt&replace=true", "text/turtle", &here("replaced"));
+    for name in ["upper", "added", "quad", "replaced"] {
+        scene.write(&format!("{name}.nt"), &here("theirs"));
+    }
+    // First the batches are only saved, and then they are published.
+    for _ in 0..2 {
+        for graph in ["urn:tessera:unnamed", "e:added.nt", "e:quad.nt", "e:replaced.nt"] {
+            assert_eq!(scene.release("main", &imports(graph), ""), 2, "{graph}");
+        }
+        assert_eq!(published(&scene.0), "added quad replaced unnamed");
+    }
+
+    // The ways out are to replace the graph by hand with that very file, or to empty it.
+    assert_eq!([scene.release("added", &here("theirs"), ""), scene.release("quad", "", "")], [0, 0]);
+    scene.write("quad.nt", &here("new"));
+    assert_eq!(scene.release("main", &(imports("e:added.nt") + &imports("e:quad.nt")), ""), 0);
+    assert_eq!(published(&scene.0), "new replaced theirs unnamed");
+    assert_eq!(scene.release("main", "", ""), 0);
+    assert_eq!(published(&scene.0), "replaced theirs unnamed");
+}
+
+#[test]
+fn an_import_stays_however_the_other_ontology_that_has_it_was_sent() {
+    let (scene, text) = (Scene::new(), imports("e:upper.nt"));
+    scene.write("upper.nt", &(here("upper") + &imports("e:deep.nt")));
+    scene.write("deep.nt", &here("deep"));
+    let senders: [&dyn Fn(); 2] = [&|| assert_eq!(scene.release("a", &text, " --no-imports"), 0), &|| {
+        scene.put("/store?graph=e:a.nt", "text/turtle", &text)
+    }];
+    for send in senders {
+        assert_eq!(scene.release("b", &text, ""), 0);
+        send();
+        assert_eq!(scene.release("b", "", ""), 0);
+        assert_eq!(published(&scene.0), "deep upper");
+        assert_eq!(scene.release("a", "", ""), 0);
+        assert_eq!(published(&scene.0), "");
+    }
+}
+
+#[test]
+fn a_file_that_is_in_force_is_not_sent_again_and_none_gets_its_blank_nodes_twice() {
+    let scene = Scene::new();
+    scene.write("samples.ttl", "[] <e:of> <e:ada> . <e:a> <e:is> <e:here> .");
+    scene.write("notes.rdfp", "A _:note <e:of> <e:ben> .\n");
+    scene.write("fixes.rdfp", "D <e:b> <e:is> <e:here> .\nA _:fix <e:of> <e:cy> .\n");
+    scene.write("go.ttl", "[] <e:of> <e:go> .");
+    let [added, replaced, fixes] =
+        ["samples.ttl notes.rdfp --graph=e:g", "go.ttl --graph=e:go --replace", "fixes.rdfp --graph=e:g"];
+    assert_eq!([added, replaced, fixes].map(|it| scene.ingest(it)), [(0, 2), (0, 1), (0, 1)]);
+
+    let night: String = (0..100_001).map(|n| format!("D <e:{n}> <e:is> <e:here> .\n")).collect();
+    scene.put("/batches/night?graph=e:g", "application/rdf-patch", &night);
+    assert_eq!([added, replaced, fixes].map(|it| scene.ingest(it)), [(0, 0); 3]);
+    scene.put("/batches/other?graph=e:other", "text/turtle", &here("other"));
+    scene.0.tessera(&["admin", "purge"]);
+    assert_eq!([added, replaced].map(|it| scene.ingest(it)), [(0, 0); 2]);
+
+    // What the one deleted has been erased, so it may have been undone. The other is undone in part.
+    scene.put("/batches/no-a?graph=e:g", "application/rdf-patch", &format!("D {}", here("a")));
+    assert_eq!([fixes, added].map(|it| scene.ingest(it)), [(0, 1); 2]);
+    assert_eq!(published(&scene.0), "a other");
+    assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 4);
+}
+
+#[test]
+fn a_used_id_is_refused_once_its_graph_has_been_replaced() {
+    let scene = Scene::new();
+    scene.write("genes.nt", &here("tp53"));
+    let ingest = || scene.ingest("genes.nt --id=genes --graph=e:genes");
+    assert_eq!(ingest(), (0, 1));
+    assert_eq!(scene.release("drugs", &here("glivec"), ""), 0);
+    assert_eq!(ingest(), (0, 0));
+    scene.put("/batches/new?graph=e:genes&replace=true", "text/turtle", &here("brca1"));
+    scene.put("/batches/fix?graph=e:genes", "application/rdf-patch", &format!("D {}", here("tp53")));
+    assert_eq!(ingest(), (2, 0));
+    scene.0.tessera(&["admin", "purge"]);
+    assert_eq!(ingest(), (2, 0));
+}
+
+#[test]
+fn a_file_that_changes_under_the_command_is_not_saved() {
+    let scene = Scene::new();
+    for options in ["", " --skip-bad-lines"] {
+        scene.write("go.nt", &(imports("e:absent") + &here("old")));
+        scene.0.signal(0, Signal::STOP);
+        let mut command = scene.command(&format!("go.nt --graph=e:go --replace{options}"));
+        let mut ingest = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut told = BufReader::new(ingest.stderr.take().unwrap()).lines();
+        assert!(told.any(|line| line.unwrap().starts_with("not found")), "it has read the file");
+        scene.write("download.nt", &here("new"));
+        fs::rename(scene.0.directory().join("download.nt"), scene.0.directory().join("go.nt")).unwrap();
+        scene.0.signal(0, Signal::CONT);
+        assert!(told.any(|line| line.unwrap().contains("has changed")), "{options}");
+        assert_eq!((ingest.wait().unwrap().code(), &*published(&scene.0)), (Some(1), ""));
+    }
+}

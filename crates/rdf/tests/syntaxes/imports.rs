@@ -1,0 +1,41 @@
+//! An import is never left out in silence.
+
+use tessera_rdf::Imports;
+
+#[test]
+fn an_ontology_that_a_file_only_refers_to_is_still_imported() {
+    let folder = tempfile::tempdir().unwrap();
+    let main = folder.path().join("main.ttl");
+    for reference in [
+        ":upper a owl:Ontology",
+        ":upper owl:versionIRI :upper",
+        ":main owl:priorVersion :old . :old a owl:Ontology ; owl:versionIRI :upper",
+    ] {
+        let prefixes = "PREFIX : <e:> PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+        let text = format!("{prefixes} :main a owl:Ontology ; owl:imports :main, :upper . {reference} .");
+        std::fs::write(&main, text).unwrap();
+        let missing = Imports::of(std::slice::from_ref(&main), &[]).unwrap().missing;
+        assert_eq!(missing, [("e:upper".to_owned(), main.clone())], "{reference}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_cannot_be_read_is_not_taken_to_import_nothing() {
+    for unreadable in ["main.ttl", "upper.ttl", "catalog-v001.xml"] {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, text) in [
+            ("main.ttl", "<e:main> <http://www.w3.org/2002/07/owl#imports> <e:upper> ."),
+            ("upper.ttl", ""),
+            ("catalog-v001.xml", "<catalog><uri name='e:upper' uri='upper.ttl'/></catalog>"),
+        ] {
+            match name == unreadable {
+                // It opens, and reading its start fails.
+                true => std::os::unix::fs::symlink("/proc/self/mem", folder.path().join(name)).unwrap(),
+                false => std::fs::write(folder.path().join(name), text).unwrap(),
+            }
+        }
+        let error = Imports::of(&[folder.path().join("main.ttl")], &["/proc".into()]).unwrap_err();
+        assert!(error.to_string().contains(unreadable), "{error}");
+    }
+}
