@@ -136,6 +136,17 @@ impl History {
         self.patch(quads.map(|(graph, triple)| (Action::Delete, graph, triple)).collect())
     }
 
+    /// Saves a batch that takes each triple from all its graphs if it is there, and adds it if not, with a chance of `percent`.
+    pub fn flip_some(&mut self, percent: u8) {
+        let (held, mut rows) = (self.replay(), Vec::new());
+        let (held, Self { triples, rng, .. }) = (union(&held), &mut *self);
+        for triple in triples.iter().filter(|_| rng.u8(..100) < percent) {
+            let action = if held.contains(triple) { Action::DeleteEverywhere } else { Action::Add };
+            rows.push((action, None, triple.clone()));
+        }
+        self.patch(rows);
+    }
+
     fn patch(&mut self, rows: Vec<(Action, Graph, Triple)>) -> usize {
         self.batches.push(Batch { replaces: None, rows, is_withdrawn: false });
         self.batches.len() - 1

@@ -47,20 +47,24 @@ fn dataset(closure: &Checkpoint) -> Dataset {
     dataset
 }
 
-/// Each night takes a few steps, and now and then is a rebuild, from the batches or from the stored quads. Otherwise it must not turn to a rebuild, and may
+fn take_a_few_steps(history: &mut History, night: usize, rng: &mut Rng) {
+    match night {
+        0 if rng.bool() => _ = history.add_all(),
+        // What was retired comes back, over whatever the merges have left of it.
+        7.. if rng.u8(..6) == 0 => _ = history.add_all(),
+        _ if rng.bool() => _ = history.delete_some(),
+        _ => (0..rng.usize(1..4)).for_each(|_| history.harder_step()),
+    }
+}
+
+/// Each night makes a `change`, and now and then is a rebuild, from the batches or from the stored quads. Otherwise it must not turn to a rebuild, and may
 /// lose its workers after any round.
-fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
+fn check_nights(case: &Case, nights: usize, change: fn(&mut History, usize, &mut Rng)) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
     for night in 0..nights {
-        match night {
-            0 if rng.bool() => _ = history.add_all(),
-            // What was retired comes back, over whatever the merges have left of it.
-            7.. if rng.u8(..6) == 0 => _ = history.add_all(),
-            _ if rng.bool() => _ = history.delete_some(),
-            _ => (0..rng.usize(1..4)).for_each(|_| history.harder_step()),
-        }
+        change(&mut history, night, &mut rng);
         if night < 7 && rng.u8(..20) == 0 {
             history.start_over();
             closure = Checkpoint::empty(rng.usize(1..6));
@@ -89,11 +93,11 @@ fn check_nights(case: &Case, nights: usize) -> Result<(), String> {
 }
 
 fn check_history(case: &Case) -> Result<(), String> {
-    check_nights(case, 7)
+    check_nights(case, 7, take_a_few_steps)
 }
 
 fn check_long_history(case: &Case) -> Result<(), String> {
-    check_nights(case, 50)
+    check_nights(case, 50, take_a_few_steps)
 }
 
 /// As nodes do between runs.

@@ -134,6 +134,24 @@ fn replacing_the_facts_of_a_small_closure_is_no_rebuild() {
     assert_eq!(extend(&rules, closure, Vec::new()).1, before);
 }
 
+/// On a node, each segment is a file that is kept open.
+#[test]
+fn a_night_under_many_rules_leaves_few_segments() {
+    let rule =
+        |n| format!("RULE {{ ?s :fitFor :study{n} }} WHERE {{ ?s :donor ?d NOT {{ ?d :objects ?use }} }}\n");
+    let rules = rules(&String::from_iter((0..100).map(rule)));
+    let each = |triple: fn(usize) -> String| statements(&String::from_iter((0..20).map(triple)));
+    let (samples, objections) =
+        (each(|n| format!(":s{n} :donor :d{n} .\n")), each(|n| format!(":d{n} :objects :this .\n")));
+    let mut deleted = ChunkBuilder::default();
+    objections.iter().for_each(|triple| deleted.push(Action::Delete, None, triple));
+    let (closure, ..) = extend(&rules, StoredClosure::empty(4), vec![samples.clone(), objections]);
+    let (closure, found, _) = extend(&rules, closure, vec![deleted.finish()]);
+    assert_eq!(found, extend(&rules, StoredClosure::empty(4), vec![samples]).1);
+    let heights = Vec::from_iter(closure.partitions.iter().map(|partition| partition.segments.len()));
+    assert!(heights.iter().all(|&height| height < 20), "{heights:?}");
+}
+
 /// Rules that need a predicate of their own for each one in the data.
 const SHADOWING: [(&str, &str); 2] = [
     ("upper.srl", "RULE { ?o <x:q> ?s } WHERE { ?s <x:p> ?o }"),

@@ -1,8 +1,8 @@
 //! Between runs segments are merged and moved, and no version changes.
 
-use tessera_testkit::cluster::wait_until;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
-use crate::Site;
+use crate::{Site, TESSERA};
 
 /// Each node has two workers, and each worker four partitions.
 const PARTITIONS_PER_NODE: usize = 8;
@@ -26,6 +26,21 @@ fn segments_do_not_pile_up() {
         site.segments(0).len() <= 7 * PARTITIONS_PER_NODE
     });
     site.assert_exact(version, version as usize);
+}
+
+#[test]
+fn a_node_with_more_segments_than_it_may_open_still_answers() {
+    let mut cluster = Cluster::stopped(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/runs/with-open-files"), 1);
+    cluster.environment.push(("BINARY".into(), TESSERA.into()));
+    cluster.start_node(0, &[("TESSERA_WORKERS", "64")]);
+    cluster.init();
+    let mut site = Site::of(cluster);
+    site.save_night(0);
+    site.run(false);
+    assert!(site.segments(0).len() >= 256);
+    site.restart(|_| vec![("OPEN_FILES", "256")]);
+    site.assert_exact(1, 1);
+    site.save_night(1);
 }
 
 #[test]

@@ -53,7 +53,9 @@ pub(crate) struct OwnedPartition {
     pub stored: Partition,
     /// If `stored` is an [earlier state](Store::as_of) of the partition, this is the present one, which has all the terms.
     present: Option<Partition>,
-    /// How many of its segments are never merged: those that the execution started with, and those [kept apart](Store::keep_apart).
+    /// How many segments the execution started with.
+    at_start: usize,
+    /// How many of its segments are not merged: those, and the ones that are [kept apart](Store::keep_apart).
     inherited: usize,
     /// Terms that were just numbered, and go into the next segment.
     pub new_terms: Dictionary,
@@ -76,6 +78,7 @@ impl OwnedPartition {
         Self {
             stored,
             present: None,
+            at_start: inherited,
             inherited,
             new_terms,
             made_terms,
@@ -188,9 +191,17 @@ impl<'a> Store<'a> {
     }
 
     /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.
+    /// What an earlier call has kept apart after that generation may be merged again.
     pub fn keep_apart(&mut self, from: u64) {
-        for owned in &mut self.partitions {
-            owned.inherited = owned.inherited.max(made_in(&owned.stored, ..=from).len());
+        for place in 0..self.partitions.len() {
+            let owned = &mut self.partitions[place];
+            let kept = owned.at_start.max(made_in(&owned.stored, ..=from).len());
+            if kept < std::mem::replace(&mut owned.inherited, kept) {
+                if let Some((_, filter)) = owned.filter.take_if(|(first, _)| *first > kept) {
+                    self.room_bytes += filter.bytes();
+                }
+                self.merge_older(place);
+            }
         }
     }
 
@@ -327,21 +338,27 @@ impl<'a> Store<'a> {
     /// ones would cost more than that saves. So they are left until after the execution, unless the stack grows tall.
     pub fn merge_segments(&mut self) {
         for place in 0..self.partitions.len() {
-            let owned = &self.partitions[place];
-            let (older, delta) = self.split(&owned.stored);
-            if delta.is_empty() || older.len() < owned.inherited {
-                continue;
+            if !self.split(&self.partitions[place].stored).1.is_empty() {
+                self.merge_older(place);
             }
-            let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-            let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
-            let fan_in = factor * self.execution.tuning.merge_fan_in;
-            let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
-            let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
-            let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-            let spared = if large > 4 * fan_in { 0 } else { large };
-            if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
-                self.merge(place, owned.inherited + spared + range.start..older.len());
-            }
+        }
+    }
+
+    fn merge_older(&mut self, place: usize) {
+        let owned = &self.partitions[place];
+        let (older, delta) = self.split(&owned.stored);
+        if older.len() < owned.inherited {
+            return;
+        }
+        let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
+        let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
+        let fan_in = factor * self.execution.tuning.merge_fan_in;
+        let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
+        let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
+        let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
+        let spared = if large > 4 * fan_in { 0 } else { large };
+        if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
+            self.merge(place, owned.inherited + spared + range.start..older.len());
         }
     }
 

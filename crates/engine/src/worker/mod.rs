@@ -70,6 +70,8 @@ pub(crate) struct Worker<'a> {
     sent: SentFilter,
     upper: UpperProgress,
     allowance: Allowance,
+    /// Whether the run has done nothing before the present changeset, so that a rebuild would throw away only work on that.
+    is_first_changeset: bool,
     statistics: Statistics,
     /// The present round, and when it began.
     round: u32,
@@ -116,6 +118,7 @@ impl<'a> Worker<'a> {
             sent,
             upper: execution.start.upper.clone(),
             allowance,
+            is_first_changeset: execution.first_round == 0,
             statistics,
             round: execution.first_round,
             started,
@@ -166,6 +169,7 @@ impl<'a> Worker<'a> {
                 }
             };
             self.derive(candidates)?;
+            self.is_first_changeset = false;
         }
         Ok(())
     }
@@ -221,7 +225,8 @@ impl<'a> Worker<'a> {
         if !self.execution.rules.upper.is_empty() {
             let (mut progress, mut saved) =
                 (mem::take(&mut self.upper), self.replicated.cardinalities.total.all());
-            let mut upper = self.lend(UPKEEP, |it| Upper::begin(&mut progress, it))?;
+            let may_give_way = self.is_first_changeset;
+            let mut upper = self.lend(UPKEEP, |it| Upper::begin(&mut progress, may_give_way, it))?;
             while progress.is_under_way() {
                 let entries = self.replicated.cardinalities.total.all();
                 if entries - saved > self.execution.tuning.round_cost_triples {

@@ -44,6 +44,13 @@ pub struct Files {
     collecting: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// How many segments a node may keep open for reads to come. That is half its limit of open files, since a node without a free
+/// descriptor could take no connection, and could not merge the segments either.
+pub fn open_segments_max() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current.map_or(usize::MAX, |files| files as usize / 2)
+}
+
 /// Each batch is at least one file. So the pause between two listings of the disk is longer after very many batches.
 fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
     pause * (1 + catalog.batches.len() / 30_000) as u32

@@ -21,8 +21,8 @@ pub struct Versions {
     pub(crate) admission: Admission,
     known: Mutex<BTreeMap<u64, Arc<CachedVersion>>>,
     cliques: CliqueCache,
-    /// Those that are open.
-    pub(super) segments: RwLock<HashMap<FileId, Arc<Segment>>>,
+    /// Those that are open. If they are too many, those of the oldest jobs are closed.
+    pub(super) segments: RwLock<BTreeMap<FileId, Arc<Segment>>>,
     /// The nodes that have lately failed or been slow, and until when to avoid them.
     pub(super) avoided: Mutex<HashMap<NodeId, Instant>>,
     /// For each node, a token of which every call to it holds a clone.

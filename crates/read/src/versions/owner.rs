@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessera_catalog::{Catalog, FileId};
 use tessera_node::Node;
-use tessera_node::files::FileError;
+use tessera_node::files::{FileError, open_segments_max};
 use tessera_query::{Reply, Request};
 use tessera_store::{Partition, Segment};
 
@@ -81,7 +81,11 @@ fn open_segment(versions: &Versions, catalog: &Catalog, id: FileId) -> Result<Ar
         return Ok(segment.clone());
     }
     let segment = versions.node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?;
-    versions.segments.write().insert(id, segment.clone());
+    let (mut open, open_max) = (versions.segments.write(), open_segments_max());
+    open.insert(id, segment.clone());
+    while open.len() > open_max {
+        open.pop_first();
+    }
     Ok(segment)
 }
 
@@ -99,7 +103,8 @@ pub(super) async fn open_published(versions: Arc<Versions>) {
             let partitions =
                 latest.iter().flat_map(|it| it.partitions.iter().zip(&catalog.layouts[&it.layout].homes));
             let files = partitions.filter(|(_, homes)| homes.contains(&me)).flat_map(|(files, _)| files);
-            let (held, versions) = (Vec::from_iter(files.copied().filter(is_held)), versions.clone());
+            let held = Vec::from_iter(files.copied().filter(is_held).take(open_segments_max()));
+            let versions = versions.clone();
             // One that fails now fails again for the first reader, who turns to another copy.
             let open_all =
                 move || held.into_iter().for_each(|id| drop(open_segment(&versions, &catalog, id)));

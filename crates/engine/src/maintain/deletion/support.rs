@@ -97,9 +97,9 @@ pub(crate) fn unsupported(
 ) -> Result<Triples, Error> {
     let suspects = Suspects::among(candidates, worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
-    let [_, unsupported] = divide(suspects, joins, worker)?;
+    let divided = divide(suspects, joins, worker);
     worker.replicated.broadcast = own;
-    Ok(unsupported)
+    divided.map(|[_, unsupported]| unsupported)
 }
 
 fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<[Triples; 2], Error> {

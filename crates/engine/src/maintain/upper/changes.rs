@@ -30,11 +30,22 @@ fn is_removed(entry: Entry) -> bool {
 impl State {
     /// The changes to the predicates that matter to the `clauses`. `None`, without an exchange, if there are none.
     pub(super) fn changes(&self, clauses: &[Clause], worker: &mut Context) -> Option<NetChange> {
+        self.changes_after(self.complete_in?, clauses, worker)
+    }
+
+    /// The same since a later `generation`, which must have been [kept apart](crate::state::Store::keep_apart).
+    pub(super) fn changes_after(
+        &self,
+        generation: u64,
+        clauses: &[Clause],
+        worker: &mut Context,
+    ) -> Option<NetChange> {
         let touched = |span: Span| self.touched.range(span.start.predicate()..span.end.predicate()).copied();
         let mut predicates = Vec::<Id>::from_iter(clauses.iter().flat_map(Clause::spans).flat_map(touched));
         predicates.sort_unstable();
         predicates.dedup();
-        let since = Triples::since(self.complete_in.filter(|_| !predicates.is_empty())? + 1, worker.store);
+        (!predicates.is_empty() && generation < worker.store.generation).then_some(())?;
+        let since = Triples::since(generation + 1, worker.store);
 
         let (execution, mut read) = (worker.store.execution, 0);
         let mut both = [Triples::none(worker.store), Triples::none(worker.store)];

@@ -11,7 +11,8 @@
 //!
 //! A component that aggregates updates its [`groups`] instead. A fact is stored in this layer only while the lower one
 //! lacks it. If retiring takes more than is left of the changeset's [`Allowance`](super::Allowance), the update fails,
-//! and the closure is rebuilt.
+//! and the closure is rebuilt. But that must not throw away what a run has done before this changeset, or a stream of
+//! additions could keep the run from ending. In that case the layer alone starts from nothing.
 //!
 //! The closure as it was consists of the segments up to some generation, and each step leaves its result in new segments.
 //! So a checkpoint needs only the [`UpperProgress`].
@@ -20,7 +21,10 @@ mod changes;
 mod groups;
 mod joins;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use tessera_failpoints::planted;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
@@ -35,10 +39,14 @@ use crate::{
     state::{Broadcast, OwnedPartition},
 };
 
+const FIRST: UpperPosition = UpperPosition { component: 0, phase: UpperPhase::Starting };
+
 /// One pass through the components.
 pub(crate) struct Upper {
     program: UpperProgram,
     state: State,
+    /// Whether it may fail with [`Error::NeedsRebuild`].
+    may_give_way: bool,
 }
 
 /// What the steps of a pass share.
@@ -57,7 +65,11 @@ struct State {
 
 impl Upper {
     /// Begins a pass, or takes up the one that is under way.
-    pub fn begin(progress: &mut UpperProgress, worker: &mut Context) -> Result<Self, Error> {
+    pub fn begin(
+        progress: &mut UpperProgress,
+        may_give_way: bool,
+        worker: &mut Context,
+    ) -> Result<Self, Error> {
         worker.allowance.add_for_upper_layer(worker.store);
         let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
         let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
@@ -70,20 +82,31 @@ impl Upper {
         };
         if !progress.is_under_way() {
             if program.reads_ahead || aliases != progress.aliases {
-                state.forget_all(worker)?;
+                if may_give_way && state.complete_in.is_some() {
+                    let count = |it: &Partition| it.stored_reader(Order::BySubject).count(Span::UPPER_LAYER);
+                    worker.afford(worker.store.stored().map(count).sum())?;
+                }
+                state.forget_all(worker);
             }
             state.yield_to_lower_layer(worker);
-            *progress = UpperProgress {
-                complete_in: state.complete_in,
-                aliases,
-                next: Some(UpperPosition { component: 0, phase: UpperPhase::Starting }),
-            };
+            *progress = UpperProgress { complete_in: state.complete_in, aliases, next: Some(FIRST) };
         }
-        Ok(Self { program, state })
+        Ok(Self { program, state, may_give_way })
     }
 
     /// Takes the next step, which may be to note that the layer is complete.
     pub fn step(&mut self, progress: &mut UpperProgress, worker: &mut Context) -> Result<(), Error> {
+        match self.try_step(progress, worker) {
+            Err(Error::NeedsRebuild) if !self.may_give_way => {
+                mem::take(&mut self.state).forget_all(worker);
+                (progress.next, progress.complete_in) = (Some(FIRST), None);
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn try_step(&mut self, progress: &mut UpperProgress, worker: &mut Context) -> Result<(), Error> {
         let UpperPosition { component, phase } = progress.next.expect("a pass is under way");
         let next = match self.program.components.get(component) {
             Some(Component::Clauses { clauses, rivals }) => {
@@ -95,12 +118,21 @@ impl Upper {
             }
             None => {
                 (progress.next, progress.complete_in) = (None, Some(worker.store.generation));
+                worker.store.merge_small_segments();
                 worker.store.keep_apart(worker.store.generation);
                 return Ok(());
             }
         };
         if next != Some(phase) {
             (self.state.repeated, self.state.sent) = (None, None);
+        }
+        // Unless a component is retiring, only the last complete closure is needed. All later segments may be merged, or each
+        // component would leave its own.
+        if let Some(complete_in) = self.state.complete_in
+            && !matches!(next, Some(UpperPhase::Retiring(_)))
+        {
+            self.state.earlier_broadcasts.retain(|&generation, _| generation == complete_in);
+            worker.store.keep_apart(complete_in);
         }
         progress.next = Some(match next {
             Some(phase) => UpperPosition { component, phase },
@@ -155,12 +187,29 @@ impl State {
             return Ok(Some(UpperPhase::Retiring(began)));
         }
 
-        let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
-        let retracting = clauses.iter().filter(|clause| clause.retracts).chain(rivals);
+        // The rivals get all that these clauses have retired. A fact that a rival has only just concluded is among that, though it
+        // is no net change.
+        let mut found = Vec::new();
+        if let Some(retired) = self.changes_after(began, rivals, worker) {
+            found.extend(self.rederive(rivals, &retired.removed, worker)?);
+        }
+        if let Some(changes) = self.changes(clauses, worker) {
+            found.extend(self.rederive(clauses, &changes.removed, worker)?);
+            found.extend(self.gained(clauses, &changes, worker));
+        }
+        Ok(self.derive(found.into_iter().reduce(Candidates::with), worker))
+    }
+
+    /// Those of the `retired` facts that still follow by the `clauses`.
+    fn rederive(
+        &mut self,
+        clauses: &[Clause],
+        retired: &Triples,
+        worker: &mut Context,
+    ) -> Result<Option<Candidates>, Error> {
+        let retracting = clauses.iter().filter(|clause| clause.retracts);
         let heads = Joins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
-        let rederived = self.join_again(&heads, &changes.removed, worker)?;
-        let candidates = self.gained(clauses, &changes, worker).into_iter().chain(rederived);
-        Ok(self.derive(candidates.reduce(Candidates::with), worker))
+        self.join_again(&heads, retired, worker)
     }
 
     /// Files the `candidates`, and goes on deriving if any is new.
@@ -233,10 +282,8 @@ impl State {
     }
 
     /// Retires all that the layer has.
-    fn forget_all(&mut self, worker: &mut Context) -> Result<(), Error> {
+    fn forget_all(&mut self, worker: &mut Context) {
         if self.complete_in.take().is_some() {
-            let count = |it: &Partition| it.stored_reader(Order::BySubject).count(Span::UPPER_LAYER);
-            worker.afford(worker.store.stored().map(count).sum())?;
             self.file_each(worker, |partitions, propose| {
                 for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject))
                 {
@@ -247,7 +294,6 @@ impl State {
                 }
             });
         }
-        Ok(())
     }
 
     /// Retires this layer's copy of each fact that the lower layer has now derived too.

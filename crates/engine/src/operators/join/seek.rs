@@ -10,7 +10,8 @@ use crate::{
     plan::{Probe, Seek},
 };
 
-/// The sorted keys that `probe` may have within the bounds. Some of them it will not have.
+/// The sorted keys that `probe` may have within the bounds. Some of them it will not have. No other partition gives the same
+/// literal, since a group would then count its members again.
 pub(super) fn keys<'t>(
     site: &Site,
     probe: &Probe,
@@ -49,5 +50,8 @@ fn literals(site: &Site, probe: &Probe, predicate: Id, [upper, lower]: [&Operand
         literals.push(next.key());
         all.start = Span::key(predicate, next.key()).end;
     }
+    // A hub's triples may lie anywhere, and its look-up finds them all. So its owner gives it, even if it has none of them.
+    literals.extend(&site.store.hub_objects);
+    literals.retain(|literal| literal.partition() == site.partition.index);
     literals
 }

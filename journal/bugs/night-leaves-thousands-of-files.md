@@ -1,0 +1,13 @@
+# A small night left thousands of files, and no node could open another
+
+**How it showed.** `upper-night-exhausts-open-files`: under 200 rules, a night of 100 triples added 5,600 files to each node. All ran out of descriptors, also after a restart.
+
+**Cause.** Each component of the upper layer that retired kept the segments so far apart from later ones, for good. So none was merged. A node then kept every segment of the version open.
+
+**Fix.** Segments are kept apart only while the component retires, and the small ones are merged at the end of the pass (`engine/state/store`). A node keeps segments open
+for at most half its limit of open files (`read/versions/owner`). With that, a cluster that 0.2 had left in this state starts, answers, and merges its files: from 5,789 to 144 on a node.
+
+**Tests.** `a_night_under_many_rules_leaves_few_segments` in `engine/tests/upper_costs.rs` has 109 segments in a partition without the fix.
+`upkeep::a_node_with_more_segments_than_it_may_open_still_answers` in `cli/tests/runs` gets no answer from 0.2.
+
+**Cost.** A node with more segments than that opens some again for each read.
