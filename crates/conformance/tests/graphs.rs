@@ -3,6 +3,8 @@
 mod common;
 #[path = "graphs/dense.rs"]
 mod dense;
+#[path = "graphs/limits.rs"]
+mod limits;
 #[path = "owl_el/ontology.rs"]
 mod ontology;
 #[path = "graphs/upper.rs"]

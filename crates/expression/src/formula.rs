@@ -75,6 +75,11 @@ impl Formula {
         self.0.root.may_give_resources()
     }
 
+    /// Whether [`holds`](Self::holds) can find some row to be over a limit.
+    pub fn may_exceed_limits(&self) -> bool {
+        self.0.root.may_exceed_limits()
+    }
+
     /// The positions of two variables, if all that it says is `!=` between them.
     #[inline]
     pub fn as_inequality(&self) -> Option<[usize; 2]> {
@@ -185,6 +190,22 @@ impl FormulaNode {
             Self::Bound(_) | Self::Regex(..) | Self::Replace(..) | Self::Logical { .. } | Self::In(..) => {
                 false
             }
+        }
+    }
+
+    fn may_exceed_limits(&self) -> bool {
+        let any = |nodes: &[Self]| nodes.iter().any(Self::may_exceed_limits);
+        match self {
+            Self::Constant(_) | Self::Argument(_) | Self::Bound(_) => false,
+            Self::Replace(..) => true,
+            Self::Regex(_, operands) => {
+                any(operands) || operands[1..].iter().any(|it| it.as_constant().is_none())
+            }
+            Self::Call(_, operands) | Self::Logical { operands, .. } | Self::Coalesce(operands) => {
+                any(operands)
+            }
+            Self::In(value, list) => value.may_exceed_limits() || any(list),
+            Self::If(parts) => any(&parts[..]),
         }
     }
 

@@ -26,8 +26,9 @@ pub fn layer_notes(closure: &Closure, rules: &RuleSet) -> Result<LayerNotes, Err
     let constants = Vec::from_iter(rules.upper.constants());
     let ids = closure.keys(View::Stored, &Vec::from_iter(constants.iter().map(|it| it.as_bytes())))?;
     let ids: hashbrown::HashMap<&str, Option<Id>> = constants.into_iter().zip(ids).collect();
-    let equated =
-        rules.upper.read_too_early(|text| ids[text].map_or(text.to_owned(), |id| id.bits().to_string()));
+    let equated = rules
+        .upper
+        .read_too_early(|text| ids[text].map_or(text.to_owned(), |id| id.bits().to_string()), false);
 
     let (lower, sample) = (LowerRules::new(closure, rules)?, sample(closure, rules, |text| ids[text])?);
     let (mut reapplication, mut unconcluded) =

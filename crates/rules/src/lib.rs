@@ -35,5 +35,5 @@ pub use file::RuleFile;
 pub use lowering::LoweredRule;
 pub use model::{Rule, RuleSet, Test};
 pub use ranges::SortKey;
-pub use upper::{Aggregation, Element, Expression, Group, Reads, UpperLayer, UpperRule};
+pub use upper::{Aggregation, Element, Expression, Group, MADE_NODE_PREFIX, Reads, UpperLayer, UpperRule};
 pub use value_test::{BuiltIn, Operand, ValueTest};

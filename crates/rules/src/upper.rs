@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Atom, Slot, atom::can_unify};
 
+/// How the label of each [node that a rule makes](UpperRule::blank_node) begins.
+pub const MADE_NODE_PREFIX: &str = "_:tsrn";
+
 /// What all the SPARQL-RL files of a rule set say together.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UpperLayer {
@@ -45,8 +48,12 @@ impl UpperLayer {
 
     /// Finds the atoms that, once each constant is replaced by its `representative`, can match a conclusion of a stratum that
     /// they must not read. Returns `None` if there are none, and otherwise the pairs of equal constants that cause it: first
-    /// the atom's, and then the conclusion's.
-    pub fn read_too_early(&self, representative: impl Fn(&str) -> String) -> Option<BTreeSet<[String; 2]>> {
+    /// the atom's, and then the conclusion's. If the data `names_nodes` that the rules make, those may equal any term.
+    pub fn read_too_early(
+        &self,
+        representative: impl Fn(&str) -> String,
+        names_nodes: bool,
+    ) -> Option<BTreeSet<[String; 2]>> {
         let represented = |atom: &Atom| {
             atom.each_ref()
                 .map(|slot| slot.constant().map_or(slot.clone(), |it| Slot::Constant(representative(it))))
@@ -61,7 +68,7 @@ impl UpperLayer {
                 let (pattern, first_unread) =
                     (represented(atom), stratum + usize::from(reads == Reads::OwnStratum));
                 for (_, writer, head, concluded) in heads.iter().filter(|head| head.0 >= first_unread) {
-                    if can_unify(&pattern, concluded, &writer.blank_nodes) {
+                    if can_unify(&pattern, concluded, if names_nodes { &[] } else { &writer.blank_nodes }) {
                         let both = atom.iter().zip(*head).filter(|(read, written)| read != written);
                         let both = both.filter_map(|(read, written)| {
                             Some([read.constant()?, written.constant()?].map(String::from))
@@ -238,6 +245,6 @@ impl UpperRule {
             hash.update(term.as_ref());
             hash.update(b"\n");
         }
-        format!("_:tsrn{:032x}", hash.digest128())
+        format!("{MADE_NODE_PREFIX}{:032x}", hash.digest128())
     }
 }

@@ -1,8 +1,8 @@
 //! Histories under rules that negate, count and compute.
 
 use fastrand::Rng;
-use tessera_conformance::{Case, check_cases, chunk, engine::Checkpoint};
-use tessera_rules::RuleSet;
+use tessera_conformance::{Case, check_cases, chunk, engine::Checkpoint, naive};
+use tessera_rules::{RuleSet, SAME_AS};
 
 use super::{check, check_history, check_long_history, check_nights, cramped, tangled, workers};
 
@@ -165,6 +165,33 @@ fn a_group_counts_each_member_once_among_hubs() {
     check_cases(grouped_by_value, 0..60, check_restless_history);
 }
 
+/// The data equates the blank nodes that rules make with each other, and with constants that rules of lower strata name.
+fn with_named_nodes(seed: u64) -> Case {
+    let (mut case, mut rng) = (tangled(seed), Rng::with_seed(!seed));
+    let rules = [
+        "?x a <t:Keyed> } WHERE { ?x <t:by> ?y",
+        "[] <t:of> ?x ; <t:with> [] } WHERE { ?x a <t:Keyed>",
+        "?x a <t:Due> } WHERE { <t:ticket> <t:of> ?x . ?x <t:to> ?y",
+        "?x a <t:Free> } WHERE { ?x <t:to> ?y NOT { <t:ticket> <t:of> ?x }",
+        "?x a <t:Alone> } WHERE { ?y <t:with> ?y . ?x <t:to> ?z",
+    ];
+    let chosen = (0..).zip(rules).filter(|&(number, _)| number < 2 || rng.bool());
+    case.rules = chosen.map(|(_, rule)| format!("RULE {{ {rule} }}")).chain(["equality".into()]).collect();
+    let lines = case.closure().sorted_lines(tessera_reference::Form::Expanded);
+    for [node, predicate, object] in lines.iter().map(|line| naive::terms(line)) {
+        let name = if rng.bool() { object } else { "<t:ticket>" };
+        if predicate == "<t:with>" && rng.bool() {
+            case.increments[0].push([node, SAME_AS, name].map(String::from));
+        }
+    }
+    case
+}
+
+#[test]
+fn no_rule_reads_a_higher_stratum_through_a_node_that_was_named() {
+    check_cases(with_named_nodes, 0..30, check_restless_history);
+}
+
 /// Each increment is a further changeset of one execution, which may retire only so much.
 fn check_with_an_allowance(case: &Case) -> Result<(), String> {
     let mut rng = Rng::with_seed(!case.seed);
@@ -193,4 +220,5 @@ fn thousands_more() {
     check_cases(grouped_by_value, 10_000..10_500, check_restless_history);
     check_cases(Case::random_stratified, 10_000..10_300, check_restless_history);
     check_cases(Case::random_stratified, 11_000..11_300, check_with_an_allowance);
+    check_cases(with_named_nodes, 10_000..10_200, check_restless_history);
 }

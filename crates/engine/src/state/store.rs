@@ -190,6 +190,11 @@ impl<'a> Store<'a> {
         }
     }
 
+    /// Whether it may have triples that the present changeset takes away.
+    pub fn is_outdated(&self) -> bool {
+        self.deleting_from.is_some() || self.partitions.iter().any(|owned| owned.present.is_some())
+    }
+
     /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.
     /// What an earlier call has kept apart after that generation may be merged again.
     pub fn keep_apart(&mut self, from: u64) {

@@ -27,11 +27,14 @@ use std::{
 };
 
 use tessera_failpoints::planted;
+use tessera_rdf::Kind;
+use tessera_rules::MADE_NODE_PREFIX;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use self::changes::NetChange;
 use super::deletion::unsupported;
 use crate::{
+    dataflow::Any,
     execution::{Error, UpperPhase, UpperPosition, UpperProgress},
     maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates, SentFilter, insert},
@@ -40,6 +43,8 @@ use crate::{
 };
 
 const FIRST: UpperPosition = UpperPosition { component: 0, phase: UpperPhase::Starting };
+/// Stands among the [aliases](UpperProgress::aliases) while a rule may read a named node, so that it is noticed when that ends.
+const NAMED_NODES: (usize, Id) = (usize::MAX, Id::MIN);
 
 /// One pass through the components.
 pub(crate) struct Upper {
@@ -72,7 +77,12 @@ impl Upper {
     ) -> Result<Self, Error> {
         worker.allowance.add_for_upper_layer(worker.store);
         let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
-        let (program, aliases) = (UpperProgram::new(rules, constants), constants.upper_aliases(&rules.upper));
+        let reads_named_nodes = worker.has_aliases()
+            && UpperProgram::may_read_named_nodes(rules, constants)
+            && worker.exchange.complete(Any(worker.store.stored().any(has_named_node)));
+        let program = UpperProgram::new(rules, constants, reads_named_nodes);
+        let mut aliases = constants.upper_aliases(&rules.upper);
+        aliases.extend(reads_named_nodes.then_some(NAMED_NODES));
         let since =
             progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
         let mut state = State {
@@ -80,9 +90,14 @@ impl Upper {
             touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
             ..State::default()
         };
+        // A pass that was begun by a release which overlooked named nodes has to begin again.
+        if progress.is_under_way() && aliases != progress.aliases {
+            state.forget_all(worker);
+            progress.next = None;
+        }
         if !progress.is_under_way() {
-            if program.reads_ahead || aliases != progress.aliases {
-                if may_give_way && state.complete_in.is_some() {
+            if state.complete_in.is_some() && (program.reads_ahead || aliases != progress.aliases) {
+                if may_give_way {
                     let count = |it: &Partition| it.stored_reader(Order::BySubject).count(Span::UPPER_LAYER);
                     worker.afford(worker.store.stored().map(count).sum())?;
                 }
@@ -283,17 +298,13 @@ impl State {
 
     /// Retires all that the layer has.
     fn forget_all(&mut self, worker: &mut Context) {
-        if self.complete_in.take().is_some() {
-            self.file_each(worker, |partitions, propose| {
-                for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject))
-                {
-                    let retire = |entry: Entry| entry.is_live().then(|| entry.bare().with(Flags::RETIRED));
-                    reader.for_each(Span::UPPER_LAYER, |entry| {
-                        retire(entry).into_iter().for_each(&mut *propose)
-                    });
-                }
-            });
-        }
+        self.complete_in = None;
+        self.file_each(worker, |partitions, propose| {
+            for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject)) {
+                let retire = |entry: Entry| entry.is_live().then(|| entry.bare().with(Flags::RETIRED));
+                reader.for_each(Span::UPPER_LAYER, |entry| retire(entry).into_iter().for_each(&mut *propose));
+            }
+        });
     }
 
     /// Retires this layer's copy of each fact that the lower layer has now derived too.
@@ -313,4 +324,16 @@ impl State {
             }
         });
     }
+}
+
+/// Whether a node that a rule makes is an alias in this `partition`. One is, if its clique has an IRI or a second such node.
+fn has_named_node(partition: &Partition) -> bool {
+    let (mut reader, mut span) = (partition.stored_reader(Order::BySubject), Span::predicate(Id::ALIAS_OF));
+    let (mut entries, mut is_found) = (Vec::new(), false);
+    while !is_found && reader.read(&mut span, &mut entries) {
+        let aliases = entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.key());
+        let nodes = Vec::from_iter(aliases.filter(|alias| alias.kind() == Kind::Blank));
+        partition.texts(&nodes, |_, label| is_found |= label.starts_with(MADE_NODE_PREFIX.as_bytes()));
+    }
+    is_found
 }

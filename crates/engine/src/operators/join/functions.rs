@@ -10,6 +10,7 @@ use super::lookup::Site;
 use crate::{
     operators::rows,
     plan::{Atom, Computation, Evaluation, Predicate, RowLayout},
+    state::Store,
 };
 
 /// What an operator has found out at this partition.
@@ -26,9 +27,13 @@ impl From<bool> for Outcome {
     }
 }
 
-/// Stops the execution at a limit, by unwinding as the store does at a damaged block.
-pub(super) fn within_limits<T>(outcome: Result<T, OverLimit>) -> T {
-    outcome.unwrap_or_else(|limit| std::panic::resume_unwind(Box::new(limit)))
+/// Stops the execution at a limit, by unwinding as the store does at a damaged block. But in a `store` with triples that may be
+/// gone it only drops the row. Nothing was concluded from that row, since the execution would have stopped then.
+pub(super) fn within_limits<T: Default>(outcome: Result<T, OverLimit>, store: &Store) -> T {
+    match outcome {
+        Err(limit) if !store.is_outdated() => std::panic::resume_unwind(Box::new(limit)),
+        outcome => outcome.unwrap_or_default(),
+    }
 }
 
 /// Looks up single triples for one step.
@@ -99,9 +104,10 @@ impl<'a> Finder<'a> {
 pub(super) fn evaluate<'t>(
     evaluation: &Evaluation,
     registers: &[Id],
-    (here, has_arrived): (usize, bool),
+    (site, has_arrived): (&Site, bool),
     text: impl Fn(Id) -> Option<&'t [u8]>,
 ) -> Outcome {
+    let here = site.partition.index;
     match (evaluation.output.map(|output| registers[output]), &evaluation.function) {
         (Some(_), _) if !has_arrived => Outcome::Elsewhere(here),
         (Some(Id::MAX), _) => Outcome::Fails,
@@ -124,7 +130,9 @@ pub(super) fn evaluate<'t>(
                 id => Some(Some(Value::parse(text(id)?))),
             };
             let values: Option<Vec<_>> = evaluation.inputs.iter().map(value).collect();
-            values.map_or(Outcome::Elsewhere(here), |values| within_limits(formula.holds(&values)).into())
+            values.map_or(Outcome::Elsewhere(here), |values| {
+                within_limits(formula.holds(&values), site.store).into()
+            })
         }
     }
 }
@@ -155,7 +163,9 @@ pub(super) fn make_terms<'t>(
             }
             Computation::Formula(formula) => {
                 values.splice(.., inputs.iter().map(|&input| Some(Value::parse(text(input)))));
-                within_limits(formula.evaluate(&values)).iter().for_each(|value| value.write(&mut result));
+                within_limits(formula.evaluate(&values), site.store)
+                    .iter()
+                    .for_each(|value| value.write(&mut result));
             }
         }
         let owner = (!result.is_empty()).then(|| site.store.layout.partition_of(&result));

@@ -171,9 +171,7 @@ impl<'a> PartialMatch<'a> {
             &Operator::Absent(atom) => finder.absent(atom, registers, site, at.has_arrived),
             &Operator::Replace(atom) => finder.replace(atom, registers, site, at.has_arrived),
             Operator::Evaluate(it) => {
-                functions::evaluate(it, registers, (site.partition.index, at.has_arrived), |it| {
-                    Some(sink.text(it)?)
-                })
+                functions::evaluate(it, registers, (site, at.has_arrived), |it| Some(sink.text(it)?))
             }
             _ => unreachable!("it is no function"),
         }
@@ -221,7 +219,7 @@ impl<'a> PartialMatch<'a> {
         let terms = [left, right, Some(rule)];
         if lookup.compared.is_none_or(|latest| latest.0 != terms) {
             let holds = texts::compare(comparison, rule.bits() as usize, &self.registers, |it| sink.text(it));
-            lookup.compared = holds.map(|holds| (terms, holds));
+            lookup.compared = holds.map(|holds| (terms, functions::within_limits(holds, self.site.store)));
         }
         Some(lookup.compared?.1)
     }

@@ -5,10 +5,10 @@
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
+use tessera_expression::OverLimit;
 use tessera_rules::{Operand, Slot};
 use tessera_store::Id;
 
-use super::functions::within_limits;
 use crate::{
     dataflow::{Address, Any, Channel, Exchange, Item, Outbox, Port},
     operators::rows,
@@ -113,16 +113,14 @@ pub(super) fn compare<'t>(
     rule: usize,
     registers: &[Id],
     text: impl Fn(Id) -> Option<&'t Operand>,
-) -> Option<bool> {
+) -> Option<Result<bool, OverLimit>> {
     let test = &comparison.tests[&rule];
     if let [Some(left), Some(right)] = comparison.sides {
-        return Some(within_limits(test.holds_between(text(registers[left])?, text(registers[right])?)));
+        return Some(test.holds_between(text(registers[left])?, text(registers[right])?));
     }
     let side = |slot: &'t Slot, register: Option<usize>| match slot {
         Slot::Constant(constant) => Some(constant.as_bytes()),
         _ => Some(&text(registers[register?])?[..]),
     };
-    Some(within_limits(
-        test.holds(side(&test.left, comparison.sides[0])?, side(&test.right, comparison.sides[1])?),
-    ))
+    Some(test.holds(side(&test.left, comparison.sides[0])?, side(&test.right, comparison.sides[1])?))
 }

@@ -17,8 +17,8 @@ use super::{
     joins::Task,
     order::{Access, IndexedStar, JoinOrder, Operation, Stage},
     steps::{
-        Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Seek, Step, Take, Trigger,
-        Visit,
+        Computation, Evaluation, Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Seek,
+        Step, Take, Trigger, Visit,
     },
     template::{Atom, Condition, Register, Shape},
 };
@@ -94,11 +94,13 @@ struct Compiler<'a> {
     tail: Vec<&'a [Operator]>,
 }
 
-/// Whether these operators only drop rows, so that the sooner they come the better.
+/// Whether these operators only drop rows, so that the sooner they come the better. One that may stop the run at a limit waits for
+/// all atoms, so that the join order does not decide whether it does.
 fn is_filter(operators: &[Operator]) -> bool {
     let makes_tuple = matches!(operators[0], Operator::MakeTuple { .. });
     let last = operators.last().expect("there are some");
-    !makes_tuple && !matches!(last, Operator::Reduce(_)) && reads_and_writes(last).1.is_empty()
+    let may_stop = matches!(last, Operator::Evaluate(Evaluation { function: Computation::Formula(it), .. }) if it.may_exceed_limits());
+    !makes_tuple && !may_stop && !matches!(last, Operator::Reduce(_)) && reads_and_writes(last).1.is_empty()
 }
 
 impl<'a> Compiler<'a> {

@@ -104,6 +104,7 @@ impl Search<'_> {
         let is_ready = |side: &Register| self.is_joined(*side) || open.contains(side);
         let mut comparisons = self.comparisons_left.clone();
         comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
+        comparisons.retain(|&it| !template.comparisons[it].may_exceed_limits());
         let bounds = template.bounds(comparisons.iter().copied(), &open);
         let is_last =
             atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= template.leading_atoms());

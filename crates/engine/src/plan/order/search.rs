@@ -115,7 +115,11 @@ impl<'a> Search<'a> {
             let is_ready = |&&it: &&usize| {
                 self.instance.template.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
             };
-            let comparisons = self.comparisons_left.iter().filter(is_ready).map(|&it| Operation::Compare(it));
+            let is_last = |&it: &usize| template.comparisons[it].may_exceed_limits();
+            let is_all_matched = self.atoms_left.is_empty() && self.comparisons_left.iter().all(is_last);
+            let comparisons =
+                self.comparisons_left.iter().filter(is_ready).filter(|it| is_all_matched || !is_last(it));
+            let comparisons = comparisons.map(|&it| Operation::Compare(it));
             let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
             let outlook = |search: &Self| {
                 search.order.cost + search.shipping() * (search.distinct_rows() / search.rows).min(1.0)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessera_rdf::Kind;
-use tessera_rules::ValueTest;
+use tessera_rules::{BuiltIn, ValueTest};
 use tessera_store::{Id, Order, Span};
 
 /// Where a value is kept while a rule is matched: one for each variable and constant, and last the rule's position.
@@ -96,4 +96,12 @@ pub(crate) struct Comparison {
     pub sides: [Option<Register>; 2],
     /// If so, the template's tail makes the test, and this only says what an index can be searched by.
     pub is_in_tail: bool,
+}
+
+impl Comparison {
+    /// Whether it takes a regular expression from the data, which stops the run if it is too large. Such a test comes last,
+    /// so that the join order does not decide whether it is made.
+    pub fn may_exceed_limits(&self) -> bool {
+        self.sides[1].is_some() && self.tests.values().any(|test| test.operator == BuiltIn::Matches)
+    }
 }

@@ -116,10 +116,24 @@ impl Groups {
 
 impl UpperProgram {
     /// The result is the same in every execution, down to the numbers of its relations, for as long as the `constants` keep
-    /// their representatives.
-    pub fn new(rules: &RuleSet, constants: &Constants) -> Self {
-        let reads_ahead = !constants.upper_aliases(&rules.upper).is_empty()
-            && rules.upper.read_too_early(|text| constants.representative(text).bits().to_string()).is_some();
+    /// their representatives, and it stays the same whether a rule [reads a named node](Self::may_read_named_nodes).
+    pub fn new(rules: &RuleSet, constants: &Constants, reads_named_nodes: bool) -> Self {
+        let reads_ahead = reads_named_nodes
+            || (!constants.upper_aliases(&rules.upper).is_empty()
+                && reads_too_early(rules, constants, false));
         Self { components: Lowering::of(rules, constants, reads_ahead), reads_ahead }
     }
+
+    /// Whether a rule would read ahead if the data equated a node that a rule makes with another term.
+    pub fn may_read_named_nodes(rules: &RuleSet, constants: &Constants) -> bool {
+        rules.upper.rules().any(|(_, rule)| !rule.blank_nodes.is_empty())
+            && reads_too_early(rules, constants, true)
+    }
+}
+
+fn reads_too_early(rules: &RuleSet, constants: &Constants, names_nodes: bool) -> bool {
+    rules
+        .upper
+        .read_too_early(|text| constants.representative(text).bits().to_string(), names_nodes)
+        .is_some()
 }
