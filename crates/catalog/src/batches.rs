@@ -48,6 +48,13 @@ pub struct Upload {
     pub if_match: Option<u64>,
 }
 
+impl Upload {
+    /// Whether it is neither a replacement nor a patch.
+    pub fn only_adds(&self) -> bool {
+        self.source.kind == BatchKind::Add
+    }
+}
+
 /// A part of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {

@@ -38,7 +38,7 @@ pub enum Command {
     NoteSpeeds { percent: Vec<(NodeId, u16)> },
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
-    /// An operator changes the numbers of copies.
+    /// [`NameCopies`](Self::NameCopies) for both. Only logs of 0.2 have it.
     SetCopies { copies: Copies },
     /// An operator changes how many of the latest versions keep their files.
     KeepVersions { count: u64 },
@@ -116,6 +116,11 @@ pub enum Command {
     CancelRun { run: u64, at_ms: u64 },
     /// Ends the run of this attempt, which is about to fill the disks.
     StopRunaway { attempt: JobId, reason: String, at_ms: u64 },
+
+    /// An operator changes the numbers of copies. One that is left out stays as it is, and goes on growing with the machines.
+    NameCopies { batch: Option<usize>, segment: Option<usize> },
+    /// These processes all answer the leader, so the copies grow to [what their machines allow](crate::Catalog::copies_with).
+    RaiseCopies { answering: Vec<Holder> },
 }
 
 impl Command {

@@ -206,10 +206,24 @@ impl Catalog {
             speed_percent: 100,
         };
         self.nodes.insert(id, Arc::new(node));
-        let machines = self.machines_staying();
-        self.copies.batch = self.copies.batch.max(self.copies_wanted.batch.min(machines));
-        self.copies.segment = self.copies.segment.max(self.copies_wanted.segment.min(machines));
+        self.copies = self.copies_on(self.machines_staying());
         id
+    }
+
+    /// What the numbers of copies should be, now that these processes are running.
+    ///
+    /// The record alone would mislead. While the nodes of one host come back under a new host name, it shows two machines.
+    pub fn copies_with(&self, running: &[Holder]) -> Copies {
+        let current = running.iter().filter(|it| self.holder(it.node) == Some(**it)).map(|it| it.node);
+        self.copies_on(self.machines(current.filter(|node| !self.nodes[node].draining)))
+    }
+
+    /// Only an operator lowers them.
+    fn copies_on(&self, machines: usize) -> Copies {
+        Copies {
+            batch: self.copies.batch.max(self.copies_wanted.batch.min(machines)),
+            segment: self.copies.segment.max(self.copies_wanted.segment.min(machines)),
+        }
     }
 
     pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
@@ -270,9 +284,16 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn set_copies(&mut self, copies: Copies) -> Result<(), Refusal> {
-        require(copies.batch > 0 && copies.segment > 0, "at least one copy")?;
-        (self.copies, self.copies_wanted) = (copies, copies);
+    pub(crate) fn name_copies(
+        &mut self,
+        batch: Option<usize>,
+        segment: Option<usize>,
+    ) -> Result<(), Refusal> {
+        require(batch != Some(0) && segment != Some(0), "at least one copy")?;
+        for copies in [&mut self.copies, &mut self.copies_wanted] {
+            *copies =
+                Copies { batch: batch.unwrap_or(copies.batch), segment: segment.unwrap_or(copies.segment) };
+        }
         self.check_enough_machines()
     }
 

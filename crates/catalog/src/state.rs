@@ -66,7 +66,7 @@ pub struct Catalog {
     pub restore: Option<Restore>,
     /// History that nodes have shown the catalog to lack.
     pub lost: Arc<LostHistory>,
-    /// What `copies` grows to as machines join.
+    /// What `copies` grows to with the machines: the numbers that an operator has named, or else the defaults.
     pub(crate) copies_wanted: Copies,
     /// The ids of the removed nodes' disks, which are random, and the hashes of their addresses.
     pub(crate) removed_disks: OrdSet<u64>,
@@ -123,7 +123,9 @@ impl Catalog {
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
             C::Remove { node } => self.remove(*node)?,
-            C::SetCopies { copies } => self.set_copies(*copies)?,
+            C::SetCopies { copies } => self.name_copies(Some(copies.batch), Some(copies.segment))?,
+            C::NameCopies { batch, segment } => self.name_copies(*batch, *segment)?,
+            C::RaiseCopies { answering } => self.copies = self.copies_with(answering),
             C::KeepVersions { count } => self.keep_versions(*count)?,
             C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
             C::RecordStep { step } => self.record_step(step)?,

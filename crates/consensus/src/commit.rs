@@ -1,9 +1,11 @@
-//! The two requests that any node makes of the leader: to commit a proposal, and to say how far the log is committed.
+//! The requests that any node makes of the leader: to commit a proposal in its [turn](crate::turns), and to say how far the log is committed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
+use openraft::impls::ProgressResponder;
+use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Command, Outcome};
 use tokio::time::{sleep, timeout};
@@ -16,6 +18,7 @@ use crate::heartbeat::Leader;
 use crate::raft::Instance;
 use crate::read::{Committed, readable_version};
 use crate::replica::{Position, Replica};
+use crate::turns::{Line, Ordering, Turn};
 
 /// Long enough to outlast an election.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,26 +30,68 @@ fn instance_in(cluster: u64, node: &Consensus) -> Result<Arc<Instance>, Error> {
         .ok_or(Error::unavailable("the leader has stepped down"))
 }
 
+/// The term in which the instance takes itself for the leader.
+fn term_of(instance: &Instance) -> Result<u64, Error> {
+    Ok(instance.raft.as_leader().map_err(Error::unavailable)?.leader_id().term)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TakeTurn {
+    cluster: u64,
+    line: Line,
+    is_reserved: bool,
+}
+
+impl Request for TakeTurn {
+    const NAME: &'static str = "catalog.turn";
+    type Reply = Turn;
+
+    async fn answer(self, node: Consensus) -> Result<Turn, Error> {
+        let instance = instance_in(self.cluster, &node)?;
+        let (epoch, term) = (instance.epoch, term_of(&instance)?);
+        Ok(Turn { epoch, term, number: node.0.turns.give_out(self.line, self.is_reserved).await })
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Propose {
-    pub cluster: u64,
-    pub proposal: Proposal,
+    cluster: u64,
+    proposal: Proposal,
+    /// For a command that has an [`Ordering`].
+    turn: Option<Turn>,
 }
 
 impl Request for Propose {
     const NAME: &'static str = "catalog.propose";
-    type Reply = (Position, Verdict);
+    /// `None` if its turn is over.
+    type Reply = Option<(Position, Verdict)>;
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let instance = instance_in(self.cluster, &node)?;
         if let Command::Join { profile } = &*self.proposal.command {
             let members = instance.applied.borrow().replica.catalog.members();
             if let Err(refusal) = node.check_may_grow(&members, profile).await {
-                return Ok((Position::default(), Some(Err(refusal))));
+                return Ok(Some((Position::default(), Some(Err(refusal)))));
             }
         }
-        let written = instance.raft.client_write(self.proposal).await.map_err(Error::unavailable)?;
-        Ok((Position { epoch: instance.epoch, index: written.log_id.index }, written.data))
+        let (epoch, term, command) = (instance.epoch, term_of(&instance)?, self.proposal.command.clone());
+        let admitted =
+            match (Ordering::of(&command), self.turn.filter(|it| (it.epoch, it.term) == (epoch, term))) {
+                (None, _) => None,
+                (Some(_), None) => return Ok(None),
+                (Some(ordering), Some(turn)) => {
+                    let Some(admitted) = node.0.turns.admit(ordering, turn.number).await else {
+                        return Ok(None);
+                    };
+                    Some(admitted)
+                }
+            };
+        let (responder, written) = ProgressResponder::complete_only();
+        let write = instance.raft.write(self.proposal).with_leader(CommittedLeaderId::new(term));
+        write.responder(responder).await.map_err(Error::unavailable)?;
+        drop(admitted);
+        let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        Ok(Some((Position { epoch, index: written.log_id.index }, written.data)))
     }
 }
 
@@ -79,14 +124,34 @@ impl Consensus {
     pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
         let proposal = Proposal::new(after.index, command);
         let is_join = matches!(*proposal.command, Command::Join { .. });
-        let (position, verdict) =
-            self.ask_leader(|cluster| Propose { cluster, proposal: proposal.clone() }).await?;
+        let (position, verdict) = self.ask_leader(|leader| self.propose_to(leader, &proposal)).await?;
         let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;
         // Nothing is pushed to a node that was turned away.
         if !(is_join && result.is_err()) {
             self.catch_up(position).await?;
         }
         Ok(result?)
+    }
+
+    pub(crate) async fn propose_to(
+        &self,
+        leader: Leader,
+        proposal: &Proposal,
+    ) -> Result<(Position, Verdict), Error> {
+        let (cluster, line) = (leader.epoch.cluster, Ordering::of(&proposal.command).map(|it| it.line));
+        for is_reserved in [false, true] {
+            let turn = match line.clone() {
+                Some(line) => {
+                    Some(self.call(&leader.address, TakeTurn { cluster, line, is_reserved }, PATIENCE).await?)
+                }
+                None => None,
+            };
+            let propose = Propose { cluster, proposal: proposal.clone(), turn };
+            if let Some(written) = self.call(&leader.address, propose, PATIENCE).await? {
+                return Ok(written);
+            }
+        }
+        Err(Error::unavailable("later changes keep reaching the leader first"))
     }
 
     pub(crate) fn waiting(&self) -> Error {
@@ -100,7 +165,10 @@ impl Consensus {
 
     /// How far the log is committed.
     pub(crate) async fn committed(&self) -> Result<Committed, Error> {
-        let read = self.0.reads.join(self.ask_leader(|cluster| ReadIndex { cluster }));
+        let ask = |leader: Leader| async move {
+            self.call(&leader.address, ReadIndex { cluster: leader.epoch.cluster }, PATIENCE).await
+        };
+        let read = self.0.reads.join(self.ask_leader(ask));
         timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(Error::unavailable("no leader answers")))
     }
 
@@ -115,14 +183,17 @@ impl Consensus {
     }
 
     /// Repeats a request until a leader answers, turning to a new leader as soon as there is one.
-    async fn ask_leader<R: Request>(&self, request: impl Fn(u64) -> R) -> Result<R::Reply, Error> {
+    async fn ask_leader<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn(Leader) -> F,
+    ) -> Result<T, Error> {
         let (mut leaders, mut failure) = (self.0.leader.subscribe(), None);
         let asking = async {
             loop {
                 let leader = leaders.borrow_and_update().clone();
                 let attempt = async {
-                    if let Some(Leader { address, epoch, .. }) = leader {
-                        match self.call(&address, request(epoch.cluster), PATIENCE).await {
+                    if let Some(leader) = leader {
+                        match ask(leader).await {
                             Ok(reply) => return Some(reply),
                             Err(error) => failure = Some(error),
                         }

@@ -12,7 +12,7 @@
 //!
 //! The modules form layers, and each uses only earlier ones:
 //!
-//! 1. Data and files: `entry`, `replica`, `identity`, `heartbeat` and the like.
+//! 1. Data and files: `entry`, `replica`, `identity`, `heartbeat`, `turns` and the like.
 //! 2. `raft`: one instance, with its log, state machine and messages. It knows nothing of the node around it.
 //! 3. `state`, which is all that a node's tasks share, `calls` between nodes, and `seeds`, which say what cluster it is of.
 //! 4. `instances` starts and stops instances, and `commit` asks the leader to write or read.
@@ -49,6 +49,7 @@ mod slow;
 mod start;
 mod state;
 mod system;
+mod turns;
 
 pub use calls::addressee;
 pub use config::Config;

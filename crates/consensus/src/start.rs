@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::commit::{PATIENCE, Propose, ReadIndex};
+use crate::commit::{PATIENCE, Propose, ReadIndex, TakeTurn};
 use crate::heartbeat::Heartbeat;
 use crate::history::{self, HistoryFile};
 use crate::history::{Confirm, Forked, SendCatalog};
@@ -71,6 +71,7 @@ impl Consensus {
             instance: Default::default(),
             leadership: Default::default(),
             reads_as_leader: SharedRead::new(1),
+            turns: Default::default(),
             leader: Default::default(),
             started_at: Instant::now(),
             pushed_at: Default::default(),
@@ -117,6 +118,7 @@ impl Consensus {
         self.serve::<Echo>();
         self.serve::<Heartbeat>();
         self.serve::<Relay>();
+        self.serve::<TakeTurn>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();
         self.serve::<StartInstance>();

@@ -24,6 +24,7 @@ use crate::recovery::{Epoch, Rank};
 use crate::replica::{Applied, CatchUp, Position};
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
+use crate::turns::Turns;
 use crate::{Config, Error, ScrubReport};
 
 /// A leader that has been silent for this long is looked for.
@@ -68,6 +69,7 @@ pub(crate) struct Shared {
     pub instance: watch::Sender<Option<Arc<Instance>>>,
     pub leadership: watch::Sender<Option<u64>>,
     pub reads_as_leader: SharedRead,
+    pub turns: Turns,
     /// While leading, the last answer of each node that is answering.
     pub heartbeat_replies: watch::Sender<BTreeMap<NodeId, HeartbeatReply>>,
 
@@ -137,6 +139,12 @@ impl Consensus {
         }
         let (node, _) = catalog.nodes.iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
         Some(Holder { node: *node, incarnation })
+    }
+
+    /// While leading, the processes that answer.
+    pub(crate) fn answering(&self) -> Vec<Holder> {
+        let replies = self.0.heartbeat_replies.borrow();
+        replies.iter().map(|(&node, reply)| Holder { node, incarnation: reply.incarnation }).collect()
     }
 
     /// The live instance.

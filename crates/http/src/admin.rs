@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
-use tessera_catalog::{Command, Copies, NodeId, Refusal, Rules};
+use tessera_catalog::{Command, NodeId, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_node::Node;
 use tessera_rules::{RuleError, RuleFile};
@@ -27,19 +27,18 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
         Err(error) => return Err(error.into()),
     }
     let catalog = node.catalog().await?;
-    let copies =
-        copies(catalog.copies, CopyCounts { batch: init.batch_copies, segment: init.segment_copies });
-    if *catalog.rules_of(&catalog.versions[&0]) != rules
-        || (copies != catalog.copies && !catalog.batches.is_empty())
-    {
+    let (batch, segment) = (init.batch_copies, init.segment_copies);
+    let changes_copies = batch.is_some_and(|it| it != catalog.copies.batch)
+        || segment.is_some_and(|it| it != catalog.copies.segment);
+    if *catalog.rules_of(&catalog.versions[&0]) != rules || (changes_copies && !catalog.batches.is_empty()) {
         return Err(Problem::conflict(
             "the cluster exists already, with other settings; see `tessera admin`",
         ));
     }
-    if copies == catalog.copies {
-        Ok(Json(describe(&node, &catalog)))
+    if batch.or(segment).is_some() && catalog.batches.is_empty() {
+        change(&node, Command::NameCopies { batch, segment }).await
     } else {
-        change(&node, Command::SetCopies { copies }).await
+        Ok(Json(describe(&node, &catalog)))
     }
 }
 
@@ -55,11 +54,15 @@ pub(crate) async fn set_rules(
 pub(crate) async fn set_copies(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
-    Json(counts): Json<CopyCounts>,
+    Json(CopyCounts { batch, segment }): Json<CopyCounts>,
 ) -> StatusAnswer {
-    let copies = copies(node.catalog().await?.copies, counts);
-    caller.changes(format!("{} copies of a batch, {} of a segment", copies.batch, copies.segment));
-    change(&node, Command::SetCopies { copies }).await
+    let now = node.catalog().await?.copies;
+    caller.changes(format!(
+        "{} copies of a batch, {} of a segment",
+        batch.unwrap_or(now.batch),
+        segment.unwrap_or(now.segment)
+    ));
+    change(&node, Command::NameCopies { batch, segment }).await
 }
 
 pub(crate) async fn keep_versions(
@@ -104,10 +107,6 @@ pub(crate) async fn recover(State(node): State<Arc<Node>>) -> StatusAnswer {
 async fn change(node: &Node, command: Command) -> StatusAnswer {
     node.propose(command).await?;
     Ok(Json(describe(node, &node.consensus.local())))
-}
-
-fn copies(now: Copies, counts: CopyCounts) -> Copies {
-    Copies { batch: counts.batch.unwrap_or(now.batch), segment: counts.segment.unwrap_or(now.segment) }
 }
 
 /// The rule files that a client means, checked. A name is never taken for a path on this node.

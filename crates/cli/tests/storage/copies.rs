@@ -241,3 +241,29 @@ fn working_folders_that_are_deleted_under_a_running_node_come_back() {
     wait_until("the folders are back", || folders.iter().all(|folder| folder.exists()));
     save_batches(&cluster, "after", 1);
 }
+
+#[test]
+fn a_number_of_copies_that_nobody_named_goes_on_growing() {
+    let mut cluster = Cluster::start(TESSERA, 2);
+    cluster.tessera(&["admin", "copies", "--segment", "1"]);
+    cluster.start_node(2, &[]);
+    cluster.wait_ready();
+    let status = cluster.status(0);
+    assert_eq!([&status["batch_copies"], &status["segment_copies"]], [3, 1]);
+}
+
+#[test]
+fn two_changes_of_copies_at_once_both_take_effect() {
+    let cluster = &Cluster::start(TESSERA, 2);
+    for count in [1, 2].repeat(10) {
+        std::thread::scope(|scope| {
+            for (node, kind) in [(0, "batch"), (1, "segment")] {
+                let body = format!(r#"{{"{kind}": {count}}}"#);
+                let send = move || cluster.send(node, "PUT", "/admin/copies", "application/json", &body);
+                scope.spawn(|| assert_eq!(retried(send).status, 200));
+            }
+        });
+        let status = cluster.status(0);
+        assert_eq!([&status["batch_copies"], &status["segment_copies"]], [count, count]);
+    }
+}

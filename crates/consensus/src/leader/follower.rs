@@ -142,6 +142,18 @@ impl LeaderState {
         }
     }
 
+    /// Has the copies grow once there are more machines, as when members have moved, or a drain was called off.
+    pub(super) async fn raise_copies(&self) {
+        loop {
+            sleep(TICK).await;
+            let (catalog, answering) =
+                (self.instance.applied.borrow().replica.catalog.clone(), self.node.answering());
+            if catalog.copies_with(&answering) != catalog.copies {
+                self.write(Command::RaiseCopies { answering }).await;
+            }
+        }
+    }
+
     fn set_reply(&self, node: NodeId, reply: Option<HeartbeatReply>) {
         self.node.0.heartbeat_replies.send_if_modified(|replies| {
             let before = match reply {

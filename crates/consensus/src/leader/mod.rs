@@ -76,7 +76,7 @@ impl Consensus {
             self.watch().wait_for(|catalog| catalog.term == term).await.ok();
             self.0.leadership.send_replace(Some(term));
         };
-        tokio::join!(push, announce, state.keep_voters(), state.judge_speeds());
+        tokio::join!(push, announce, state.keep_voters(), state.judge_speeds(), state.raise_copies());
     }
 }
 

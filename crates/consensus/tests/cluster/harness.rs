@@ -1,6 +1,7 @@
 //! Nodes that are only consensus, in one process, with real sockets and disks.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -25,6 +26,8 @@ pub struct Cluster {
     replacements: Vec<usize>,
     /// The seeds of the nodes that are started from now on.
     pub seeds: Vec<usize>,
+    /// Their machine, unless each has its own.
+    pub machine: Option<&'static str>,
 }
 
 pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
@@ -68,6 +71,7 @@ impl Cluster {
             saved: Vec::new(),
             replacements: vec![0; nodes],
             seeds: vec![0],
+            machine: None,
         }
     }
 
@@ -121,7 +125,7 @@ impl Cluster {
                 history: self.disk(index).join("history"),
                 address: self.address(index),
                 seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
-                machine: format!("machine-{index}"),
+                machine: self.machine.map_or(format!("machine-{index}"), String::from),
                 workers: 1,
                 gone_after: Duration::from_secs(3),
                 holds: Arc::new(|_| true),
@@ -158,6 +162,17 @@ impl Cluster {
     pub fn answer_for(&self, index: usize, stopped: usize) {
         let listener = bind(self.peer_port(stopped)).listen(1024).unwrap();
         tokio::spawn(self.running[index].as_ref().unwrap().2.clone().serve(listener));
+    }
+
+    /// Moves the node's calls to another port. Returns a listener at the old one, and where to pass its connections on to.
+    pub async fn intercept(&mut self, index: usize) -> (TcpListener, SocketAddr) {
+        let (outer, inner) = (bind(self.peer_port(index)), bind(0).listen(1024).unwrap());
+        let (address, (_, server, network)) =
+            (inner.local_addr().unwrap(), self.running[index].as_mut().unwrap());
+        let before = std::mem::replace(server, tokio::spawn(network.clone().serve(inner)));
+        before.abort();
+        before.await.ok();
+        (outer.listen(1024).unwrap(), address)
     }
 
     /// Has every running node answer calls of this type with `reply`, and waits until there have been so many `calls`.
@@ -277,7 +292,7 @@ impl Cluster {
     }
 }
 
-async fn retry<T>(request: impl AsyncFn() -> Result<T, Error>) -> T {
+pub async fn retry<T>(request: impl AsyncFn() -> Result<T, Error>) -> T {
     let trying = async {
         loop {
             match request().await {

@@ -1,7 +1,9 @@
 //! Creation, restarts with every kind of disk, and recovery.
 
+mod copies;
 mod forks;
 mod harness;
+mod late;
 mod waiting;
 mod wrong_disks;
 

@@ -1,0 +1,193 @@
+//! Keeps a proposal whose sender has given up from taking effect after a later one.
+//!
+//! A proposal may lie in a socket for minutes. Its client is told 503, succeeds on another node, and goes on to other changes, which the
+//! old proposal would undo. So a command that is not safe to apply late belongs to a [`Line`]. Its sender first takes a *turn* from the
+//! leader, and the leader writes it to the log only in the same term, and only if no later turn of that line has overtaken it.
+//!
+//! Whatever begins after a sender has given up gets a later turn, or a later term. So the old proposal is in the log before it, or never.
+//! No clock is involved. A sender that is overtaken and still waiting takes another turn, and has that reserved, so that it does not starve.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Command, NodeId};
+use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::time::timeout;
+
+use crate::recovery::Epoch;
+
+/// For so long at most, no turn is given out after a reserved one whose proposal has not arrived.
+const RESERVED_FOR: Duration = Duration::from_secs(2);
+
+/// Commands whose order matters to each other.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Line {
+    /// All that clients ask for.
+    Clients,
+    /// What a node says about its own copies.
+    Copies(NodeId),
+    /// The processes that join at an address.
+    Joins(String),
+}
+
+/// Where a command stands.
+pub struct Ordering {
+    pub line: Line,
+    /// Such commands may overtake each other.
+    pub only_adds: bool,
+}
+
+impl Ordering {
+    /// `None` for a command that is safe however late it comes.
+    pub fn of(command: &Command) -> Option<Self> {
+        use Command as C;
+        let (line, only_adds) = match command {
+            C::SaveBatch { upload, .. } => (Line::Clients, upload.only_adds()),
+            C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
+            C::Withdraw { .. }
+            | C::Purge { .. }
+            | C::Restore { .. }
+            | C::CancelRun { .. }
+            | C::SetRules { .. }
+            | C::SetCopies { .. }
+            | C::NameCopies { .. }
+            | C::KeepVersions { .. }
+            | C::KeepChanges { .. }
+            | C::Drain { .. }
+            | C::Remove { .. } => (Line::Clients, false),
+            C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),
+            C::Release { node, .. } => (Line::Copies(*node), false),
+            C::Join { profile } => (Line::Joins(profile.address.clone()), false),
+            // These are written by a founder or by the leader itself, and never sent.
+            C::Create { .. }
+            | C::Elected { .. }
+            | C::Recovered { .. }
+            | C::Overridden
+            | C::Silent { .. }
+            | C::RaiseCopies { .. } => return None,
+            // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
+            C::Close { .. }
+            | C::RestorePart { .. }
+            | C::RewriteBatches { .. }
+            | C::Fetched { .. }
+            | C::Merge { .. }
+            | C::StartAttempt { .. }
+            | C::NextChangeset { .. }
+            | C::Checkpoint { .. }
+            | C::TurnToRebuild { .. }
+            | C::LiftGuard { .. }
+            | C::EndAttempt { .. }
+            | C::Publish { .. }
+            | C::FailRun { .. }
+            | C::StopRunaway { .. }
+            | C::RecordStep { .. } => return None,
+            // These state what stays true, or can only cost time.
+            C::Erased { .. }
+            | C::NoteEffect { .. }
+            | C::NoteChanges { .. }
+            | C::ReportLost { .. }
+            | C::Open { .. }
+            | C::NoteSpeeds { .. }
+            | C::Place { .. }
+            | C::FreeOldVersions => return None,
+        };
+        Some(Self { line, only_adds })
+    }
+}
+
+/// A place in a line of one leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub epoch: Epoch,
+    pub term: u64,
+    pub number: u64,
+}
+
+/// The turns that this process has given out as a leader.
+#[derive(Default)]
+pub struct Turns(Mutex<BTreeMap<Line, Arc<LineState>>>);
+
+#[derive(Default)]
+struct LineState {
+    given_out: Arc<tokio::sync::Mutex<u64>>,
+    writing: Arc<tokio::sync::Mutex<()>>,
+    admitted: watch::Sender<Admitted>,
+}
+
+/// The latest turns whose proposals were let into the log.
+#[derive(Clone, Copy, Default)]
+struct Admitted {
+    any: u64,
+    not_only_adding: u64,
+}
+
+impl Turns {
+    fn line(&self, line: Line) -> Arc<LineState> {
+        self.0.lock().entry(line).or_default().clone()
+    }
+
+    /// The number of the next turn.
+    pub async fn give_out(&self, line: Line, is_reserved: bool) -> u64 {
+        let line = self.line(line);
+        let mut given_out = line.given_out.clone().lock_owned().await;
+        *given_out += 1;
+        let (number, mut admitted) = (*given_out, line.admitted.subscribe());
+        if is_reserved {
+            tokio::spawn(async move {
+                _ = timeout(RESERVED_FOR, admitted.wait_for(|admitted| admitted.any >= number)).await;
+                drop(given_out);
+            });
+        }
+        number
+    }
+
+    /// `None` if the turn has been overtaken. Otherwise no other is admitted until the guard is dropped, by when its proposal must be on its way into the log.
+    pub async fn admit(&self, ordering: Ordering, number: u64) -> Option<OwnedMutexGuard<()>> {
+        let line = self.line(ordering.line);
+        let writing = line.writing.clone().lock_owned().await;
+        let Admitted { any, not_only_adding } = *line.admitted.borrow();
+        if number < if ordering.only_adds { not_only_adding } else { any } {
+            return None;
+        }
+        let not_only_adding = if ordering.only_adds { not_only_adding } else { number };
+        line.admitted.send_replace(Admitted { any: any.max(number), not_only_adding });
+        Some(writing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn of_clients(only_adds: bool) -> Ordering {
+        Ordering { line: Line::Clients, only_adds }
+    }
+
+    #[tokio::test]
+    async fn only_additions_may_overtake_each_other() {
+        for (earlier_adds, later_adds) in [(true, true), (true, false), (false, true), (false, false)] {
+            let turns = Turns::default();
+            let earlier = turns.give_out(Line::Clients, false).await;
+            let later = turns.give_out(Line::Clients, false).await;
+            assert!(turns.admit(of_clients(later_adds), later).await.is_some());
+            assert_eq!(
+                turns.admit(of_clients(earlier_adds), earlier).await.is_some(),
+                earlier_adds && later_adds
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reserved_turn_holds_up_only_its_own_line_and_not_for_good() {
+        let turns = Turns::default();
+        let reserved = turns.give_out(Line::Clients, true).await;
+        assert!(turns.give_out(Line::Clients, false).now_or_never().is_none());
+        assert!(turns.give_out(Line::Copies(NodeId(0)), false).now_or_never().is_some());
+        assert!(turns.give_out(Line::Clients, false).await > reserved);
+    }
+}
