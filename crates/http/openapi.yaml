@@ -485,7 +485,7 @@ paths:
   /admin/nodes/{node}:
     parameters: [$ref: "#/components/parameters/Node"]
     delete:
-      summary: Forget a node; a 503 until its data has moved
+      summary: Forget a node; a 503 until its data has moved, and while the other voters would have no quorum
       security: [token: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Status" }

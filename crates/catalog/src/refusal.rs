@@ -88,6 +88,10 @@ pub enum Refusal {
     Invalid(String),
     #[error("{0} is its own only seed, so it is a cluster of one; to grow, restart it with more --seeds")]
     ClusterOfOne(String),
+    #[error(
+        "without node {0}, only half of the voters or fewer would be up; start or remove those that are down first"
+    )]
+    NeededForQuorum(NodeId),
 }
 
 impl Refusal {

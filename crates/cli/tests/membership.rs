@@ -224,3 +224,34 @@ fn a_voter_that_cannot_store_its_log_is_replaced() {
     wait_until("the spare node votes instead", || voters(&cluster) == [1, 2, 3, 4, 5]);
     save(&cluster, 0, "a");
 }
+
+#[test]
+fn a_live_voter_is_not_removed_if_the_rest_would_have_no_quorum() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    cluster.tessera(&["admin", "copies", "--batch", "1", "--segment", "1"]);
+    cluster.kill(2);
+    let is_live = |node: &serde_json::Value| node["live"] == true;
+    wait_until("the loss is noticed", || !cluster.status(0)["nodes"].as_array().unwrap().iter().all(is_live));
+    let removal =
+        cluster.command(&["admin", "remove", &cluster.address(1), "--patience", "3"]).output().unwrap();
+    assert!(!removal.status.success());
+
+    for node in [2, 1] {
+        cluster.tessera(&["admin", "remove", &cluster.address(node)]);
+    }
+    save(&cluster, 0, "after");
+}
+
+#[test]
+fn an_address_that_two_members_have_names_neither() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    cluster.kill(4);
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.data(4)).unwrap();
+    fs::rename(cluster.data(1), cluster.data(4)).unwrap();
+    cluster.start_node(4, &[]);
+    cluster.wait_ready();
+    let removal = cluster.command(&["admin", "remove", &cluster.address(4)]).output().unwrap();
+    assert!(String::from_utf8_lossy(&removal.stderr).contains("by its number"), "{removal:?}");
+    assert_eq!(cluster.status(0)["nodes"].as_array().unwrap().len(), 5);
+}

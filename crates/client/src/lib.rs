@@ -65,6 +65,8 @@ pub struct Client {
     next_upload: AtomicUsize,
     ever_answered: AtomicBool,
     http: reqwest::Client,
+    /// For requests that are not safe to arrive late. The kernel stops sending one before the client turns to another node.
+    http_in_time: reqwest::Client,
     runtime: Arc<Runtime>,
 }
 
@@ -90,21 +92,30 @@ impl Client {
         // This fails only if the process has chosen a provider already.
         #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(settings.silence);
-        if let Some(pem) = &settings.authorities {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(unusable)?);
-        } else if nodes.iter().all(|url| url.scheme() == "http") {
-            // The system's certificates take time to read, and a small machine may have none.
-            http = http.tls_certs_only([]);
-        }
+        let connections = |is_in_time: bool| {
+            let mut http = reqwest::Client::builder().no_proxy().connect_timeout(settings.silence);
+            if let Some(pem) = &settings.authorities {
+                http = http.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(unusable)?);
+            } else if nodes.iter().all(|url| url.scheme() == "http") {
+                // The system's certificates take time to read, and a small machine may have none.
+                http = http.tls_certs_only([]);
+            }
+            #[cfg(target_os = "linux")]
+            if is_in_time {
+                http = http.tcp_user_timeout(settings.silence);
+            }
+            // Nodes close idle connections after 30 s.
+            http.pool_idle_timeout(Duration::from_secs(15)).build().map_err(unusable)
+        };
+        let (http, http_in_time) = (connections(false)?, connections(true)?);
         Ok(Self {
             settings,
             nodes,
             preferred: AtomicUsize::new(preferred),
             next_upload: AtomicUsize::new(0),
             ever_answered: AtomicBool::new(false),
-            // Nodes close idle connections after 30 s.
-            http: http.pool_idle_timeout(Duration::from_secs(15)).build().map_err(unusable)?,
+            http,
+            http_in_time,
             runtime,
         })
     }
@@ -112,7 +123,10 @@ impl Client {
     fn request(&self, node: usize, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.nodes[node].clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
-        let request = self.http.request(method, url);
+        // An upload or update names its batch, so it may come late, and a node may well keep it waiting.
+        let is_change =
+            method == Method::DELETE || (!method.is_safe() && matches!(path, ["admin" | "runs", ..]));
+        let request = if is_change { &self.http_in_time } else { &self.http }.request(method, url);
         match &self.settings.token {
             Some(token) => request.bearer_auth(token.trim()),
             None => request,

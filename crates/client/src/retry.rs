@@ -120,7 +120,7 @@ impl Client {
         let request = request?;
         let has_body = request.body().is_some();
         let response = http.execute(request).await.map_err(|error| {
-            let is_broken = has_body && !error.is_connect() && !error.is_builder();
+            let is_broken = has_body && !error.is_connect() && !error.is_timeout() && !error.is_builder();
             if is_broken { Failure::Broken(root_cause(&error)) } else { error.into() }
         })?;
         self.ever_answered.store(true, Relaxed);

@@ -7,7 +7,7 @@ use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Command, Outcome};
+use tessera_catalog::{Command, Outcome, Refusal, policy};
 use tokio::time::{sleep, timeout};
 
 use crate::Consensus;
@@ -18,7 +18,7 @@ use crate::heartbeat::Leader;
 use crate::raft::Instance;
 use crate::read::{Committed, readable_version};
 use crate::replica::{Position, Replica};
-use crate::turns::{Line, Ordering, Turn};
+use crate::turns::{Line, Ordering, Turn, has_client_left};
 
 /// Long enough to outlast an election.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -86,10 +86,18 @@ impl Request for Propose {
                     Some(admitted)
                 }
             };
+        if let Command::Remove { node: leaving } = *command {
+            let replica = instance.applied.borrow().replica.clone();
+            let voters = replica.voters().into_keys().collect();
+            if !policy::keeps_quorum_without(&replica.catalog, leaving, &voters, &node.answering()) {
+                return Ok(Some((replica.position(), Some(Err(Refusal::NeededForQuorum(leaving))))));
+            }
+        }
         let (responder, written) = ProgressResponder::complete_only();
         let write = instance.raft.write(self.proposal).with_leader(CommittedLeaderId::new(term));
         write.responder(responder).await.map_err(Error::unavailable)?;
-        drop(admitted);
+        // The next removal must be judged with this one applied.
+        let _admitted = admitted.filter(|_| matches!(*command, Command::Remove { .. }));
         let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         Ok(Some((Position { epoch, index: written.log_id.index }, written.data)))
     }
@@ -146,6 +154,9 @@ impl Consensus {
                 }
                 None => None,
             };
+            if turn.is_some() && has_client_left() {
+                return Err(Error::unavailable("the client has left"));
+            }
             let propose = Propose { cluster, proposal: proposal.clone(), turn };
             if let Some(written) = self.call(&leader.address, propose, PATIENCE).await? {
                 return Ok(written);

@@ -58,3 +58,4 @@ pub use error::Error;
 pub use handle::Status;
 pub use jobs::OpenJob;
 pub use state::Consensus;
+pub use turns::for_client;

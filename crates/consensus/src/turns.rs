@@ -6,6 +6,8 @@
 //!
 //! Whatever begins after a sender has given up gets a later turn, or a later term. So the old proposal is in the log before it, or never.
 //! No clock is involved. A sender that is overtaken and still waiting takes another turn, and has that reserved, so that it does not starve.
+//!
+//! The client's request may be late too, as when its node was paused. So with the turn in hand, the sender checks that the client is still there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +23,23 @@ use crate::recovery::Epoch;
 
 /// For so long at most, no turn is given out after a reserved one whose proposal has not arrived.
 const RESERVED_FOR: Duration = Duration::from_secs(2);
+
+tokio::task_local! {
+    static HAS_CLIENT_LEFT: Box<dyn Fn() -> bool + Send>;
+}
+
+/// Runs the `work` of a client's request. Once the client `has_left`, it proposes nothing that is unsafe to apply late.
+pub fn for_client<F: Future>(
+    has_left: impl Fn() -> bool + Send + 'static,
+    work: F,
+) -> impl Future<Output = F::Output> {
+    HAS_CLIENT_LEFT.scope(Box::new(has_left), work)
+}
+
+/// Whether this task works [for a client](for_client) that has left.
+pub fn has_client_left() -> bool {
+    HAS_CLIENT_LEFT.try_with(|has_left| has_left()).unwrap_or(false)
+}
 
 /// Commands whose order matters to each other.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod problem;
 mod role;
 mod runs;
 mod server;
+mod socket;
 mod sparql;
 mod status;
 mod store;

@@ -26,6 +26,7 @@ use tokio_util::task::TaskTracker;
 use crate::bad_head::{ClientStream, OpenAnswers};
 use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
 use crate::connection::{ClientConnection, ConnectionSlots};
+use crate::socket::SharedSocket;
 
 /// Of clients that have shown a token. Unauthenticated ones are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
@@ -86,9 +87,10 @@ async fn serve_client(
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+    let socket = SharedSocket::new(socket);
     let stream = match tls {
-        Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket)).await??),
-        None => Either::Right(socket),
+        Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket.clone())).await??),
+        None => Either::Right(socket.clone()),
     };
     let (routes, open_answers) = (TowerToHyperService::new(routes), OpenAnswers::default());
     let mut stream = ClientStream::new(stream, open_answers.clone());
@@ -101,6 +103,8 @@ async fn serve_client(
             error
         };
         let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
+        let socket = socket.clone();
+        let answer = tessera_consensus::for_client(move || socket.has_hung_up(), answer);
         answer.map_ok(|answer| answer.map(|body| body.map_err(keep_open)))
     });
     let mut connection = hyper::server::conn::http1::Builder::new()

@@ -14,7 +14,7 @@ pub use placement::{chunk_holders, next_attempt, place, rebalance};
 pub use repair::{Repair, Watch};
 pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_speeds};
-pub use voters::voters;
+pub use voters::{keeps_quorum_without, voters};
 
 use crate::NodeId;
 

@@ -119,9 +119,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn number(client: &Client, name: &str) -> anyhow::Result<String> {
     let nodes = client.status()?.nodes;
-    let node = nodes.iter().find(|node| node.address == name || node.id.to_string() == name);
-    Ok(node
-        .ok_or_else(|| bad_input(format!("there is no node {name}; see `tessera status`")))?
-        .id
-        .to_string())
+    let named =
+        Vec::from_iter(nodes.iter().filter(|node| node.address == name || node.id.to_string() == name));
+    match named[..] {
+        [] => Err(bad_input(format!("there is no node {name}; see `tessera status`"))),
+        [node] => Ok(node.id.to_string()),
+        _ => {
+            let each =
+                named.iter().map(|node| format!("{} ({})", node.id, if node.live { "up" } else { "down" }));
+            Err(bad_input(format!(
+                "{name} is the address of nodes {}; name the one that you mean by its number",
+                Vec::from_iter(each).join(" and ")
+            )))
+        }
+    }
 }

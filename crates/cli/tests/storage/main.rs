@@ -11,6 +11,7 @@ mod forks;
 mod hostile;
 mod imports;
 mod ingest;
+mod late;
 mod operations;
 
 use std::collections::BTreeMap;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{RETRY_PAUSE, compare};
 use crate::calls::Request;
-use crate::commit::{PATIENCE, Propose, ReadIndex};
+use crate::commit::{PATIENCE, ReadIndex};
 use crate::entry::Proposal;
 use crate::heartbeat::{LEADER_LOST, Leader};
 use crate::recovery::{Epoch, Rank};
@@ -99,7 +99,7 @@ impl Consensus {
         if !events.is_empty() {
             tracing::error!("this node has history that the group of {} lacks", leader.address);
             let proposal = Proposal::new(after.index, self.report_of(events));
-            let (_, verdict) = self.call(&leader.address, Propose { cluster, proposal }, PATIENCE).await?;
+            let (_, verdict) = self.propose_to(leader.clone(), &proposal).await?;
             verdict.ok_or(Error::unavailable("the report came too late"))??;
         }
         reported.insert(history);

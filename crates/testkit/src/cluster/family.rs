@@ -13,6 +13,8 @@ pub struct Process {
     pub cpu_ticks: u64,
     /// Whether all its threads are waiting for something.
     pub is_asleep: bool,
+    /// Whether a signal has stopped them all.
+    pub is_stopped: bool,
     /// Of each thread, the main one first.
     pub niceness: Vec<i32>,
 }
@@ -35,6 +37,7 @@ fn describe(id: u32) -> Option<Process> {
         memory_bytes: memory.trim().parse::<u64>().ok()? << 10,
         cpu_ticks: times.flat_map(str::parse::<u64>).sum(),
         is_asleep: threads.iter().all(|stat| stat.contains(") S ")),
+        is_stopped: threads.iter().all(|stat| stat.contains(") T ")),
         niceness: threads.iter().filter_map(niceness).collect(),
     })
 }
