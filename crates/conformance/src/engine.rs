@@ -103,6 +103,7 @@ impl Setting {
             index_cost: [-1e9, 0.0, tuning.index_cost][placement as usize % 3],
             stored_state_members_min: [0, 1, 2, 3, u64::MAX][placement as usize % 5],
             few_groups_max: [0, 0, 1, usual.few_groups_max][placement as usize / 5 % 4],
+            pairs_per_triple_max: [0, 1, usual.pairs_per_triple_max][placement as usize / 20 % 3],
             schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4],
             ..tuning
         };

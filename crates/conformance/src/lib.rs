@@ -8,6 +8,7 @@ mod large;
 pub mod naive;
 mod owl;
 mod random;
+mod shapes;
 mod stratified;
 mod values;
 

@@ -48,6 +48,16 @@ fn with_helper_relations() {
 }
 
 #[test]
+fn with_literals_in_the_place_of_predicates() {
+    check_cases(Case::random_literal_predicates, 0..30, check_in_any_way);
+}
+
+#[test]
+fn with_cliques_from_equivalences_and_keys() {
+    check_cases(Case::random_cliques, 0..120, check_in_any_way);
+}
+
+#[test]
 fn with_an_upper_layer() {
     check_cases(Case::random_stratified, 1000..1100, check_in_any_way);
 }
@@ -134,6 +144,8 @@ fn thousands_more() {
     check_random_cases(40_000..40_300, check_with_a_chain);
     check_cases(Case::random_owl, 50_000..52_000, check_in_any_way);
     check_cases(Case::random_large, 60_000..61_000, check_in_any_way);
+    check_cases(Case::random_literal_predicates, 70_000..70_200, check_in_any_way);
+    check_cases(Case::random_cliques, 80_000..81_000, check_in_any_way);
 }
 
 fn check_in_any_way(case: &Case) -> Result<(), String> {

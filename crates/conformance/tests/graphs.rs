@@ -130,6 +130,11 @@ fn wide_helper_relations_follow_deletions_and_equalities() {
 }
 
 #[test]
+fn cliques_from_equivalences_and_keys_follow_deletions() {
+    check_cases(Case::random_cliques, 0..30, check_history);
+}
+
+#[test]
 fn a_history_comes_out_as_its_replay() {
     check_cases(varied, 0..90, check_history);
 }
@@ -261,6 +266,8 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
 #[ignore = "takes minutes"]
 fn thousands_more() {
     check_cases(Case::random_wide, 1000..1150, check_history);
+    check_cases(Case::random_cliques, 1000..1200, check_history);
+    check_cases(Case::random_literal_predicates, 1000..1020, check_history);
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);
     check_cases(under_owl_el_and_owl_rl, 10_000..10_040, check_history);

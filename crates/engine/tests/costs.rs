@@ -311,10 +311,48 @@ fn terms_that_share_a_key_or_a_single_valued_property_are_not_compared_in_pairs(
         (":Donor owl:hasKey (:code) .", |n| format!(":d{n} a :Donor ; :code 'same' .\n")),
         (":One owl:maxCardinality 1 ; owl:onProperty :of . :u a :One .", |n| format!(":u :of :d{n} .\n")),
     ];
+    // With the others, the schema is too large for a table, or its broadcast tables are dropped.
+    let tunings = [
+        Tuning::default(),
+        Tuning { schema_triples_min: 0, ..Tuning::default() },
+        Tuning { memory_bytes: Some(1 << 20), ..Tuning::default() },
+    ];
+    let other = |n| format!(":C{n} owl:hasKey (:p{n}) ; owl:onProperty :p{n} .\n");
     for (axiom, thing) in cases {
-        let chunk = turtle((0..THINGS).map(thing).chain([axiom.to_owned()]));
-        let (_, rounds) = extend_by(&rules, StoredClosure::empty(16), &chunk, Tuning::default());
-        assert_eq!(sum(&rounds, |round| round.merged), THINGS - 1, "{axiom}");
-        assert!(sum(&rounds, |round| round.work) < 100 * THINGS, "{axiom}: {rounds:?}");
+        for (tuning, others) in tunings.iter().zip([0, 500, 500]) {
+            let chunk =
+                turtle((0..THINGS).map(thing).chain((0..others).map(other)).chain([axiom.to_owned()]));
+            let (_, rounds) = extend_by(&rules, StoredClosure::empty(16), &chunk, tuning.clone());
+            assert_eq!(sum(&rounds, |round| round.merged), THINGS - 1, "{axiom}");
+            assert!(sum(&rounds, |round| round.work) < 100 * THINGS, "{axiom}, {tuning:?}: {rounds:?}");
+        }
+    }
+}
+
+#[test]
+fn a_clique_is_merged_before_the_equivalence_that_makes_it_is_closed() {
+    const THINGS: u64 = 1500;
+    let schema = ":match a owl:SymmetricProperty, owl:TransitiveProperty .";
+    let star = |range: std::ops::Range<u64>| range.map(|n| format!(":m{n} :match :m0 .\n"));
+    let reasons = [
+        ":match rdfs:subPropertyOf owl:sameAs .",
+        ":match rdfs:subPropertyOf :close . :close owl:equivalentProperty :same . :same rdfs:subPropertyOf owl:sameAs .",
+        ":match rdfs:subPropertyOf :key . :key a owl:InverseFunctionalProperty .",
+    ];
+    for reason in reasons {
+        let schema = || [schema.to_owned(), reason.to_owned()];
+        let at_once = vec![turtle(star(1..THINGS).chain(schema()))];
+        let in_a_night = vec![turtle(star(1..3).chain(schema())), turtle(star(3..THINGS))];
+        for nights in [at_once, in_a_night] {
+            let (mut closure, mut rounds) = (StoredClosure::empty(16), Vec::new());
+            for night in &nights {
+                (closure, rounds) = extend(closure, night, Tuning::default());
+            }
+            assert!(sum(&rounds, |round| round.work) < 300 * THINGS, "{reason}: {rounds:?}");
+            let merged = ":m0 :match :m0 .".to_owned();
+            let same = (1..THINGS).map(|n| format!(":m{n} owl:sameAs :m0 .\n"));
+            // The reference reasoner would take the square.
+            assert_exact(&closure, &[turtle(same.chain(schema()).chain([merged]))], reason);
+        }
     }
 }

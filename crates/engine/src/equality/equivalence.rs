@@ -4,11 +4,14 @@
 //! as links, and a component that they enlarge gets its new pairs at once. One worker lists a component's n members,
 //! which is little work beside storing its n² pairs.
 //!
+//! Those pairs are wasted if the links also make the members equal. So if they would be far more than the predicate has triples, it
+//! is *postponed*: the other rules go on with its links, and it is closed when they have nothing more to add.
+//!
 //! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs,
 //! also after the triples of a replaced term are retired. So the stored objects of any term are its whole component,
 //! including any literals that its members have as objects. The first of those objects serves as the component's name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
@@ -54,14 +57,16 @@ const TOUCHED: Channel<Vec<Member>> = Channel::new("touched members");
 /// Members that stand for an old component.
 const FIRSTS: Channel<Vec<Member>> = Channel::new("first members");
 
-/// Returns the pairs that the `equivalences` lack, and a few that they have.
+/// Returns the pairs that the `equivalences` lack, and a few that they have. One that lacks more than `pairs_max` allows for its
+/// predicate gets none, and is returned as postponed.
 pub(crate) fn close(
     equivalences: &[Equivalence],
+    pairs_max: Option<impl Fn(Id) -> u64>,
     store: &Store,
     derivations: &mut Derivations,
     exchange: &mut Exchange,
     work: &mut u64,
-) -> Candidates {
+) -> (Candidates, Vec<Id>) {
     let mut outboxes = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
     let mut links = link_new_triples(equivalences, store, &mut outboxes, exchange, work);
     let (new_objects, mut all_touched) = exchange.complete(outboxes);
@@ -114,11 +119,32 @@ pub(crate) fn close(
     let mut objects = exchange.complete(objects).into_items();
     *work += objects.len() as u64;
     objects.sort_unstable();
-    for component in objects.chunk_by(|a, b| a.component == b.component) {
-        derive_pairs(equivalences[component[0].component.equivalence], component, derivations, exchange);
+    let of_each = |equivalence: usize| {
+        let [start, end] = [equivalence, equivalence + 1]
+            .map(|it| objects.partition_point(|object| object.component.equivalence < it));
+        objects[start..end].chunk_by(|a, b| a.component == b.component).flat_map(new_pairs)
+    };
+    let mut postponed = Vec::new();
+    if let Some(pairs_max) = pairs_max {
+        let count =
+            |it| of_each(it).map(|(members, objects)| members.len() as u64 * objects.len() as u64).sum();
+        let own = equivalences.iter().enumerate().map(|(position, it)| (it.predicate, count(position)));
+        let mut counts = BTreeMap::<Id, u64>::new();
+        for (predicate, count) in exchange.all_gather::<(Id, u64)>(own.filter(|it| it.1 > 0)) {
+            *counts.entry(predicate).or_default() += count;
+        }
+        postponed.extend(counts.into_iter().filter(|it| it.1 > pairs_max(it.0)).map(|it| it.0));
+    }
+    for (position, &Equivalence { predicate, rule, .. }) in equivalences.iter().enumerate() {
+        if !postponed.contains(&predicate) {
+            let like = Entry::new(predicate, Id::MIN, Id::MIN).with(DIRECT);
+            for (members, objects) in of_each(position) {
+                derivations.derive_all(exchange, rule, like, &members, &objects);
+            }
+        }
     }
     let pairs = derivations.flush(exchange);
-    exchange.complete(pairs)
+    (exchange.complete(pairs), postponed)
 }
 
 /// The partitions that may have triples with this subject.
@@ -164,13 +190,9 @@ fn link_new_triples(
     links
 }
 
-/// Gives every member of one component all its `objects`, except that the largest old component keeps what it has.
-fn derive_pairs(
-    equivalence: Equivalence,
-    objects: &[Object],
-    derivations: &mut Derivations,
-    exchange: &mut Exchange,
-) {
+/// Members of one component, with the objects that each of them gets. Every member is to have all `objects`, but the largest old
+/// component keeps what it has.
+fn new_pairs(objects: &[Object]) -> [(Vec<Id>, Vec<Id>); 2] {
     let sorted = |terms: &mut dyn Iterator<Item = Id>| Vec::from_iter(BTreeSet::from_iter(terms));
     let objects_of = |objects: &[Object]| sorted(&mut objects.iter().map(|it| it.object));
     let members_of = |objects: &[Object]| {
@@ -187,7 +209,5 @@ fn derive_pairs(
     let (all_objects, staying) = (objects_of(objects), members_of(largest));
     let (joining, gained) =
         (without(&members_of(objects), &staying), without(&all_objects, &objects_of(largest)));
-    let like = Entry::new(equivalence.predicate, Id::MIN, Id::MIN).with(DIRECT);
-    derivations.derive_all(exchange, equivalence.rule, like, &joining, &all_objects);
-    derivations.derive_all(exchange, equivalence.rule, like, &staying, &gained);
+    [(joining, all_objects), (staying, gained)]
 }

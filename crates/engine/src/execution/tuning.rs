@@ -30,6 +30,8 @@ pub struct Tuning {
     pub rounds_before_doubling: u64,
     /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
     pub round_cost_triples: u64,
+    /// A symmetric and transitive predicate waits for the other rules if it lacks more pairs than this for each of its triples.
+    pub pairs_per_triple_max: u64,
     /// After so many nearly empty rounds of one changeset, workers begin to run ahead.
     pub rounds_before_running_ahead: u64,
     /// How many cells of partial matches, of 16 bytes each, the workers of a process may ship before the join pauses, however small the closure.
@@ -70,6 +72,7 @@ impl Default for Tuning {
             shared_links_max: 30_000,
             merge_fan_in: 6,
             rounds_before_doubling: 4,
+            pairs_per_triple_max: 4,
             rounds_before_running_ahead: 64,
             join_cells_min: 1 << 20,
             join_cells_per_triple: 1.0,

@@ -13,6 +13,8 @@ mod steps;
 
 use std::{mem, sync::Mutex, time::Instant};
 
+use tessera_store::Id;
+
 pub use self::{
     launch::{Peers, run, run_alone},
     solo::StoredClosure,
@@ -68,6 +70,8 @@ pub(crate) struct Worker<'a> {
     doubling: Doubling,
     run_ahead: RunAhead,
     sent: SentFilter,
+    /// The symmetric and transitive predicates that are not to be closed before a round adds nothing.
+    postponed: Vec<Id>,
     upper: UpperProgress,
     allowance: Allowance,
     /// Whether the run has done nothing before the present changeset, so that a rebuild would throw away only work on that.
@@ -116,6 +120,7 @@ impl<'a> Worker<'a> {
             doubling,
             run_ahead,
             sent,
+            postponed: Vec::new(),
             upper: execution.start.upper.clone(),
             allowance,
             is_first_changeset: execution.first_round == 0,

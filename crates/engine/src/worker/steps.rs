@@ -54,7 +54,7 @@ impl Worker<'_> {
         if runs_ahead {
             shared.neighbours.withdraw(store);
         }
-        self.program.settle(&[]);
+        self.program.settle_joined();
         candidates.expect("its work has no limit")
     }
 
@@ -72,7 +72,7 @@ impl Worker<'_> {
 
     /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
     /// Returns whether the closing added anything.
-    pub(super) fn equate(&mut self, Inserted { mut links, .. }: Inserted) -> bool {
+    pub(super) fn equate(&mut self, Inserted { mut links, changed }: Inserted) -> bool {
         self.update_program();
         let Self { execution, program, store, replicated, exchange, statistics, .. } = self;
         let mut grown = program.functionals();
@@ -101,8 +101,14 @@ impl Worker<'_> {
             }
             self.update_program();
         }
+        self.close_equivalences(changed && self.execution.rules.equality)
+    }
 
+    /// Those with very many new pairs wait for as long as the other rules `may_merge` terms. Returns whether anything was added.
+    fn close_equivalences(&mut self, may_merge: bool) -> bool {
         let mut equivalences = self.program.equivalences();
+        self.postponed.retain(|_| may_merge);
+        equivalences.retain(|it| !self.postponed.contains(&it.predicate));
         self.program.set_closed(equivalences.iter().map(|equivalence| equivalence.predicate).collect());
         equivalences.retain(|it| {
             let count = self.replicated.cardinalities.get(it.predicate);
@@ -116,11 +122,25 @@ impl Worker<'_> {
                 partition.texts(&[predicate], |_, text| self.host.named(predicate, text));
             }
         }
-        let Self { store, exchange, statistics, .. } = self;
+        let Self { execution, store, replicated, exchange, statistics, .. } = self;
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
-        let pairs =
-            equivalence::close(&equivalences, store, &mut derivations, exchange, &mut statistics.work);
+        // A postponed predicate is closed from all its triples, so that must cost little beside the pairs.
+        let pairs_max = may_merge.then_some(|predicate| {
+            let triples =
+                replicated.cardinalities.get(predicate).all().max(execution.tuning.round_cost_triples);
+            triples.saturating_mul(execution.tuning.pairs_per_triple_max)
+        });
+        let (pairs, postponed) = equivalence::close(
+            &equivalences,
+            pairs_max,
+            store,
+            &mut derivations,
+            exchange,
+            &mut statistics.work,
+        );
         derivations.report(statistics);
+        self.program.postpone(&postponed);
+        self.postponed.extend(postponed);
         let changed = self.insert(pairs).changed;
         self.update_program();
         changed

@@ -4,6 +4,9 @@
 //! once it has been joined with all triples, and from then on it is only joined with each delta. A new row is *fresh*, and is
 //! joined with everything once.
 //!
+//! No row has a literal where its body has a predicate. As a predicate, a literal's id would be taken for a helper relation's.
+//! So whoever reads a table may use its predicates as stored ones.
+//!
 //! A schema can be too large for a table on every worker. Its atoms are then joined like any others.
 
 mod shapes;
@@ -11,6 +14,7 @@ mod shapes;
 use std::{collections::BTreeSet, mem, rc::Rc};
 
 use tessera_rules::RuleSet;
+use tessera_store::Id;
 
 use self::shapes::Shapes;
 pub(crate) use self::shapes::{Equivalence, Functional};
@@ -158,12 +162,23 @@ impl Program {
     /// Marks all rows as settled, except those of the `unsettled` rules.
     pub fn settle(&mut self, unsettled: &[usize]) {
         let unsettled = BTreeSet::from_iter(unsettled);
-        self.with_fresh_rows.retain(|&position| {
-            let fresh = &mut self.states[position].fresh;
-            fresh.retain(|row| unsettled.contains(&table::rule_of(row)));
-            self.with_stale_instances.insert(position);
-            !fresh.is_empty()
-        });
+        self.keep_fresh(|_, _, row| unsettled.contains(&table::rule_of(row)));
+    }
+
+    /// Marks the rows as settled that a round has just joined.
+    pub fn settle_joined(&mut self) {
+        self.keep_fresh(Self::awaits_closing);
+    }
+
+    fn keep_fresh(&mut self, stays: impl Fn(&Self, Shape, &[Id]) -> bool) {
+        for position in mem::take(&mut self.with_fresh_rows) {
+            let mut fresh = mem::take(&mut self.states[position].fresh);
+            let before = fresh.len();
+            fresh.retain(|row| stays(self, self.states[position].template.shape, row));
+            self.with_stale_instances.extend((fresh.len() < before).then_some(position));
+            self.with_fresh_rows.extend((!fresh.is_empty()).then_some(position));
+            self.states[position].fresh = fresh;
+        }
     }
 
     /// The rules that have fresh rows.
@@ -200,8 +215,8 @@ impl Program {
         }
         for position in mem::take(&mut self.with_stale_instances) {
             let TemplateState { template, table, fresh, .. } = &self.states[position];
-            let rows =
-                [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(fresh.iter().cloned())];
+            let due = fresh.iter().filter(|row| !self.awaits_closing(template.shape, row));
+            let rows = [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(due.cloned())];
             self.states[position].instances = rows.map(|mut rows| {
                 rows.retain(|row| !self.is_closed(template.shape, row));
                 let groups = self.group(template.shape, rows).into_iter();
@@ -262,7 +277,8 @@ impl TemplateState {
         if evaluated == Some(None) {
             self.use_schema(SchemaUse::Data);
         }
-        let table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
+        let mut table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
+        table.retain(|row| self.template.can_match(row));
         if table == self.table {
             return false;
         }

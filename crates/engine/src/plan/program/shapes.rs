@@ -35,6 +35,12 @@ pub(super) struct Shapes {
     closed: Vec<Id>,
 }
 
+/// The predicate that `row` makes transitive, if it does.
+fn made_transitive(shape: Shape, row: &[Id]) -> Option<Id> {
+    let Shape::Chain { carried, along } = shape else { return None };
+    (row[carried] == row[along]).then_some(row[carried])
+}
+
 impl Program {
     fn shaped(&self) -> impl Iterator<Item = &TemplateState> {
         self.with_shape.iter().map(|&position| &self.states[position])
@@ -107,14 +113,36 @@ impl Program {
         }
     }
 
+    /// Takes these equivalences off the closed ones, and keeps their transitive rules from being joined until they are closed.
+    pub fn postpone(&mut self, predicates: &[Id]) {
+        self.set_closed(self.closed().iter().copied().filter(|it| !predicates.contains(it)).collect());
+        for &position in &self.with_shape {
+            let TemplateState { template, table, fresh, .. } = &mut self.states[position];
+            let is_postponed =
+                |row: &&Row| made_transitive(template.shape, row).is_some_and(|it| predicates.contains(&it));
+            for row in table.iter().filter(is_postponed) {
+                fresh.insert(row.clone());
+                self.with_fresh_rows.insert(position);
+                self.with_stale_instances.insert(position);
+            }
+        }
+    }
+
+    /// Whether `row` makes an equivalence transitive that is not closed yet. If it is fresh, it is not joined and stays fresh.
+    /// So there is no fixpoint without it, and it meets all triples if its predicate ceases to be an equivalence.
+    pub(super) fn awaits_closing(&self, shape: Shape, row: &[Id]) -> bool {
+        made_transitive(shape, row).is_some_and(|predicate| {
+            self.shapes.symmetric_and_transitive.contains_key(&predicate)
+                && Some(predicate) != self.constants.same_as()
+                && !self.closed().contains(&predicate)
+        })
+    }
+
     /// Whether `row` only says that a closed predicate is symmetric, or transitive.
     pub(in crate::plan) fn is_closed(&self, shape: Shape, row: &[Id]) -> bool {
         match shape {
             Shape::Symmetry { predicate } => self.closed().contains(&row[predicate]),
-            Shape::Chain { carried, along } => {
-                row[carried] == row[along] && self.closed().contains(&row[carried])
-            }
-            Shape::Plain | Shape::SharedKey { .. } => false,
+            _ => made_transitive(shape, row).is_some_and(|predicate| self.closed().contains(&predicate)),
         }
     }
 

@@ -107,7 +107,7 @@ fn heads(rule: &Rule) -> impl Iterator<Item = &[[Slot; 3]]> {
 
 impl Template {
     /// The template of one rule, which is the same however that orders its body or names its variables. `None` if a test
-    /// between constants fails.
+    /// between constants fails, or if the body has a literal for a predicate.
     fn of(lowered: &LoweredRule, head: &[[Slot; 3]], all_constants: &mut Constants) -> Option<Self> {
         let &LoweredRule { position: number, ref rule, tuple } = lowered;
         let is_column = |atom: &&[Slot; 3]| tuple.is_some_and(|tuple| atom[0] == Slot::Variable(tuple));
@@ -148,6 +148,11 @@ impl Template {
         };
         let (data, head) = (body.into_iter().map(&mut atom).collect(), head.iter().map(&mut atom).collect());
         let columns: Vec<Atom> = columns.into_iter().map(atom).collect();
+        let is_literal =
+            |slot: &Slot| matches!(slot, Slot::Constant(it) if Kind::of(it.as_bytes()) == Kind::Literal);
+        if rule.body.iter().any(|atom| is_literal(&atom[1])) {
+            return None;
+        }
 
         let variable =
             |variable: &usize| variables.iter().position(|known| known == variable).expect("a safe rule");
@@ -221,6 +226,12 @@ impl Template {
         })
     }
 
+    /// Whether the predicates that a `row` of the table gives the data atoms can be stored ones.
+    pub fn can_match(&self, row: &[Id]) -> bool {
+        let mut atoms = self.data.iter().filter(|atom| self.is_in_table(atom.predicate));
+        atoms.all(|atom| atom.kind.stored(row[atom.predicate]).is_some())
+    }
+
     /// Whether some term that its rules mention is represented by another.
     pub fn mentions_an_alias(&self, constants: &Constants) -> bool {
         let mut all = self.rules.iter().flat_map(|rule| &rule.constants).flatten();
@@ -229,8 +240,15 @@ impl Template {
 
     /// The same rule with its schema atoms joined where they lie, like any others.
     pub fn without_schema(&self) -> Self {
-        let data = [&self.data[..], &self.schema].concat();
-        Self { data, schema: Vec::new(), shape: Shape::Plain, ..self.clone() }
+        let (before, after) = self.data.split_at(self.leading_atoms());
+        // A shared key needs no table. The schema is part of the key, so it goes before the atoms about the second term.
+        let shape = match self.shape {
+            Shape::SharedKey { first, second_from } => {
+                Shape::SharedKey { first, second_from: second_from + self.schema.len() }
+            }
+            _ => Shape::Plain,
+        };
+        Self { data: [before, &self.schema, after].concat(), schema: Vec::new(), shape, ..self.clone() }
     }
 
     /// The same rule, but for tuples that exist already. It finds them by their columns and not by their labels, since
