@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
-use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Refusal, Rules};
+use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules};
 
 /// A retry that comes after so many other updates is not told what its batch did.
 const EFFECTS_KEPT: usize = 10_000;
@@ -180,6 +180,10 @@ impl Catalog {
         let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
             return Err(Refusal::Conflict(id.to_owned()));
+        }
+        // A client's text has the same hash as the backup's chunks, but also has what a purge has taken out of them.
+        if restored.is_some() && self.jobs.get(&job).is_some_and(|job| job.purpose == Purpose::Upload) {
+            return Err(Refusal::Restoring);
         }
         self.check_unchanged(if_match)?;
         self.check_unsealed()?;

@@ -21,7 +21,7 @@ pub struct Job {
 /// What a job is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Making new files, on any nodes: the chunks of an upload or of a purge.
+    /// Making new files, on any nodes: the chunks of a restored batch or of a purge.
     Write,
     /// The same for a merged segment. A purge closes it.
     Merge,
@@ -31,6 +31,8 @@ pub enum Purpose {
     Read(u64),
     /// Gathering the history of a backup. These parts have come so far.
     Restore(Vec<Arc<History>>),
+    /// Making the chunks of a client's batch, on any nodes. It never fills a record that a restore awaits.
+    Upload,
 }
 
 impl Catalog {

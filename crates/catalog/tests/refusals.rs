@@ -216,6 +216,22 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 }
 
 #[test]
+fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
+    let batches = vec![("a".into(), Batch { version: 1, ..Batch::default() })];
+    let versions = vec![Version { rules: RulesId::of(&Rules::default()), ..Version::default() }];
+    let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
+    let mut catalog = Catalog::default();
+    for command in [
+        Create { nodes: (0..3).map(|node| profile(node, 0)).collect(), rules: Rules::default() },
+        Open { owner: holder(2), purpose: Purpose::Upload },
+        Restore { backup: "first".into(), last_seen: 5, history, parts: None, accept_loss: false },
+    ] {
+        catalog.apply(&command).unwrap();
+    }
+    assert_eq!(catalog.apply(&save(0, "a", &[0, 1, 2])), Err(Refusal::Restoring));
+}
+
+#[test]
 fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_back() {
     let batch = |job| Batch { content_hash: [job; 32], sequence: 1, version: 1, ..Batch::default() };
     let report = |id: &str, job| ReportLost {

@@ -54,7 +54,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, job, state) = self.begin(&new.id, content).await?;
+        let (_turn, job, state) = self.begin(&new.id, content, Purpose::Upload).await?;
         let outcome = self.receive(new, opening, pieces, state).await;
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
@@ -130,7 +130,7 @@ impl Uploads {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
         let mut content = Content::new(source.kind, None, self.blank_memory.clone());
         content.survivors = survivors;
-        let (_turn, _job, state) = self.begin(&id, content).await?;
+        let (_turn, _job, state) = self.begin(&id, content, Purpose::Write).await?;
         let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
@@ -150,16 +150,20 @@ impl Uploads {
         &self,
         id: &str,
         content: Content,
+        purpose: Purpose,
     ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<UploadState>), Error> {
         let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.turns.acquire()).await;
         let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
         let catalog = self.node.catalog().await?;
         let job = if catalog.batches.contains_key(id) {
             None
+        } else if purpose == Purpose::Upload && catalog.awaits(id) {
+            // The catalog would refuse it too, but only once its chunks were on the disks.
+            return Err(Refusal::Restoring.into());
         } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
             return Err(too_few_machines(&catalog, None));
         } else {
-            Some(self.node.consensus.open(Purpose::Write).await?)
+            Some(self.node.consensus.open(purpose).await?)
         };
         let state =
             UploadState { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };

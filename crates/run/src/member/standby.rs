@@ -43,7 +43,11 @@ pub async fn keep_ready(node: &Node, process: &mut Option<Process>) -> Infallibl
 }
 
 fn oldest_upload(catalog: &Catalog) -> Option<JobId> {
-    catalog.jobs.iter().find(|(_, job)| job.purpose == Purpose::Write).map(|(id, _)| *id)
+    catalog
+        .jobs
+        .iter()
+        .find(|(_, job)| matches!(job.purpose, Purpose::Write | Purpose::Upload))
+        .map(|(id, _)| *id)
 }
 
 /// A guess at what the next run takes of each node's memory.
