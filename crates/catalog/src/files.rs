@@ -168,7 +168,8 @@ impl Catalog {
         self.machines_up(file.holders.iter().copied()) >= self.copies_needed(file)
     }
 
-    pub(crate) fn can_spare(&self, file: &File, node: NodeId) -> bool {
+    /// Whether the file has its copies without that of `node`, for all that the catalog knows.
+    pub fn can_spare(&self, file: &File, node: NodeId) -> bool {
         let others = file.holders.iter().copied().filter(|holder| *holder != node);
         self.machines_up(others) >= self.copies_needed(file)
     }

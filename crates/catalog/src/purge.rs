@@ -81,6 +81,13 @@ impl Catalog {
             && !self.is_incomplete()
     }
 
+    /// The jobs from before the last purge that are still open, and whose chunks it therefore spares. Each with its owner.
+    pub fn spared_jobs(&self) -> impl Iterator<Item = (JobId, Holder)> {
+        let earlier = self.jobs.range(..self.last_purge.next_job);
+        let writing = earlier.filter(|(_, job)| matches!(job.purpose, Purpose::Write | Purpose::Upload));
+        writing.map(|(id, job)| (*id, job.owner))
+    }
+
     /// Whether the process of a member has yet to erase after the last purge. That waits while the catalog is incomplete,
     /// since the disk may then hold the last copy of a batch.
     pub fn must_erase(&self, node: NodeId) -> bool {

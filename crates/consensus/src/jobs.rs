@@ -47,6 +47,15 @@ impl Consensus {
         Ok(OpenJob { node: self.clone(), id })
     }
 
+    /// Whether this process is still at work on a job of its own.
+    pub async fn holds_job(&self, job: JobId) -> bool {
+        let is_held = || self.0.held_jobs.lock().contains(&job);
+        is_held() || {
+            let _none_opening = self.0.opening_jobs.write().await;
+            is_held()
+        }
+    }
+
     pub(crate) async fn close_dropped_jobs(self) {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;

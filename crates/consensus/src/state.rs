@@ -227,7 +227,11 @@ impl Consensus {
     }
 
     pub(crate) fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+        let had_batches_of = self.0.history_progress.borrow().had_batches_of;
         match self.0.identity.lock().cluster {
+            None if had_batches_of.is_some_and(|own| own != cluster) => Err(Error::unavailable(
+                "the node's disk has another cluster's batches: get them out with `tessera salvage`, and then empty it",
+            )),
             Some(own) if own != cluster => Err(Error::unavailable(
                 "the node belongs to another cluster: give it that one's --seeds, or an empty --data to join this one",
             )),
@@ -236,6 +240,7 @@ impl Consensus {
     }
 
     pub(crate) async fn belong_to(&self, cluster: u64) -> Result<(), Error> {
+        self.check_cluster(cluster)?;
         if self.0.identity.lock().cluster.is_none() {
             self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
-use tessera_catalog::{Command, NodeId, Refusal, Rules};
+use tessera_catalog::{Command, Content, NodeId, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_node::Node;
 use tessera_rules::{RuleError, RuleFile};
@@ -94,6 +94,10 @@ pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) 
 /// Answers 503 until the node's data has moved.
 pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
     node.propose(Command::Drain { node: NodeId(id), draining: true }).await?;
+    // The catalog would go by its record of the other copies. Repair has them read before it gives these up.
+    if node.consensus.local().files_on(NodeId(id)).any(|(_, file)| file.content == Content::Chunk) {
+        return Err(Refusal::NotDrained(NodeId(id)).into());
+    }
     change(&node, Command::Remove { node: NodeId(id) }).await
 }
 

@@ -11,7 +11,7 @@ mod speeds;
 mod voters;
 
 pub use placement::{chunk_holders, next_attempt, place, rebalance};
-pub use repair::{Repair, Watch};
+pub use repair::{Repair, Watch, spare_on_leaving};
 pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_speeds};
 pub use voters::{keeps_quorum_without, voters};

@@ -1,7 +1,7 @@
 //! What a node should fetch and give up. Every node works this out for itself from the same catalog, so
 //! repair needs no coordinator, and all nodes share in it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
 
@@ -61,6 +61,19 @@ impl Watch {
         let files = ids.iter().filter_map(|id| catalog.files.get_key_value(id));
         repair(catalog, self.node, files, &mut self.restless)
     }
+}
+
+/// The spare chunks of draining nodes that `asking` is to give up, by their holder. A node gives up its own if it is up,
+/// and otherwise the first of a chunk's holders that is does so for it.
+pub fn spare_on_leaving(catalog: &Catalog, asking: NodeId) -> BTreeMap<NodeId, BTreeSet<FileId>> {
+    let spare_on = |leaving: NodeId| {
+        let is_due = |file: &File| {
+            let in_charge = [&leaving].into_iter().chain(&file.holders).find(|it| catalog.is_up(**it));
+            file.content == Content::Chunk && in_charge == Some(&asking) && catalog.can_spare(file, leaving)
+        };
+        catalog.files_on(leaving).filter(|(_, file)| is_due(file)).map(|(id, _)| id).collect()
+    };
+    catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| (*id, spare_on(*id))).collect()
 }
 
 fn repair<'a>(

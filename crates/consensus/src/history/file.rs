@@ -105,6 +105,12 @@ impl HistoryFile {
         self.records().iter().any(|record| matches!(record.item, Item::Batch(..)))
     }
 
+    /// The cluster whose batches it last recorded.
+    pub fn cluster_of_batches(&self) -> Option<u64> {
+        let last = self.records().into_iter().rfind(|record| matches!(record.item, Item::Batch(..)));
+        last.map(|record| record.at.0.cluster)
+    }
+
     /// What this file tells of and `replica` does not. From here on the file follows that replica's group.
     pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
         let mut earlier = self.records();

@@ -12,6 +12,8 @@ pub struct Progress {
     pub compared_with: Option<Epoch>,
     /// The latest entry that it shows to have been committed.
     pub committed: Option<Rank>,
+    /// The cluster whose batches it had when the node started. A disk that has lost its identity joins no other.
+    pub had_batches_of: Option<u64>,
     pub durable: Position,
     /// Why it cannot be written just now.
     pub failure: Option<Error>,
@@ -19,6 +21,6 @@ pub struct Progress {
 
 impl Progress {
     pub fn of(file: &HistoryFile) -> Self {
-        Self { committed: file.at, ..Self::default() }
+        Self { committed: file.at, had_batches_of: file.cluster_of_batches(), ..Self::default() }
     }
 }

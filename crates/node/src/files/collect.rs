@@ -6,14 +6,15 @@
 //! the retry that it would need if a segment went between its looking at the catalog and opening it.
 //!
 //! That word does not cover the chunks of a job that the catalog never opened. It may have gone back in time, and then they
-//! may be the last copies of a batch.
+//! may be the last copies of a batch. Nor does it cover another cluster's chunks. And a spare copy of a chunk that is on record goes
+//! only once the copies that count have been read.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_catalog::{Catalog, Content, FileId, NodeId};
 use tessera_store::disk;
 
 use super::store::FILES;
@@ -26,6 +27,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A transfer that has not moved for this long has lost its sender.
 const STALLED_AFTER: Duration = Duration::from_secs(120);
 
+/// Other nodes' disks hold up a collection for no longer.
+const CHECK_TIME_MAX: Duration = Duration::from_secs(60);
+
 /// Since when each file has been garbage.
 pub(super) type GarbageSince = HashMap<FileId, Instant>;
 
@@ -34,12 +38,18 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
     loop {
         tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let me = node.consensus.ready().await.node;
+        let (known, delay) = (node.consensus.local(), node.config.collect_after);
+        let due = condemned.iter().filter(|(id, since)| since.elapsed() >= delay && is_chunk(&known, **id));
+        let check = node.sound_elsewhere(me, due.map(|(id, _)| *id).collect());
+        let checked =
+            HashSet::from_iter(tokio::time::timeout(CHECK_TIME_MAX, check).await.unwrap_or_default());
         let _collecting = node.files.collecting.lock().await;
-        let (Some(catalog), delay) = (node.consensus.compared(), node.config.collect_after) else { continue };
+        let Some(catalog) = node.consensus.compared() else { continue };
         if tessera_failpoints::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
             continue;
         }
-        let collected = node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, delay));
+        let collected =
+            node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, &checked, delay));
         condemned = collected.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot collect files");
             GarbageSince::new()
@@ -47,11 +57,17 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
     }
 }
 
+fn is_chunk(catalog: &Catalog, id: FileId) -> bool {
+    catalog.files.get(&id).is_some_and(|file| file.content == Content::Chunk)
+}
+
+/// Of the chunks that are on record, deletes only those whose other copies have been `checked`.
 pub(super) fn collect(
     store: &FileStore,
     catalog: &Catalog,
     me: NodeId,
     before: &GarbageSince,
+    checked: &HashSet<FileId>,
     delay: Duration,
 ) -> Result<GarbageSince, FileError> {
     // A damaged copy may still be the best there is.
@@ -65,12 +81,18 @@ pub(super) fn collect(
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
-        if store.is_unknown_chunk(catalog, id) {
+        let is_due = match is_chunk(catalog, id) {
+            true => checked.contains(&id),
+            false => since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id),
+        };
+        if store.is_unknown_chunk(catalog, id)
+            || ((is_due || !before.contains_key(&id)) && store.is_foreign(FILES, id)?)
+        {
             if !before.contains_key(&id) {
                 tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
             }
             condemned.insert(id, since);
-        } else if since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id) {
+        } else if is_due {
             store.remove(id)?;
         } else {
             condemned.insert(id, since);

@@ -2,17 +2,32 @@
 //!
 //! Any restart may be an old disk, so every process of a cluster that has ever been purged does this before it is ready.
 //! Work from before the purge may still be on its way, such as a paused node's copy of a segment. The store refuses such files.
+//! The chunks of an upload are spared only if its node says that it is still under way.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::Command;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Command, Holder, JobId};
 use tessera_failpoints::{failpoint, planted};
+use tessera_peer::Call;
 
 use super::collect::{GarbageSince, collect};
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Is this process still at work on this job?
+#[derive(Serialize, Deserialize)]
+struct IsUnderWay(Holder, JobId);
+
+impl Call for IsUnderWay {
+    const NAME: &'static str = "files.under_way";
+    type Reply = bool;
+}
 
 /// Those on this node who read versions, and so may keep what a purge has dropped.
 pub trait Readers: Send + Sync {
@@ -24,6 +39,11 @@ pub trait Readers: Send + Sync {
 }
 
 pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
+    let consensus = node.consensus.clone();
+    node.network.handle(move |IsUnderWay(owner, job)| {
+        let consensus = consensus.clone();
+        async move { consensus.holder() == Some(owner) && consensus.holds_job(job).await }
+    });
     let mut catalogs = node.consensus.watch();
     loop {
         let catalog = catalogs.borrow_and_update().clone();
@@ -40,9 +60,12 @@ pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
 
 async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     failpoint("purge-before-erasing");
+    let before = node.consensus.local();
+    close_broken_uploads(node, &before).await?;
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;
-    let Some(holder) = node.consensus.holder().filter(|me| catalog.must_erase(me.node)) else {
+    let is_due = |me: &Holder| catalog.must_erase(me.node) && catalog.last_purge == before.last_purge;
+    let Some(holder) = node.consensus.holder().filter(is_due) else {
         return Ok(());
     };
     let version = catalog.last_purge.version;
@@ -51,7 +74,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
         let files = node.files.on_disk(move |store| {
             store.wait_for_writes();
-            collect(store, &catalog, holder.node, &GarbageSince::new(), Duration::MAX)
+            collect(store, &catalog, holder.node, &GarbageSince::new(), &HashSet::new(), Duration::MAX)
         });
         files.await?;
         failpoint("purge-while-erasing");
@@ -63,6 +86,20 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
         tokio::time::sleep(RETRY_AFTER).await;
     }
     node.propose(Command::Erased { holder, version }).await.map(drop)
+}
+
+/// The catalog would close the jobs of a dead node only once it is gone. Closing one too many costs its client a retry.
+async fn close_broken_uploads(node: &Node, catalog: &Catalog) -> Result<(), Error> {
+    let close_if_broken = async |(job, owner): (JobId, Holder)| {
+        let (address, question) = (&catalog.nodes[&owner.node].profile.address, IsUnderWay(owner, job));
+        let answer = node.while_up(owner.node, node.network.call(address, &question, ANSWER_TIME_MAX)).await;
+        match answer {
+            Ok(Ok(true)) => Ok(()),
+            _ => node.propose(Command::Close { job }).await.map(drop),
+        }
+    };
+    let jobs = Vec::from_iter(catalog.spared_jobs());
+    try_join_all(jobs.into_iter().map(close_if_broken)).await.map(drop)
 }
 
 fn is_purged_file_in_use(node: &Node) -> bool {

@@ -7,8 +7,10 @@
 mod collect;
 mod erase;
 mod error;
+mod foreign;
 mod health;
 mod in_use;
+mod release;
 mod repair;
 mod scrub;
 mod store;

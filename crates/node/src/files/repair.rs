@@ -13,7 +13,9 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, FileId, Holder, Label, NodeId, Purpose, policy};
 use tokio::sync::Semaphore;
+use tokio::sync::watch::Sender;
 
+use super::release::Spare;
 use super::{FileError, between_listings, stored::PART_BYTES_MAX};
 use crate::{Error, Node};
 
@@ -29,12 +31,12 @@ const STAND_IN_AFTER: Duration = Duration::from_secs(10);
 /// Since when this node has been in line for each file.
 type WaitingSince = HashMap<FileId, Instant>;
 
-pub(super) async fn keep_repairing(node: Arc<Node>) {
+pub(super) async fn keep_repairing(node: Arc<Node>, spare: Sender<Spare>) {
     let mut in_line = WaitingSince::new();
     let watch = Arc::new(Mutex::new(policy::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
-        if let Err(error) = repair(&node, me, watch.clone(), &mut in_line).await {
+        if let Err(error) = repair(&node, me, watch.clone(), &mut in_line, &spare).await {
             tracing::warn!(%error, "repair is held up");
             tokio::time::sleep(2 * LOOK_EVERY).await;
         }
@@ -47,6 +49,7 @@ async fn repair(
     me: Holder,
     watch: Arc<Mutex<policy::Watch>>,
     in_line: &mut WaitingSince,
+    spare: &Sender<Spare>,
 ) -> Result<(), Error> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
@@ -56,9 +59,12 @@ async fn repair(
         let mut repair = watch.look(&catalog);
         let lost: Vec<_> = watch.held().iter().copied().filter(|id| !present.contains(id)).collect();
         repair.fetch.extend(rediscovered(&catalog, me, &present));
-        Ok((lost, repair, store.room_bytes()?))
+        let mut spare = policy::spare_on_leaving(&catalog, me.node);
+        spare.entry(me.node).or_default().extend(repair.release.drain(..));
+        let spare = Spare::from_iter(spare.into_iter().map(|(node, files)| (node, Vec::from_iter(files))));
+        Ok((lost, repair, spare, store.room_bytes()?))
     });
-    let (lost, mut repair, room_bytes) = look.await?;
+    let (lost, mut repair, found_spare, room_bytes) = look.await?;
     let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
     *in_line = repair.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
     let overdue =
@@ -73,9 +79,7 @@ async fn repair(
         node.counters.copies_lost.add(lost.len() as u64);
         node.propose(Command::Lost { holder: me, files: lost }).await?;
     }
-    if !repair.release.is_empty() {
-        node.propose(Command::Release { node: me.node, files: repair.release }).await?;
-    }
+    spare.send_replace(found_spare);
     let mut outcome = Ok(());
     for ids in repair.fetch.chunks(FILES_PER_JOB_MAX) {
         outcome = outcome.and(node.fetch_copies(ids.to_vec()).await);

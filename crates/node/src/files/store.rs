@@ -19,6 +19,7 @@ use tessera_store::{Segment, disk};
 use tokio::sync::watch;
 
 use super::FileError;
+use super::foreign::FOREIGN;
 use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
@@ -29,7 +30,7 @@ const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
 const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
-pub const FOLDERS_WITH_COPIES: [&str; 2] = [FILES, DAMAGED];
+pub const FOLDERS_WITH_COPIES: [&str; 3] = [FILES, DAMAGED, FOREIGN];
 
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
@@ -161,7 +162,9 @@ impl FileStore {
 
     /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
     pub fn discard_corrupt(&self, id: FileId) -> FileError {
-        let moved = fs::rename(self.path(FILES, id), self.path(DAMAGED, id));
+        let moved = self
+            .make_way(DAMAGED, id)
+            .and_then(|()| fs::rename(self.path(FILES, id), self.path(DAMAGED, id)));
         tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
         FileError::Corrupt(id)
     }
@@ -203,7 +206,7 @@ impl FileStore {
 
     /// Removes the damaged files for which `replaced` holds.
     pub(super) fn clear_damaged(&self, replaced: impl Fn(FileId) -> bool) -> io::Result<()> {
-        self.clear(DAMAGED, replaced)
+        self.clear(DAMAGED, |id| replaced(id) && self.make_way(DAMAGED, id).is_ok())
     }
 
     /// Removes the transfers that have not moved for `age`.
@@ -301,6 +304,7 @@ impl FileStore {
         write_trailer(file, label, self.cluster().unwrap_or(0))?;
         tessera_failpoints::failpoint("file-before-sync");
         disk::sync(file)?;
+        self.make_way(FILES, label.id)?;
         Ok(fs::rename(path, self.path(FILES, label.id))?)
     }
 

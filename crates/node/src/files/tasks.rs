@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use super::{Readers, collect, erase, health, repair, scrub};
+use super::{Readers, collect, erase, health, release, repair, scrub};
 use crate::Node;
 
 /// Starts them.
 pub fn start(node: &Arc<Node>, readers: Arc<dyn Readers>) {
-    node.spawn("repair", repair::keep_repairing(node.clone()));
+    let (found_spare, spare) = tokio::sync::watch::channel(release::Spare::new());
+    node.spawn("repair", repair::keep_repairing(node.clone(), found_spare));
+    node.spawn("giving up copies", release::keep_releasing(node.clone(), spare));
     node.spawn("collection", collect::keep_collecting(node.clone()));
     node.spawn("erasing", erase::keep_erasing(node.clone(), readers));
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
