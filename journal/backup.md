@@ -1,6 +1,6 @@
 # Backup and restore
 
-The options below were reasoned about, not built or timed. Only the chosen ones were tested, in `crates/cli/tests/backup.rs`.
+The options below were reasoned about, not built or timed. Only the chosen ones were tested, in `crates/cli/tests/backup`.
 
 **What to keep.** Batches and the catalog's history, but no closure. Segments belong to one split into partitions, so they
 would suit a cluster of another size badly, and merging rewrites them, so no backup of them would stay incremental. Chunks never

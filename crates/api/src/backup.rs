@@ -7,6 +7,9 @@ use crate::{Purged, RuleSet, Source};
 /// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
+    /// The cluster that it was read from. A salvage, and a backup made by 0.2, name none.
+    #[serde(default)]
+    pub cluster: Option<u32>,
     /// Of two histories of one cluster, the later has the higher revision. A salvage has 0.
     #[serde(default)]
     pub revision: u64,
@@ -39,6 +42,9 @@ pub struct PastBatch {
     pub content_hash: [u8; 32],
     /// How many chunks it has. They are at `GET /admin/backup/batches/{id}/{chunk}`, counted from 0.
     pub chunks: usize,
+    /// Tells each of those chunks from any other, even from what a purge leaves of it. A salvage, and a backup made by 0.2, have none.
+    #[serde(default)]
+    pub checksums: Vec<String>,
     /// Its place in the order of batches. In a backup made by 0.1, where order did not matter, it is 0.
     #[serde(default)]
     pub sequence: u64,

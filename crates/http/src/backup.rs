@@ -40,7 +40,11 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     }
     let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
     let history = describe_history(&catalog.rules, versions, std::iter::empty());
-    let text = serde_json::to_string(&api::History { revision: catalog.revision, ..history });
+    let text = serde_json::to_string(&api::History {
+        cluster: Some(catalog.cluster),
+        revision: catalog.revision,
+        ..history
+    });
     // The batches come last, and are written as the client takes them.
     let start = text.map_err(Problem::internal)?.trim_end_matches("]}").to_owned();
     let mut after = Unbounded::<String>;
@@ -50,7 +54,9 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
             catalog.batches.range::<_, String>((after.clone(), Unbounded)).take(RECORDS_PER_PART)
         {
             part += if std::mem::replace(&mut after, Excluded(id.clone())) == Unbounded { "" } else { "," };
-            part += &serde_json::to_string(&describe_batch(id, batch))
+            let files = batch.chunks.iter().map(|chunk| &catalog.files[&chunk.file]);
+            let checksums = files.map(|file| format!("{:016x}", file.checksums.whole)).collect();
+            part += &serde_json::to_string(&api::PastBatch { checksums, ..describe_batch(id, batch) })
                 .expect("it has no maps with other keys than text");
         }
         (!part.is_empty()).then_some(part)

@@ -35,7 +35,13 @@ pub fn describe_history<'a>(
         api::PastVersion { version: record.version, rules, triples: record.triples }
     });
     let batches = batches.map(|(id, batch)| describe_batch(id, batch)).collect();
-    api::History { revision: 0, rules: rule_sets(rules), versions: versions.collect(), batches }
+    api::History {
+        cluster: None,
+        revision: 0,
+        rules: rule_sets(rules),
+        versions: versions.collect(),
+        batches,
+    }
 }
 
 /// One of those records.
@@ -44,6 +50,7 @@ pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
         batch: id.to_owned(),
         content_hash: batch.content_hash,
         chunks: batch.chunks.len(),
+        checksums: Vec::new(),
         sequence: batch.sequence,
         source: batch.source.clone(),
         version: batch.version,

@@ -3,11 +3,13 @@
 //! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
 //! whose name ends in its checksum too. A manifest is written after all its chunks are durable and read back, and every
 //! write is whole or absent, so a backup exists exactly when it is complete. Pruning deletes in the other order.
+//! A file that is sound is never written again, and a file that is not a backup's is never deleted.
 //!
 //! A manifest's name begins with its [`Place`], which is settled before anything is copied. So of backups that overlap,
 //! the last has all that the others had to have, whichever of them ends first.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt;
 use std::fs::{self, File};
 use std::sync::Arc;
 
@@ -21,6 +23,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
+use tessera_rdf::Chunk;
 use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;
@@ -28,6 +31,21 @@ use crate::exit::bad_input;
 /// Raised whenever manifests, or the places of files, change. FormatNumber 1, which 0.1 wrote, lacks only what
 /// has defaults.
 const FORMAT: u32 = 2;
+
+/// How often a chunk is written before the place is given up as faulty.
+const WRITES_MAX: usize = 3;
+
+/// A file was read, and is not what its name says.
+#[derive(Debug)]
+struct Damaged(String);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of the backup fails its checksum", self.0)
+    }
+}
+
+impl std::error::Error for Damaged {}
 
 /// One backup.
 #[derive(Serialize, Deserialize)]
@@ -74,7 +92,7 @@ impl Place {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct StoredChunk {
     pub checksum: String,
     pub bytes: u64,
@@ -104,7 +122,7 @@ impl Archive {
         let files = self.list("manifests")?.into_keys();
         let mut names: Vec<_> =
             files.filter_map(|file| Some(file.strip_suffix(".json")?.to_owned())).collect();
-        names.retain(|name| Place::of(name).is_some());
+        names.retain(|name| Place::of(name).is_some() && is_checksum(checksum_in(name)));
         names.sort_by_cached_key(|name| (Place::of(name), name.clone()));
         Ok(names)
     }
@@ -119,7 +137,22 @@ impl Archive {
         Ok(serde_json::from_slice(&bytes)?)
     }
 
-    /// Completes a backup, and returns its name.
+    /// The last of these backups whose manifest is not damaged. `passed_over` is told of each later one.
+    pub fn last_sound(
+        &self,
+        names: &[String],
+        mut passed_over: impl FnMut(&str),
+    ) -> anyhow::Result<Option<(String, Manifest)>> {
+        for name in names.iter().rev() {
+            match self.manifest(name) {
+                Err(error) if error.is::<Damaged>() => passed_over(name),
+                manifest => return Ok(Some((name.clone(), manifest?))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Completes a backup, and returns its name. A manifest that does not read back is deleted.
     pub fn add_manifest(
         &self,
         Place { number, revision }: Place,
@@ -127,8 +160,7 @@ impl Archive {
     ) -> anyhow::Result<String> {
         let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
         let name = format!("{number:06}.{revision}-version-{}-{}", manifest.version(), checksum(&bytes));
-        self.put(&format!("manifests/{name}.json"), bytes.into())?;
-        self.manifest_text(&name)?;
+        self.write_unless_sound(&format!("manifests/{name}.json"), bytes.into(), 1)?;
         Ok(name)
     }
 
@@ -136,11 +168,25 @@ impl Archive {
     /// bytes went. No other backup may be under way, since its chunks have no manifest yet.
     pub fn prune(&self, keep: usize) -> anyhow::Result<(usize, u64)> {
         let backups = self.backups()?;
-        let (old, kept) = backups.split_at(backups.len().saturating_sub(keep));
-        let mut unused = self.chunk_sizes()?;
-        for name in kept {
-            for chunk in self.manifest(name)?.chunks.values().flatten() {
-                unused.remove(&chunk.checksum);
+        let old = &backups[..backups.len().saturating_sub(keep)];
+        let (mut unused, mut named) = (self.chunk_sizes()?, HashSet::new());
+        for (at, name) in backups.iter().enumerate() {
+            let advice = || {
+                format!(
+                    "nothing was deleted, as it is not known what backup {name} holds; to do without it, delete its manifest"
+                )
+            };
+            for chunk in self.manifest(name).with_context(advice)?.chunks.into_values().flatten() {
+                if at >= old.len() {
+                    unused.remove(&chunk.checksum);
+                }
+                named.insert(chunk.checksum);
+            }
+        }
+        // What no manifest names is left by a backup that broke off, or is somebody else's.
+        for (name, bytes) in unused.clone() {
+            if !named.contains(&name) && !self.is_chunk(&name, bytes)? {
+                unused.remove(&name);
             }
         }
         old.iter().try_for_each(|name| self.delete(&format!("manifests/{name}.json")))?;
@@ -150,25 +196,50 @@ impl Archive {
 
     /// The size of each chunk that is here, by its checksum.
     pub fn chunk_sizes(&self) -> anyhow::Result<HashMap<String, u64>> {
-        self.list("chunks")
+        Ok(self.list("chunks")?.into_iter().filter(|(name, _)| is_checksum(name)).collect())
     }
 
     pub fn chunk(&self, chunk: &StoredChunk) -> anyhow::Result<Bytes> {
         self.get(&format!("chunks/{}", chunk.checksum), &chunk.checksum)
     }
 
+    /// Returns once the chunk is here, and has been read back.
     pub fn add_chunk(&self, bytes: Bytes) -> anyhow::Result<StoredChunk> {
         let stored = StoredChunk { checksum: checksum(&bytes), bytes: bytes.len() as u64 };
-        self.put(&format!("chunks/{}", stored.checksum), bytes)?;
+        self.write_unless_sound(&format!("chunks/{}", stored.checksum), bytes, WRITES_MAX)?;
         Ok(stored)
     }
 
     fn manifest_text(&self, name: &str) -> anyhow::Result<Bytes> {
-        self.get(&format!("manifests/{name}.json"), name.rsplit('-').next().unwrap_or(name))
+        self.get(&format!("manifests/{name}.json"), checksum_in(name))
+    }
+
+    /// Other backups may need the file that is there. A damaged one is of no use to them, and is not left to pass for sound.
+    fn write_unless_sound(&self, path: &str, bytes: Bytes, writes_max: usize) -> anyhow::Result<()> {
+        let expected = checksum(&bytes);
+        let mut found = self.get(path, &expected);
+        for _ in 0..writes_max {
+            if found.is_err() {
+                self.put(path, bytes.clone())?;
+                tessera_failpoints::failpoint("backup-after-write");
+                found = self.get(path, &expected);
+            }
+        }
+        if found.as_ref().is_err_and(anyhow::Error::is::<Damaged>) {
+            self.delete(path)?;
+        }
+        found.map(drop)
+    }
+
+    /// Whether a file in `chunks/` begins as a chunk does.
+    fn is_chunk(&self, name: &str, bytes: u64) -> anyhow::Result<bool> {
+        let (path, start) = (format!("chunks/{name}").into(), 0..Chunk::MAGIC.len() as u64);
+        Ok(bytes >= start.end && *self.runtime.block_on(self.store.get_range(&path, start))? == *Chunk::MAGIC)
     }
 
     fn list(&self, folder: &str) -> anyhow::Result<HashMap<String, u64>> {
         let files = self.store.list(Some(&folder.into()));
+        let files = files.try_filter(|file| std::future::ready(file.location.parts().count() == 2));
         let sizes = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
         self.runtime
             .block_on(sizes.try_collect())
@@ -178,7 +249,7 @@ impl Archive {
     fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
         let read = self.runtime.block_on(async { self.store.get(&path.into()).await?.bytes().await });
         let bytes = read.with_context(|| format!("cannot read {path} of the backup"))?;
-        ensure!(checksum(&bytes) == expected_checksum, "{path} of the backup fails its checksum");
+        ensure!(checksum(&bytes) == expected_checksum, Damaged(path.to_owned()));
         Ok(bytes)
     }
 
@@ -221,4 +292,12 @@ fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn Obj
 
 fn checksum(bytes: &[u8]) -> String {
     format!("{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}
+
+fn checksum_in(backup: &str) -> &str {
+    backup.rsplit('-').next().unwrap_or(backup)
+}
+
+fn is_checksum(text: &str) -> bool {
+    text.len() == 32 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
 }

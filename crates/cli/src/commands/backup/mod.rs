@@ -41,30 +41,40 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, Archive::open(&args.to, true)?);
     // In this order, so that the last backup is never newer than the history.
-    let last = archive.backups()?.pop();
+    let earlier = archive.backups()?;
     let history = client.history()?;
-    let (place, progress) = (Place::after(last.as_deref(), &history)?, Progress::start());
+    let (place, progress) = (Place::after(earlier.last().map(String::as_str), &history)?, Progress::start());
 
-    let mut chunks = match last {
-        Some(name) => {
-            let advice = "the last backup is unusable; remove its manifest, or back up to another place";
-            reusable(archive.manifest(&name).context(advice)?, &history)?
-        }
-        None => Chunks::new(),
-    };
-    forget_damaged(&mut chunks, &archive, args.verify || args.keep.is_some(), &progress)?;
+    let passed_over =
+        |name: &str| progress.line(format!("the manifest of backup {name} is damaged; passing over it"));
+    let advice = "the last backup is unusable; remove its manifest, or back up to another place";
+    let (mut last_chunks, mut unchanged) = (Chunks::new(), HashSet::new());
+    if let Some((_, last)) = archive.last_sound(&earlier, passed_over).context(advice)? {
+        check_not_buried(&last.history, &history)?;
+        unchanged = unchanged_batches(&last, &history);
+        last_chunks = last.chunks;
+    }
+    forget_damaged(&mut last_chunks, &archive, args.verify || args.keep.is_some(), &progress)?;
+    let mut chunks = last_chunks.clone();
+    chunks.retain(|batch, _| unchanged.contains(batch));
     let copied = copy_missing(&history, &chunks, &client, &archive, &progress);
-    let is_consistent = client.history()?.last_purge() == history.last_purge();
-    ensure!(is_consistent, "a purge has changed the batches meanwhile; back up again");
+    let now = client.history()?;
+    ensure!(now.cluster == history.cluster, "the nodes that answered are of different clusters; check --url");
+    ensure!(
+        now.last_purge() == history.last_purge(),
+        "a purge has changed the batches meanwhile; back up again"
+    );
     let copied = copied?;
-    let (new_batches, new_bytes) = (copied.len(), copied.values().flatten().map(|it| it.bytes).sum());
+    let new = Vec::from_iter(copied.iter().filter(|(batch, chunks)| last_chunks.get(*batch) != Some(chunks)));
+    let (new_batches, new_bytes) = (new.len(), new.iter().flat_map(|it| it.1).map(|it| it.bytes).sum());
 
     tessera_failpoints::failpoint("backup-before-manifest");
-    let mut written = None;
-    if archive.backups()?.pop().is_some_and(|last| Place::of(&last) > Some(place)) {
+    let (mut written, cluster) = (None, history.cluster);
+    let meanwhile = completed_since(&archive, &earlier, cluster)?;
+    if meanwhile.last().is_some_and(|last| Place::of(last) > Some(place)) {
         progress.line("a later backup is complete already, and stands for this one");
     } else {
-        // A chunk counts only once it has been read back.
+        // The first of them may have been written hours ago.
         in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
             progress.show("checking the new chunks", None);
             archive.chunk(chunk).map(drop)
@@ -73,12 +83,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let (batches, manifest) = (chunks.len(), Manifest { history, chunks });
         written = Some((archive.add_manifest(place, &manifest)?, manifest));
         progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
+        // Of two that end at once, at least one sees the other here.
+        let seen = earlier.into_iter().chain(meanwhile).chain(written.iter().map(|(name, _)| name.clone()));
+        completed_since(&archive, &Vec::from_iter(seen), cluster)?;
     }
     if let Some(keep) = args.keep {
         let (backups, bytes) = archive.prune(keep.get())?;
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
     print(last_if_whole(&archive, written)?)
+}
+
+/// The backups beside those `seen`, oldest first. All must be of this cluster, since revisions order only those of one.
+fn completed_since(archive: &Archive, seen: &[String], cluster: Option<u32>) -> anyhow::Result<Vec<String>> {
+    let mut names = archive.backups()?;
+    names.retain(|name| !seen.contains(name));
+    for name in &names {
+        ensure!(
+            archive.manifest(name)?.history.cluster == cluster,
+            "backup {name} was made meanwhile, and is not of this cluster; give each cluster a place of its own"
+        );
+    }
+    Ok(names)
 }
 
 /// The name of the last backup. `--keep` may delete the chunks of one that overlaps it, and whichever ends later sees that here.
@@ -96,17 +122,25 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
     Ok(last)
 }
 
-/// The chunks of the last backup, unless a purge has changed them. A cluster that lacks any of its batches must not bury it under a newer one.
-fn reusable(last: Manifest, history: &History) -> anyhow::Result<Chunks> {
+/// A cluster that lacks any batch of the last backup must not bury it under a newer one.
+fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it.content_hash)).collect();
-    match last.history.batches.iter().find(|it| saved.get(&it.batch) != Some(&it.content_hash)) {
+    match last.batches.iter().find(|it| saved.get(&it.batch) != Some(&it.content_hash)) {
         Some(foreign) => Err(bad_input(format!(
             "the last backup there has a batch {} that this cluster has not; back up to another place",
             foreign.batch
         ))),
-        None if last.history.last_purge() != history.last_purge() => Ok(Chunks::new()),
-        None => Ok(last.chunks),
+        None => Ok(()),
     }
+}
+
+/// The batches of which the last backup has the very chunks that the cluster has. Their ids and hashes do not show that,
+/// since a purge keeps both.
+fn unchanged_batches(last: &Manifest, history: &History) -> HashSet<String> {
+    let with_checksums = last.history.batches.iter().filter(|it| it.checksums.len() == it.chunks);
+    let backed_up: HashMap<_, _> = with_checksums.map(|it| (&it.batch, &it.checksums)).collect();
+    let known = history.batches.iter().filter(|it| it.checksums.len() == it.chunks);
+    known.filter(|it| backed_up.get(&it.batch) == Some(&&it.checksums)).map(|it| it.batch.clone()).collect()
 }
 
 /// Drops each batch with a chunk that is missing or of the wrong size or, if they are to be `read`, corrupt.

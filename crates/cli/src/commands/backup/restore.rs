@@ -37,10 +37,19 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, Archive::open(&args.from, false)?);
-    let backup =
-        archive.backups()?.into_iter().rfind(|name| args.backup.as_ref().is_none_or(|it| it == name));
+    let backups = archive.backups()?;
+    let backup = backups.iter().rfind(|name| args.backup.as_ref().is_none_or(|it| it == *name)).cloned();
     let backup = backup.ok_or_else(|| bad_input(format!("{} has no such complete backup", args.from)))?;
-    let manifest = archive.manifest(&backup)?;
+    let manifest = archive.manifest(&backup).map_err(|error| {
+        // It may have been complete once. To take an earlier one unasked would lose batches, and undo purges.
+        match archive.last_sound(&backups, |_| {}) {
+            Ok(Some((sound, _))) => error.context(format!(
+                "backup {backup} cannot be restored. `--backup {sound}` restores the last that can, \
+                 without whatever was saved, withdrawn or purged after that one"
+            )),
+            _ => error,
+        }
+    })?;
     let last_seen = args.last_seen.ok_or_else(|| {
         bad_input(format!(
             "backup {backup} ends at version {}, and cannot know of later ones. Say with --last-seen \

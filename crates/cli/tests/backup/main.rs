@@ -1,5 +1,7 @@
 //! Backups of real clusters, restored into others.
 
+mod places;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -213,6 +215,49 @@ fn a_backup_made_by_the_first_release_restores() {
     assert_eq!(save(&cluster, "next", FACTS).1["sequence"], 3);
 }
 
+/// The folder was written by release 0.2, after it had erased `<x:ada>`. A batch and a withdrawal were waiting for a run.
+#[test]
+fn a_backup_made_by_the_second_release_restores_and_can_be_added_to() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let place = &cluster.directory().join("backup").display().to_string();
+    let written = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup-0.2");
+    assert!(Command::new("cp").args(["-r", written, place]).status().unwrap().success());
+    cluster.tessera(&["restore", place, "--last-seen", "2"]);
+    assert_eq!(exported(&cluster), ["<x:a> <x:p> <x:b> .", "<x:bob> <x:name> \"Bob\" ."]);
+    back_up(&cluster, &[place, "--keep", "1"]);
+    assert_eq!(exported(&restored(place)), exported(&cluster));
+}
+
+fn exported(cluster: &Cluster) -> Vec<String> {
+    let mut lines = Vec::from_iter(cluster.tessera(&["export"]).lines().map(str::to_owned));
+    lines.sort();
+    lines
+}
+
+fn restored(place: &str) -> Cluster {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["restore", place, "--last-seen", "20"]);
+    cluster
+}
+
+#[test]
+fn a_retry_during_a_restore_brings_back_nothing_that_was_purged() {
+    let (old, new) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
+    let (folder, erased) = (old.directory().join("backup"), "<x:ada> <x:p> <x:b> .\n");
+    let (place, text) = (folder.to_str().unwrap(), format!("{erased}{MISTAKE}"));
+    save(&old, "donors", &text);
+    retried(|| old.send(0, "PUT", "/batches/patch", "application/rdf-patch", &format!("D {erased}")));
+    old.tessera(&["admin", "purge"]);
+    back_up(&old, &[place]);
+
+    fs::rename(folder.join("chunks"), folder.join("away")).unwrap();
+    refused(&new, &["restore", place, "--last-seen", "5"], 1, "cannot read");
+    fs::rename(folder.join("away"), folder.join("chunks")).unwrap();
+    assert_eq!(new.put_batch(0, "donors", &text).status, 503);
+    new.tessera(&["restore", place, "--last-seen", "5"]);
+    assert_eq!((save(&new, "donors", &text).0, exported(&new)), (200, exported(&old)));
+}
+
 #[test]
 fn a_chunk_that_is_damaged_as_it_is_written_completes_no_backup() {
     let cluster = Cluster::start(TESSERA, 1);
@@ -242,8 +287,12 @@ fn a_backup_fails_if_it_cannot_be_numbered_after_the_last() {
 
 /// Starts a backup, and returns once it has copied all that it needs and has stopped short of its manifest.
 fn stopped_backup(cluster: &Cluster, arguments: &[&str]) -> Child {
-    let mut command = cluster.command(&[&["backup"], arguments].concat());
-    command.env("TESSERA_FAILPOINTS", "backup-before-manifest=stop");
+    stopped_at(cluster, "backup-before-manifest=stop", &[&["backup"], arguments].concat())
+}
+
+fn stopped_at(cluster: &Cluster, failpoint: &str, arguments: &[&str]) -> Child {
+    let mut command = cluster.command(arguments);
+    command.env("TESSERA_FAILPOINTS", failpoint);
     let backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
     assert!(stopped.is_some_and(|(_, status)| status.stopped()));

@@ -1,0 +1,131 @@
+//! Places that spoil what is written, or that hold more than one cluster's backups.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use tessera_testkit::cluster::Cluster;
+
+use crate::{
+    FACTS, MISTAKE, TESSERA, back_up, exported, files, refused, restored, resume, save, stopped_at,
+    stopped_backup,
+};
+
+/// A cluster with one batch, and a place for its backups.
+fn with_a_batch() -> (Cluster, PathBuf, String) {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "facts", FACTS);
+    let folder = cluster.directory().join("backup");
+    (cluster, folder.clone(), folder.display().to_string())
+}
+
+fn spoil_last(folder: &Path) -> PathBuf {
+    let path = files(folder).pop().unwrap();
+    fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().into_iter().rev())).unwrap();
+    path
+}
+
+#[test]
+fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_written_again() {
+    let (cluster, folder, place) = with_a_batch();
+    let arguments = ["salvage", &cluster.data(0).display().to_string(), "--to", &place];
+    let salvage = stopped_at(&cluster, "backup-after-write=stop@1", &arguments);
+    spoil_last(&folder.join("chunks"));
+    assert!(resume(salvage).status.success());
+    assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn a_sound_chunk_is_never_written_again() {
+    let (cluster, folder, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    // The link keeps the inode's number from being used again.
+    let link = folder.join("link");
+    fs::hard_link(files(folder.join("chunks")).remove(0), &link).unwrap();
+    cluster.tessera(&["admin", "purge"]);
+    back_up(&cluster, &[&place]);
+    cluster.tessera(&["salvage", cluster.data(0).to_str().unwrap(), "--to", &place]);
+    assert_eq!(fs::metadata(link).unwrap().nlink(), 2);
+}
+
+#[test]
+fn a_manifest_that_is_spoilt_as_it_is_written_leaves_the_backup_before_it_the_last() {
+    let (cluster, folder, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
+    spoil_last(&folder.join("manifests"));
+    assert!(!resume(backup).status.success());
+    assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked() {
+    let ((cluster, folder, place), empty) = (with_a_batch(), Cluster::start(TESSERA, 1));
+    let first = cluster.tessera(&["backup", &place]);
+    save(&cluster, "more", MISTAKE);
+    back_up(&cluster, &[&place]);
+    let damaged = spoil_last(&folder.join("manifests"));
+    refused(&empty, &["restore", &place, "--last-seen", "5"], 1, &format!("`--backup {}`", first.trim()));
+    refused(&empty, &["backup", &place], 2, "another place");
+
+    assert!(back_up(&cluster, &[&place]).contains("is damaged; passing over it"));
+    refused(&cluster, &["backup", &place, "--keep", "1"], 1, "nothing was deleted");
+    fs::remove_file(damaged).unwrap();
+    back_up(&cluster, &[&place, "--keep", "1"]);
+    cluster.tessera(&["run"]);
+    assert_eq!(exported(&restored(&place)), exported(&cluster));
+}
+
+#[test]
+fn pruning_deletes_only_what_a_backup_wrote() {
+    let (cluster, folder, place) = with_a_batch();
+    let hash = "0123456789abcdef0123456789abcdef";
+    let names = [
+        "chunks/part.nt",
+        &format!("chunks/{hash}"),
+        &format!("chunks/a/{}", hash.replace('0', "1")),
+        "manifests/0-notes.json",
+    ];
+    let own = names.map(|name| folder.join(name));
+    for path in &own {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, FACTS)).unwrap();
+    }
+    let left_over = folder.join("chunks").join(hash.replace('0', "2"));
+    fs::write(&left_over, tessera_rdf::Chunk::default().encode()).unwrap();
+    back_up(&cluster, &[&place, "--keep", "1"]);
+    assert!(own.iter().all(|path| path.exists()) && !left_over.exists());
+}
+
+#[test]
+fn the_chunks_of_another_cluster_with_a_purge_of_the_same_number_are_not_taken() {
+    let ((old, _, place), new) = (with_a_batch(), Cluster::start(TESSERA, 1));
+    save(&old, "other", MISTAKE);
+    old.tessera(&["run"]);
+    back_up(&old, &[&place]);
+    new.tessera(&["restore", &place, "--last-seen", "1"]);
+    old.tessera(&["run", "--rebuild"]);
+    for (cluster, batch) in [(&old, "other"), (&new, "facts")] {
+        cluster.tessera(&["withdraw", batch]);
+        cluster.tessera(&["admin", "purge"]);
+        assert_eq!(cluster.status(0)["version"], 3);
+        back_up(cluster, &[&place, "--keep", "1"]);
+    }
+    assert_eq!(exported(&restored(&place)), exported(&new));
+}
+
+#[test]
+fn another_clusters_backup_neither_stands_for_one_that_it_overlaps_nor_is_buried_by_it() {
+    let ((young, _, place), old) = (with_a_batch(), Cluster::start(TESSERA, 1));
+    (0..5).for_each(|number| drop(save(&old, &format!("batch-{number}"), MISTAKE)));
+    for (slow, quick, place) in [(&young, &old, format!("{place}/a")), (&old, &young, format!("{place}/b"))] {
+        let overtaken = stopped_backup(slow, &[&place, "--keep", "1"]);
+        back_up(quick, &[&place]);
+        let output = resume(overtaken);
+        assert!(
+            !output.status.success()
+                && String::from_utf8_lossy(&output.stderr).contains("not of this cluster"),
+            "{output:?}"
+        );
+        assert_eq!(files(format!("{place}/manifests")).len(), 1);
+    }
+}
