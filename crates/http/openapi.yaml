@@ -519,12 +519,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, terms, quads, batches]
+                required: [version, terms, quads, batches, only_in_batches, unknown, records, cluster]
                 properties:
                   version: { type: integer }
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
+                  only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version." }
+                  unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has." }
+                  records: { $ref: "#/components/schemas/Names", description: "The records of batches and the rules that have any of them. No purge erases those." }
+                  cluster: { type: integer, description: The cluster that answers. }
         "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
@@ -772,6 +776,7 @@ components:
       type: object
       required: [rules, versions, batches]
       properties:
+        cluster: { type: [integer, "null"], description: The cluster that it was read from. }
         revision: { type: integer, description: "Of two histories of one cluster, the later has the higher revision." }
         rules: { $ref: "#/components/schemas/RuleSets", description: Those of the next version. }
         versions:
@@ -794,6 +799,7 @@ components:
               source: { $ref: "#/components/schemas/Source" }
               content_hash: { type: string, pattern: "^[0-9a-f]{64}$" }
               chunks: { type: integer }
+              checksums: { type: array, items: { type: string }, description: "One for each chunk. While they stay the same, so do the chunks." }
               version: { type: integer }
               withdrawn: { type: [integer, "null"] }
               purged: { $ref: "#/components/schemas/Purged" }

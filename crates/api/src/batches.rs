@@ -139,4 +139,12 @@ pub struct Mentions {
     pub quads: Vec<Vec<String>>,
     /// The version's batches that added any of these triples, in order.
     pub batches: Vec<ListedBatch>,
+    /// Those of the terms that only batches have, such as withdrawn ones, and not the version.
+    pub only_in_batches: Vec<String>,
+    /// Those that neither the version nor any batch has.
+    pub unknown: Vec<String>,
+    /// The records that have any of the terms or aliases, and that no purge erases, as in `the record of batch consent`.
+    pub records: Vec<String>,
+    /// The cluster that answers.
+    pub cluster: u32,
 }

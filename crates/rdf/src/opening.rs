@@ -44,6 +44,9 @@ impl Opening {
     /// Each prefix that has been read so far, with its namespace.
     pub fn prefixes(&self) -> Vec<(String, String)> {
         let text = self.0.lock().expect("no reader panicked");
+        let lines =
+            text.split(|byte| *byte == b'\n').filter(|line| !line.trim_ascii_start().starts_with(b"#"));
+        let text = Vec::from_iter(lines).join(&b'\n');
         let pairs = DECLARATION.captures_iter(&text).map(|found| found.extract::<2>().1);
         pairs.map(|pair| pair.map(|it| String::from_utf8_lossy(it).into_owned()).into()).collect()
     }
@@ -73,6 +76,7 @@ impl<R: Read> Read for Noting<R> {
 fn declarations_are_found_in_each_syntax() {
     let text = r#"@prefix : <e:0/> . PREFIX a:<e:1#> <rdf:RDF xmlns="e:no" xmlns:b='e:2' xmlns:no="&e;x">
         Prefix(c:=<e:3>) <Prefix name="d-1" IRI="e:4"/> @prefix no: <relative/> .
+        # @prefix : <e:no/> .
 idspace: E e:5 "text""#;
     let opening = Opening::default();
     io::copy(&mut opening.of(text.as_bytes()), &mut io::sink()).unwrap();

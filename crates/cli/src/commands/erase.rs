@@ -2,15 +2,20 @@
 //!
 //! One patch deletes what was shown, and a purge takes it off the disks. A purge builds its version from nothing, so a
 //! term that it still knows is still named by something. After a failure at any step, the same command goes on.
+//!
+//! None of that can be undone, so nothing is guessed: a name means only what the command itself was told, and a term that the
+//! cluster does not have is taken for a mistake.
 
-use std::io;
+use std::path::PathBuf;
+use std::{env, fs, io};
 
-use tessera_api::Mentions;
+use anyhow::ensure;
+use tessera_api::{Mentions, Prefixes};
 use tessera_client::{Client, Method};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
-use super::in_n_triples;
+use super::explain::parse_prefix;
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::print;
@@ -20,9 +25,12 @@ use crate::units::count;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or prefixed names. Their aliases are erased too
+    /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix. Their aliases are erased too
     #[arg(required = true, value_name = "TERM")]
     terms: Vec<String>,
+    /// A prefix for the terms; may be repeated. Those of the ingested files do not count here
+    #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
+    prefixes: Vec<(String, String)>,
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
@@ -32,46 +40,50 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
-    let prefixes = client.prefixes()?;
-    let mut terms =
-        args.terms.iter().map(|term| in_n_triples(term, &prefixes)).collect::<Result<Vec<_>, _>>()?;
+    let prefixes = Prefixes(args.prefixes.into_iter().collect());
+    let mut terms = args.terms.iter().map(|term| in_full(term, &prefixes)).collect::<Result<Vec<_>, _>>()?;
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
     let found = mentions(&client, &terms)?;
+    let note = note_of(found.cluster, &terms);
+    if !found.unknown.is_empty() && !note.exists() {
+        let records =
+            Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
+        return Err(bad_input(format!(
+            "nothing was erased, as no batch has a triple with {}. Check the spelling, unless a purge has erased it already.{}",
+            found.unknown.join(", "),
+            records.concat()
+        )));
+    }
     let patch = String::from_iter(found.quads.iter().map(|quad| format!("D {} .\n", quad.join(" "))));
     if patch.is_empty() {
-        eprintln!(
-            "not found: version {} asserts nothing about {}. Check the spelling.",
-            found.version,
-            terms.join(", ")
-        );
-        eprintln!("A purge would still erase whatever has been withdrawn, deleted or replaced.");
+        eprintln!("Version {} asserts nothing about {}.", found.version, terms.join(", "));
+        eprintln!("A purge will still erase whatever has been withdrawn, deleted or replaced.");
     } else {
         show(&found, &patch)?;
     }
+    found.records.iter().for_each(|record| eprintln!("No purge reaches {record}, which will keep the name."));
     if !args.yes {
         confirm()?;
     }
 
+    if let Err(error) = note.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&note, "")) {
+        eprintln!(
+            "cannot write {}: {error}. If this is interrupted, finish with `tessera admin purge`",
+            note.display()
+        );
+    }
     if !patch.is_empty() {
         let id = super::update::new_id("erase");
         client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
     }
     let progress = Progress::start();
     let purged = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
+    tessera_failpoints::failpoint("erase-after-purge");
     terms.extend(found.terms);
     let left = mentions(&client, &terms)?;
-    anyhow::ensure!(
-        left.terms.is_empty(),
-        "purged, but version {} still has {}: {}",
-        left.version,
-        left.terms.join(", "),
-        if left.quads.is_empty() {
-            "a graph's name, a rule or a batch saved meanwhile has it"
-        } else {
-            "it was sent again meanwhile. Stop its source, and run this again"
-        }
-    );
+    _ = fs::remove_file(note);
+    check_erased(&left)?;
     progress.line(format!(
         "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
          make a new one with `tessera backup TO --keep 1`",
@@ -80,12 +92,65 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The cluster's prefixes are whatever some file seemed to declare first, and a purge forgets them. So they do not count here.
+fn in_full(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
+    let is_given = |prefix| prefixes.0.contains_key(prefix);
+    match term.split_once(':') {
+        _ if term.starts_with(['<', '"']) || term.starts_with("_:") => Ok(term.to_owned()),
+        Some((prefix, _))
+            if is_given(prefix)
+                && let Some(iri) = prefixes.expand(term) =>
+        {
+            Ok(format!("<{iri}>"))
+        }
+        Some((scheme, rest)) if scheme == "urn" || rest.starts_with("//") => Ok(format!("<{term}>")),
+        _ => Err(bad_input(format!(
+            "nothing was erased, as {term} could mean several things: write '<IRI>' or '\"text\"', or give --prefix NAME=IRI"
+        ))),
+    }
+}
+
+/// An empty file that is there while these terms are being erased. Once the purge has published, nothing else tells a repeated
+/// command from a misspelt one. It is not kept in the cluster, where its name would confirm a guess at who was erased.
+fn note_of(cluster: u32, terms: &[String]) -> PathBuf {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
+    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state"))).unwrap_or_else(env::temp_dir);
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(terms.join("\n").as_bytes(), cluster.into());
+    state.join(format!("tessera/erasing-{hash:016x}"))
+}
+
+fn check_erased(left: &Mentions) -> anyhow::Result<()> {
+    let again = "it was sent again meanwhile. Stop its source, and run this again";
+    ensure!(
+        left.terms.is_empty(),
+        "purged, but version {} still has {}: {}",
+        left.version,
+        left.terms.join(", "),
+        if left.quads.is_empty() {
+            "a graph's name, a rule or a batch saved meanwhile has it"
+        } else {
+            again
+        }
+    );
+    ensure!(
+        left.only_in_batches.is_empty(),
+        "purged, but a batch still has {}: {again}",
+        left.only_in_batches.join(", ")
+    );
+    ensure!(
+        left.records.is_empty(),
+        "the triples are purged, but the name stays in {}, and so on the nodes and in backups",
+        left.records.join(", ")
+    );
+    Ok(())
+}
+
 fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {
     Ok(client.call(Method::POST, &["admin", "mentions"], |request| request.json(terms))?)
 }
 
 /// Only the patch goes to stdout.
-fn show(Mentions { version, terms, quads, batches }: &Mentions, patch: &str) -> anyhow::Result<()> {
+fn show(Mentions { version, terms, quads, batches, .. }: &Mentions, patch: &str) -> anyhow::Result<()> {
     print(patch.trim_end())?;
     eprintln!(
         "\nVersion {version} has these {} triples about {}.",

@@ -59,7 +59,7 @@ fn shortened(line: &str, prefixes: &Prefixes) -> String {
     String::from_iter(pieces.map(|(before, iri)| format!("{before}{}", prefixes.shorten(iri)))) + rest
 }
 
-fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {
+pub fn parse_prefix(text: &str) -> Result<(String, String), &'static str> {
     let (name, iri) = text.split_once('=').ok_or("expected NAME=IRI, such as ex=http://example.org/")?;
     Ok((name.trim_end_matches(':').to_owned(), iri.trim_matches(['<', '>']).to_owned()))
 }

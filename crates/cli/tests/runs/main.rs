@@ -6,6 +6,7 @@ mod contradictions;
 mod curation;
 mod deletion;
 mod disks;
+mod erase;
 mod failures;
 mod graphs;
 mod integrity;

@@ -31,7 +31,7 @@ fn holds(bytes: &[u8], word: &str) -> bool {
 }
 
 /// The files anywhere under `path` that hold `word`.
-fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
+pub fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().flat_map(|entry| files_with(&entry.path(), word)).collect(),
         Err(_) => {

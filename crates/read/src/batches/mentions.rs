@@ -1,30 +1,123 @@
-//! All that is asserted about some terms, and who sent it.
+//! All that is asserted about some terms, who sent it, and where else the cluster has those terms.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tessera_api::Mentions;
-use tessera_node::Error;
+use tessera_catalog::{Catalog, FileId};
+use tessera_node::files::FileError;
+use tessera_node::{Error, Node};
+use tessera_peer::Call;
 use tessera_query::Closure;
+use tessera_rdf::Chunk;
+use tessera_rules::RuleSet;
 
-use super::origins::{Batches, all_batches};
+use super::chunks::with_chunk;
+use super::origins::{Batches, TIME_MAX, all_batches, finder};
+use crate::admission::Weight;
+use crate::scatter::scatter;
+use crate::versions::Versions;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct FindTerms {
+    terms: Arc<BTreeSet<String>>,
+    files: Vec<FileId>,
+}
+
+impl Call for FindTerms {
+    const NAME: &'static str = "read.find_terms";
+    /// For each file, those of the terms that it has.
+    type Reply = Result<Vec<Vec<String>>, FileError>;
+}
 
 impl Batches {
-    /// What the latest version asserts about `terms`, which are in canonical text.
-    pub async fn mentions(&self, terms: Vec<String>) -> Result<Mentions, Error> {
+    /// What the latest version asserts about the terms `asked` for, which are in canonical text.
+    pub async fn mentions(&self, asked: Vec<String>) -> Result<Mentions, Error> {
         let (node, reader) = (&self.versions.node, self.versions.open(None).await?);
         let (version, _permit) = (reader.version, self.versions.admission.export().await?);
         reader.mark_heavy();
+        let mut absent = BTreeSet::from_iter(asked.clone());
         let find = move |closure: &Closure| {
-            let terms = closure.with_aliases(&Vec::from_iter(terms.iter().map(String::as_bytes)))?;
+            let terms = closure.with_aliases(&Vec::from_iter(asked.iter().map(String::as_bytes)))?;
             Ok((closure.mentions(&terms)?, terms))
         };
         let (quads, terms) = reader.run(find).await?;
+        terms.iter().for_each(|term| _ = absent.remove(term));
 
         let triples =
             BTreeSet::from_iter(quads.iter().map(|quad| [0, 1, 2].map(|place| quad[place].clone())));
         let senders = all_batches(node, version, triples.into_iter().collect()).await?;
         let catalog = node.consensus.local();
         let batches = senders.iter().map(|id| Ok(catalog.listed(id, catalog.batch(id)?)));
-        Ok(Mentions { version, terms, quads, batches: batches.collect::<Result<_, Error>>()? })
+        let batches = batches.collect::<Result<_, Error>>()?;
+
+        let (cluster, all) = (catalog.cluster, terms.iter().chain(&absent).cloned().collect());
+        let in_batches = in_any_batch(node, &catalog, Arc::new(absent.clone())).await?;
+        let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
+        let records = tokio::task::spawn_blocking(move || records_with(&catalog, &all));
+        let records = records.await.map_err(Error::internal)??;
+        Ok(Mentions { version, terms, quads, batches, only_in_batches, unknown, records, cluster })
     }
+}
+
+/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting.
+async fn in_any_batch(
+    node: &Node,
+    catalog: &Catalog,
+    terms: Arc<BTreeSet<String>>,
+) -> Result<BTreeSet<String>, Error> {
+    let mut files = Vec::new();
+    for (id, batch) in catalog.batches.iter().filter(|_| !terms.is_empty()) {
+        for chunk in &batch.chunks {
+            let lost = || Error::unavailable(format!("no node that is up has all of batch {id}"));
+            files.push((finder(catalog, chunk.file).ok_or_else(lost)?, chunk.file));
+        }
+    }
+    let terms = &terms;
+    let search = |holder, files| async move {
+        let request = FindTerms { terms: terms.clone(), files };
+        let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
+        node.while_up(holder, call).await??
+    };
+    let found: Result<_, FileError> = scatter(files, search).await;
+    Ok(found?.into_iter().flatten().collect())
+}
+
+pub(super) async fn find_terms(
+    versions: Arc<Versions>,
+    FindTerms { terms, files }: FindTerms,
+) -> <FindTerms as Call>::Reply {
+    let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
+    let search = |file| async move {
+        let _permit = admission.owner_permit(Weight::Wide).await;
+        let wanted = terms.clone();
+        let within = move |chunk: Chunk| {
+            chunk.terms.iter().filter_map(|term| wanted.get(str::from_utf8(term).ok()?).cloned()).collect()
+        };
+        with_chunk(node, file, within).await
+    };
+    stream::iter(files).map(search).buffered(node.config.workers).try_collect().await
+}
+
+/// The records of batches, and the rules of any version, that have one of `terms`.
+fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Result<Vec<String>, Error> {
+    let is_wanted = |iri: &String| terms.contains(&format!("<{iri}>"));
+    let batches = catalog.batches.iter().filter(|(id, batch)| {
+        [*id].into_iter().chain(&batch.source.graph).chain(&batch.source.imports).any(is_wanted)
+    });
+    let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
+    for files in catalog.rule_sets.values().chain([&catalog.rules]) {
+        // The parsed rules have in full what their text writes with a prefix.
+        let parsed = format!("{:?}", RuleSet::parse(files).map_err(Error::internal)?);
+        let has = |term: &String| {
+            parsed.contains(&format!("{term:?}")) || files.iter().any(|file| file.text.contains(term))
+        };
+        let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
+        if terms.iter().any(has) && !records.contains(&record) {
+            records.push(record);
+        }
+    }
+    Ok(records)
 }

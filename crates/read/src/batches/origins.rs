@@ -28,7 +28,7 @@ use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::versions::{Versions, held_by};
 
-const TIME_MAX: Duration = Duration::from_secs(3600);
+pub(super) const TIME_MAX: Duration = Duration::from_secs(3600);
 /// Summaries must not take the last of a disk.
 const ROOM_BYTES_MIN: u64 = 1 << 30;
 const SUMMARISE_EVERY: Duration = Duration::from_secs(2);
@@ -59,6 +59,8 @@ impl Batches {
         let batches = Arc::new(Self { versions: versions.clone(), summaries: Mutex::default() });
         let holder = batches.clone();
         versions.node.network.handle(move |request| find(holder.clone(), request));
+        let holder = versions.clone();
+        versions.node.network.handle(move |request| super::mentions::find_terms(holder.clone(), request));
         versions.node.spawn("summarising batches", keep_summarising(batches.clone()));
         batches
     }
@@ -120,7 +122,7 @@ async fn mentions<'c>(
 }
 
 /// Spread evenly, and the same for as long as that holder is up.
-fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
+pub(super) fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
     holders_up(catalog, file).min_by_key(|&holder| xxh3_64(format!("{file} {holder}").as_bytes()))
 }
 

@@ -1,0 +1,126 @@
+//! An erasure takes just what was meant, and succeeds only if that is gone.
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::Command;
+
+use tessera_testkit::cluster::{Cluster, retried};
+
+use super::TESSERA;
+use super::purge::files_with;
+
+fn save(cluster: &Cluster, target: &str, text: &str) {
+    let answer = retried(|| cluster.send(0, "PUT", &format!("/batches/{target}"), "text/turtle", text));
+    assert_eq!(answer.status / 100, 2, "{answer:?}");
+}
+
+fn erase(cluster: &Cluster, arguments: &[&str]) -> Command {
+    let mut command = cluster.command(&["erase", "--yes"]);
+    command.args(arguments).env("XDG_STATE_HOME", cluster.directory());
+    command
+}
+
+#[track_caller]
+fn assert_ends(cluster: &Cluster, arguments: &[&str], status: i32, expected: &str) {
+    let output = erase(cluster, arguments).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(status) && said.contains(expected),
+        "{arguments:?}: {}: {said}",
+        output.status
+    );
+}
+
+#[test]
+fn a_name_means_only_what_the_command_is_told() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(
+        &cluster,
+        "theirs",
+        "@prefix : <x:theirs/> . :7 <x:age> 7 ; a <http://purl.obolibrary.org/obo/DONOR_7> .",
+    );
+    save(&cluster, "ours", "@prefix : <x:ours/> . :7 <x:age> 8 .");
+    for name in [":7", "DONOR:7", "7", "a"] {
+        assert_ends(&cluster, &[name], 2, "could mean several things");
+    }
+    assert_ends(&cluster, &[":7", "--prefix", "=x:ours/"], 0, "erased");
+    let export = cluster.tessera(&["export"]);
+    assert!(export.matches("<x:theirs/7>").count() == 2 && !export.contains("ours"), "{export}");
+}
+
+#[test]
+fn a_term_that_no_batch_has_starts_no_purge() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "donors", "<x:donor-7> <x:name> 'Ada' .");
+    assert_ends(&cluster, &["<x:donnor-7>"], 2, "Check the spelling");
+    assert_ends(&cluster, &["<x:donor-7>", "<x:donnor-8>"], 2, "with <x:donnor-8>.");
+    cluster.tessera(&["withdraw", "donors"]);
+
+    // No version has the term now, but a batch does.
+    cluster.tessera(&["run", "--rebuild"]);
+    assert_ends(&cluster, &["<x:donor-7>"], 0, "erased");
+    assert_eq!(files_with(&cluster.data(0), "donor-7"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn an_erasure_that_is_interrupted_after_its_purge_can_be_repeated() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "donors", "<x:donor-7> <x:name> 'Ada' .");
+    let killed =
+        erase(&cluster, &["<x:donor-7>"]).env("TESSERA_FAILPOINTS", "erase-after-purge=crash").output();
+    assert_eq!(killed.unwrap().status.code(), None);
+    assert_ends(&cluster, &["<x:donor-7>"], 0, "erased");
+    assert_ends(&cluster, &["<x:donor-7>"], 2, "unless a purge has erased it already");
+}
+
+#[test]
+fn a_name_that_stays_in_a_record_is_not_called_erased() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "consent?graph=x:donor-7", "<x:donor-7> <x:name> 'Ada' . <x:donor-8> <x:name> 'Bob' .");
+    let rules = cluster.directory().join("earlier.n3");
+    std::fs::write(&rules, "@prefix : <x:> . { :donor-8 :name ?n } => { :a :p ?n } .").unwrap();
+    for rules in [rules.to_str().unwrap(), "rdfs"] {
+        cluster.tessera(&["admin", "rules", rules]);
+        cluster.tessera(&["run"]);
+    }
+    assert_ends(&cluster, &["<x:donor-8>"], 1, "the name stays in the rules");
+    assert_ends(&cluster, &["<x:donor-7>"], 1, "the name stays in the record of batch consent");
+    assert!(!cluster.tessera(&["export"]).contains("donor"));
+}
+
+#[test]
+fn a_purge_erases_the_chunks_of_an_upload_whose_node_has_died() {
+    let mut cluster = Cluster::stopped(TESSERA, 4);
+    cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    cluster.start_node(3, &[("TESSERA_FAILPOINTS", "upload-before-save=crash")]);
+    cluster.start_all();
+    cluster.init();
+    assert_eq!(cluster.put_batch(3, "donors", "<x:donor-7> <x:name> \"Ada\" .\n").status, 0);
+    cluster.wait_for_exit(3);
+    let left = || Vec::from_iter((0..3).flat_map(|node| files_with(&cluster.data(node), "donor-7")));
+    assert!(!left().is_empty());
+    // The node is not even known to be down yet.
+    cluster.tessera(&["admin", "purge"]);
+    assert_eq!(left(), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn a_purge_spares_an_upload_that_is_under_way() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let mut upload = std::net::TcpStream::connect(cluster.address(1)).unwrap();
+    let text = "<x:donor-7> <x:name> \"Ada\" .\n";
+    let head = format!(
+        "PUT /batches/slow HTTP/1.1\r\nhost: {}\r\nexpect: 100-continue\r\ncontent-type: application/n-triples\r\ncontent-length: {}\r\n\r\n",
+        cluster.address(1),
+        text.len()
+    );
+    upload.write_all(head.as_bytes()).unwrap();
+    let mut answer = BufReader::new(upload.try_clone().unwrap())
+        .lines()
+        .map(Result::unwrap)
+        .filter(|line| !line.is_empty());
+    assert!(answer.next().unwrap().contains("100"));
+    cluster.tessera(&["admin", "purge"]);
+    upload.write_all(text.as_bytes()).unwrap();
+    assert!(answer.next().unwrap().contains("201"));
+}
