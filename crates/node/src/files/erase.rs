@@ -91,8 +91,8 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
 /// The catalog would close the jobs of a dead node only once it is gone. Closing one too many costs its client a retry.
 async fn close_broken_uploads(node: &Node, catalog: &Catalog) -> Result<(), Error> {
     let close_if_broken = async |(job, owner): (JobId, Holder)| {
-        let (address, question) = (&catalog.nodes[&owner.node].profile.address, IsUnderWay(owner, job));
-        let answer = node.while_up(owner.node, node.network.call(address, &question, ANSWER_TIME_MAX)).await;
+        let (to, question) = (node.consensus.latest_addressee(catalog, owner.node), IsUnderWay(owner, job));
+        let answer = node.while_up(owner.node, node.network.call(&to, &question, ANSWER_TIME_MAX)).await;
         match answer {
             Ok(Ok(true)) => Ok(()),
             _ => node.propose(Command::Close { job }).await.map(drop),

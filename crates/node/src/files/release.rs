@@ -54,7 +54,8 @@ impl Node {
         let others =
             Vec::from_iter(file.holders.iter().copied().filter(|it| *it != holder && catalog.is_up(*it)));
         let verify = |other: NodeId| async move {
-            self.while_up(other, self.files.verify(&catalog.nodes[&other].profile.address, id)).await?
+            let to = self.consensus.latest_addressee(catalog, other);
+            self.while_up(other, self.files.verify(&to, id)).await?
         };
         try_join_all(others.into_iter().map(verify)).await.ok().map(|_| id)
     }

@@ -57,7 +57,7 @@ impl Batches {
         let in_batches = in_any_batch(node, &catalog, Arc::new(absent.clone())).await?;
         let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
         let records = tokio::task::spawn_blocking(move || records_with(&catalog, &all));
-        let records = records.await.map_err(Error::internal)??;
+        let records = records.await.map_err(Error::internal)?;
         Ok(Mentions { version, terms, quads, batches, only_in_batches, unknown, records, cluster })
     }
 }
@@ -78,7 +78,8 @@ async fn in_any_batch(
     let terms = &terms;
     let search = |holder, files| async move {
         let request = FindTerms { terms: terms.clone(), files };
-        let call = node.network.call(&catalog.nodes[&holder].profile.address, &request, TIME_MAX);
+        let to = node.consensus.latest_addressee(catalog, holder);
+        let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
     let found: Result<_, FileError> = scatter(files, search).await;
@@ -102,7 +103,7 @@ pub(super) async fn find_terms(
 }
 
 /// The records of batches, and the rules of any version, that have one of `terms`.
-fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Result<Vec<String>, Error> {
+fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
     let is_wanted = |iri: &String| terms.contains(&format!("<{iri}>"));
     let batches = catalog.batches.iter().filter(|(id, batch)| {
         [*id].into_iter().chain(&batch.source.graph).chain(&batch.source.imports).any(is_wanted)
@@ -110,7 +111,7 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Result<Vec<Strin
     let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
     for files in catalog.rule_sets.values().chain([&catalog.rules]) {
         // The parsed rules have in full what their text writes with a prefix.
-        let parsed = format!("{:?}", RuleSet::parse(files).map_err(Error::internal)?);
+        let parsed = format!("{:?}", RuleSet::parse(files).unwrap_or_default());
         let has = |term: &String| {
             parsed.contains(&format!("{term:?}")) || files.iter().any(|file| file.text.contains(term))
         };
@@ -119,5 +120,5 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Result<Vec<Strin
             records.push(record);
         }
     }
-    Ok(records)
+    records
 }
