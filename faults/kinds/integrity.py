@@ -89,11 +89,28 @@ def restart_with_earlier(t, whole_disk):
     shutil.rmtree(victim.data / folder)
     shutil.copytree(earlier / folder, victim.data / folder, ignore=shutil.ignore_patterns("catalog"))
     foreign = {path: path.read_bytes() for path in victim.files() if path.name in namesakes}
+    if whole_disk:
+        waits_to_be_salvaged(t, victim)
     victim.start()
     for node in t.others():
         t.progress.export([node])
     t.repaired(foreign)
     sound_again(t)
+
+
+def waits_to_be_salvaged(t, victim):
+    """A disk that has the records of another cluster's batches joins only once an operator has taken them away."""
+    victim.start()
+    t.progress.demand("the node says why it waits", [None], lambda _: "another cluster's batches" in victim.log.read_text())
+    for node in t.others(victim):
+        t.progress.export([node])
+    t.require("saved", "another cluster's disk joins nothing", not t.client.ready(victim.address))
+    victim.kill()
+    said = t.history.folder / "commands.log"
+    t.cluster.command(victim.address, "salvage", victim.data, "--partial", "--to", victim.disk / "salvaged")
+    t.require("saved", "salvage still knows of its one batch", " of 1 batches" in said.read_text())
+    (victim.data / "history").unlink()
+    shutil.rmtree(victim.data / "catalog")
 
 
 def foreign_files(t):

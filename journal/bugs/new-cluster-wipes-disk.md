@@ -13,3 +13,7 @@ another cluster is never collected or overwritten. It moves to `foreign/` if its
 `another_clusters_chunks_outlast_collection_a_purge_and_files_of_the_same_name` in `cli/tests/storage/last_copies.rs`.
 
 **Cost.** Such a node waits for an operator. Another cluster's chunks take room, and no purge reaches them, until they are deleted by hand.
+
+**Tests that were changed.** `another_clusters_files_pass_for_none_of_this_ones` and the fault scenario `foreign-files` started a node on
+another cluster's whole disk, less its catalog, and expected it to join. That is this bug. They now require that the node waits and says why,
+then take its history file away, and go on with all their earlier checks.

@@ -10,7 +10,7 @@ stays damaged. A chunk gets three tries. If a manifest is damaged all the same, 
 names the last sound backup: the damaged one may once have been complete, so going back unasked could lose batches and undo a purge.
 `--keep` deletes nothing while a manifest is damaged.
 
-**Tests.** `a_chunk_that_is_spoilt_as_it_is_salvaged_is_written_again`, `a_sound_chunk_is_never_written_again`,
+**Tests.** `a_chunk_that_is_spoilt_as_it_is_salvaged_is_in_no_backup`, `a_sound_chunk_is_never_written_again`,
 `a_manifest_that_is_spoilt_as_it_is_written_leaves_the_backup_before_it_the_last` and
 `a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked` in `cli/tests/backup/places.rs`.
 

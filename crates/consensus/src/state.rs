@@ -230,7 +230,7 @@ impl Consensus {
         let had_batches_of = self.0.history_progress.borrow().had_batches_of;
         match self.0.identity.lock().cluster {
             None if had_batches_of.is_some_and(|own| own != cluster) => Err(Error::unavailable(
-                "the node's disk has another cluster's batches: get them out with `tessera salvage`, and then empty it",
+                "an empty --data, as this disk has another cluster's batches; get them out with `tessera salvage` first",
             )),
             Some(own) if own != cluster => Err(Error::unavailable(
                 "the node belongs to another cluster: give it that one's --seeds, or an empty --data to join this one",

@@ -246,7 +246,7 @@ fn a_retry_during_a_restore_brings_back_nothing_that_was_purged() {
     let (folder, erased) = (old.directory().join("backup"), "<x:ada> <x:p> <x:b> .\n");
     let (place, text) = (folder.to_str().unwrap(), format!("{erased}{MISTAKE}"));
     save(&old, "donors", &text);
-    retried(|| old.send(0, "PUT", "/batches/patch", "application/rdf-patch", &format!("D {erased}")));
+    retried(|| old.send(0, "PUT", "/batches/patch", "application/rdf-patch", format!("D {erased}")));
     old.tessera(&["admin", "purge"]);
     back_up(&old, &[place]);
 

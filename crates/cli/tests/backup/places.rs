@@ -26,12 +26,16 @@ fn spoil_last(folder: &Path) -> PathBuf {
 }
 
 #[test]
-fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_written_again() {
+fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_in_no_backup() {
     let (cluster, folder, place) = with_a_batch();
     let arguments = ["salvage", &cluster.data(0).display().to_string(), "--to", &place];
     let salvage = stopped_at(&cluster, "backup-after-write=stop@1", &arguments);
     spoil_last(&folder.join("chunks"));
-    assert!(resume(salvage).status.success());
+    // The stop may have reached the writing thread only after it had read the chunk back. Then the last check finds it.
+    if !resume(salvage).status.success() {
+        assert!(!folder.join("manifests").exists());
+        cluster.tessera(&arguments);
+    }
     assert_eq!(exported(&restored(&place)).len(), 2);
 }
 

@@ -79,6 +79,17 @@ fn restart_with(site: &mut Site, earlier: &Site, folder: &str) {
     fs::remove_dir_all(site.data(0).join(folder)).unwrap();
     fs::rename(earlier.data(0).join(folder), site.data(0).join(folder)).unwrap();
     site.start_all();
+    if folder.is_empty() {
+        // Its history file tells of batches that may be nowhere else, so it waits until an operator has taken that away.
+        wait_until("it says why it waits", || {
+            site.get(0, "/readyz").text.contains("another cluster's batches")
+        });
+        assert_eq!(site.get(0, "/versions/1/triples").status, 503);
+        site.kill(0);
+        fs::remove_file(site.data(0).join("history")).unwrap();
+        fs::remove_dir_all(site.data(0).join("catalog")).unwrap();
+        site.start_all();
+    }
     site.wait_ready();
 }
 

@@ -112,3 +112,26 @@ fn another_clusters_chunks_outlast_collection_a_purge_and_files_of_the_same_name
     fs::remove_dir_all(disk.join("catalog")).unwrap();
     assert_says(salvage(&cluster, &[2], &[]), true, "salvaged 3 of 3");
 }
+
+#[test]
+fn such_a_disk_in_the_place_of_a_voters_takes_no_part_in_a_restart() {
+    let (mut earlier, mut cluster) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 5));
+    for (cluster, count) in [(&mut earlier, 2), (&mut cluster, 1)] {
+        save_batches(cluster, "batch", count);
+        stop_all(cluster);
+    }
+    fs::remove_dir_all(earlier.data(0).join("catalog")).unwrap();
+    copy_folder(&earlier.data(0), &cluster.data(0));
+    cluster.start_all();
+    wait_until("it says why it waits", || {
+        cluster.get(0, "/readyz").text.contains("another cluster's batches")
+    });
+    let absent = format!("more of the voters ({})", cluster.address(0));
+    wait_until("the others name it", || cluster.get(1, "/readyz").text.contains(&absent));
+    cluster.kill(0);
+    assert!(!cluster.log(0).contains("founding a new group"));
+    assert_says(salvage(&cluster, &[0], &[]), true, "salvaged 2 of 2");
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start_all();
+    assert_eq!(cluster.status(0)["batches"], 1);
+}

@@ -139,6 +139,11 @@ impl Consensus {
 
     /// The new group that these answers allow, as far as the logs go. If any knows of a leader, follows that instead.
     async fn judge(&self, observations: &[Observation]) -> Result<Bootstrap, Wait> {
+        // A disk with another cluster's batches neither follows these nodes, nor founds a group for them.
+        let verdicts = observations.iter().filter_map(|it| Some(self.check_cluster(it.cluster?)));
+        if let Some(Err(error)) = verdicts.reduce(Result::or) {
+            return Err(Wait::after(error));
+        }
         // A node of no cluster may hear of several.
         let mut leaders = Vec::from_iter(observations.iter().filter_map(|it| it.leader.clone()));
         leaders.sort();

@@ -19,6 +19,7 @@ const CALLERS_MAX: usize = 10_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
+    cluster: Option<u64>,
     from: String,
     caller: Caller,
     /// What the caller knows to be committed. A survey may be unable to reach it, so it says that when it calls.
@@ -51,6 +52,10 @@ impl Request for Probe {
             return Err(Error::unavailable("the node's log is of a history that was given up"));
         }
         let (log_end, identity, profile) = (node.log_end().await, node.identity(), node.0.profile.clone());
+        if let (Some(callers), None) = (self.cluster, identity.cluster) {
+            // A disk with another cluster's batches would let itself be counted as a founder, and then refuse to be one.
+            node.check_cluster(callers)?;
+        }
         let mut others = identity.voters;
         let voters = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
         others.extend(voters.map(|voter| voter.address.clone()));
@@ -114,6 +119,7 @@ impl Consensus {
     pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Observation> {
         let cluster = self.identity().cluster;
         let probe = Probe {
+            cluster,
             from: self.0.profile.address.clone(),
             caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
             committed: self.committed_here(),

@@ -74,11 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if meanwhile.last().is_some_and(|last| Place::of(last) > Some(place)) {
         progress.line("a later backup is complete already, and stands for this one");
     } else {
-        // The first of them may have been written hours ago.
-        in_parallel(&Vec::from_iter(copied.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
-            progress.show("checking the new chunks", None);
-            archive.chunk(chunk).map(drop)
-        })?;
+        check_chunks(&copied, &archive, &progress)?;
         chunks.extend(copied);
         let (batches, manifest) = (chunks.len(), Manifest { history, chunks });
         written = Some((archive.add_manifest(place, &manifest)?, manifest));
@@ -92,6 +88,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
     print(last_if_whole(&archive, written)?)
+}
+
+/// Reads new chunks once more before their manifest is written, since the first of them may be hours old.
+fn check_chunks(chunks: &Chunks, archive: &Archive, progress: &Progress) -> anyhow::Result<()> {
+    in_parallel(&Vec::from_iter(chunks.values().flatten()), TRANSFERS_AT_ONCE, |chunk| {
+        progress.show("checking the new chunks", None);
+        archive.chunk(chunk).map(drop)
+    })
 }
 
 /// The backups beside those `seen`, oldest first. All must be of this cluster, since revisions order only those of one.

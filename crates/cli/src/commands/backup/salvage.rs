@@ -6,8 +6,8 @@ use std::sync::Mutex;
 
 use tessera_ingest::salvage::Disks;
 
-use super::TRANSFERS_AT_ONCE;
 use super::archive::{Archive, Manifest, Place};
+use super::{TRANSFERS_AT_ONCE, check_chunks};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -67,6 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let (history, count) = (disks.history(&copied)?, copied.len());
     let chunks = copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)).collect();
+    check_chunks(&chunks, &archive, &progress)?;
     let place = Place::after(archive.backups()?.pop().as_deref(), &history)?;
     let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
