@@ -6,6 +6,9 @@
 //!
 //! A variable that is only counted (*aggregated*) is unbound as soon as no later pattern has it. Matches that have thereby become equal go on as one, with
 //! a count, so a star's combinations are counted without being listed.
+//!
+//! Every binding that is in hand may end up in the page. So a step is taken only if all its bindings fit, and a page is at most a few
+//! times the size that was asked for, however wide and deep the search is.
 
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
@@ -27,6 +30,9 @@ const WORK_PER_ROW: usize = 64;
 const WORK_RANGE: (usize, usize) = (1 << 10, 1 << 16);
 /// A later pattern with more matches than this for one binding gets pages of its own.
 const FAN_OUT_MAX: usize = 256;
+/// A page may grow to so many times its size while it follows up a match of the first pattern, and by so many bytes more.
+const SLACK: usize = 4;
+const SLACK_BYTES: usize = 256 << 10;
 
 /// The matches of those patterns of `prefetch` that have few, all of them here. `ids` are those of the request's terms.
 pub(super) fn prefetched(
@@ -58,7 +64,11 @@ pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest
     let cliques = (has_sizes && !search.aggregated.is_empty()).then(|| CliqueCounter::new(partition));
     let sizes = CliqueWeights { layout, partition: partition.index, cliques };
     let (found, aggregated, hasher, whole) = Default::default();
-    let mut matcher = Matcher { layout, partition, request, sizes, found, aggregated, hasher, whole };
+    let width = request.bindings.first().map_or(0, |binding| binding.ids.len());
+    let row_bytes = size_of::<PartialMatch>() + width * size_of::<Option<Id>>();
+    let (in_hand, rows_max) = (0, request.found_max * SLACK + SLACK_BYTES / row_bytes);
+    let mut matcher =
+        Matcher { layout, partition, request, sizes, found, in_hand, rows_max, aggregated, hasher, whole };
 
     let (mut work, mut from) = (0, request.from);
     let matches_max = search.matches_max_at(request.depth);
@@ -104,11 +114,12 @@ impl<'a> PatternMatcher<'a> {
         let mut unseen = search.aggregated.clone();
         let pattern_matcher = |&pattern: &[Slot; 3]| {
             let aggregated = unseen.extract_if(.., |&mut it| pattern.contains(&Slot::Variable(it))).collect();
+            let (held, next) = Default::default();
             Self {
                 scanner: Scanner::new(partition, search.view, search.aliases_as),
                 looked_up: None,
                 triples: Vec::new(),
-                merger: Merger { pattern, aggregated, held: Binding::default(), next: Binding::default() },
+                merger: Merger { pattern, aggregated, held, next, is_used: false },
             }
         };
         let mut matchers = Vec::from_iter(search.patterns.iter().chain(clauses).rev().map(pattern_matcher));
@@ -125,6 +136,7 @@ struct Merger {
     /// Its count is zero if nothing is held.
     held: Binding,
     next: Binding,
+    is_used: bool,
 }
 
 impl Merger {
@@ -192,6 +204,10 @@ struct Matcher<'a> {
     request: &'a PageRequest,
     sizes: CliqueWeights<'a>,
     found: Vec<PartialMatch>,
+    /// How many bindings wait for their turn, or lie in a [`Merger`].
+    in_hand: usize,
+    /// For those and `found` together.
+    rows_max: usize,
     /// The positions in `found` of the whole matches, each after the hash of its values, if variables are aggregated.
     aggregated: HashTable<(u64, usize)>,
     hasher: DefaultHashBuilder,
@@ -203,6 +219,11 @@ impl<'a> Matcher<'a> {
     fn is_full(&self, work: usize, slack: usize) -> bool {
         let work_max = (self.request.found_max * WORK_PER_ROW).clamp(WORK_RANGE.0, WORK_RANGE.1);
         work >= work_max * slack || self.found.len() >= self.request.found_max * slack
+    }
+
+    /// How many more bindings may be taken in hand.
+    fn room(&self) -> usize {
+        self.rows_max.saturating_sub(self.found.len() + self.in_hand)
     }
 
     /// Takes `binding`, which has passed so many patterns and clauses, as far as this partition can.
@@ -217,7 +238,7 @@ impl<'a> Matcher<'a> {
         if matchers.is_empty() {
             return self.finish(passed, binding);
         }
-        let is_done = if self.is_full(*work, 4) {
+        let is_done = if self.is_full(*work, SLACK) {
             false
         } else if passed < search.patterns.len() {
             let (pattern_matcher, later) =
@@ -254,14 +275,18 @@ impl<'a> Matcher<'a> {
             }
             *looked_up = scanner.gather(order, pattern, FAN_OUT_MAX, work, triples).then_some(pattern);
         }
-        if looked_up.is_none() {
+        // A merger keeps the memory of its two bindings until the page is done.
+        let kept = if merger.is_used || triples.is_empty() { 0 } else { 2 };
+        if looked_up.is_none() || triples.len() + kept > self.room() {
             return false;
         }
-        let mut room = enough.unwrap_or(usize::MAX);
+        merger.is_used |= kept > 0;
+        self.in_hand += triples.len() + kept;
+        let mut wanted = enough.unwrap_or(usize::MAX);
         for &triple in triples.iter() {
-            room -= usize::from(merger.add(self, binding, triple, |this, it| onwards(this, it, work)));
-            if room == 0 {
-                break;
+            self.in_hand -= 1;
+            if wanted > 0 {
+                wanted -= usize::from(merger.add(self, binding, triple, |this, it| onwards(this, it, work)));
             }
         }
         merger.flush(|it| onwards(self, it, work));
@@ -280,17 +305,22 @@ impl<'a> Matcher<'a> {
         let clause = &search.clauses[passed - search.patterns.len()];
         let binds = matches!(clause.kind, ClauseKind::Join | ClauseKind::Optional);
         let (mut later, mut extensions, mut is_matched) = (matchers, Vec::new(), false);
+        let room = self.room();
         for branch in &clause.branches {
             let own = later.split_off_mut(..branch.len()).expect("a pattern_matcher for each pattern");
             let mut note = |extended: &Binding| {
                 is_matched = true;
-                extensions.extend(binds.then(|| extended.clone()));
+                extensions.extend((binds && extensions.len() <= room).then(|| extended.clone()));
             };
-            if !self.join_here(own, binding, work, &mut note) {
+            if !self.join_here(own, binding, work, &mut note) || extensions.len() > self.room() {
                 return false;
             }
         }
-        extensions.iter().for_each(|extended| self.advance(passed + 1, extended, later, work));
+        self.in_hand += extensions.len();
+        for extended in extensions {
+            self.in_hand -= 1;
+            self.advance(passed + 1, &extended, later, work);
+        }
         if clause.kind != ClauseKind::Join && is_matched == (clause.kind == ClauseKind::With) {
             self.advance(passed + 1, binding, later, work);
         }
@@ -311,7 +341,7 @@ impl<'a> Matcher<'a> {
         };
         let mut is_whole = true;
         let onwards = |this: &mut Self, it: &Binding, work: &mut usize| {
-            is_whole = is_whole && !this.is_full(*work, 4) && this.join_here(later, it, work, take);
+            is_whole = is_whole && !this.is_full(*work, SLACK) && this.join_here(later, it, work, take);
         };
         self.extend(pattern_matcher, binding, None, work, onwards) && is_whole
     }
