@@ -32,7 +32,7 @@ paths:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
-        - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them." }
+        - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
         - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
@@ -101,7 +101,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/PinnedVersion"
         - { name: from, in: query, schema: { type: integer, default: 0 }, description: The `next` of the page before. }
-        - { name: limit, in: query, schema: { type: integer, default: 10000, maximum: 10000 } }
+        - { name: limit, in: query, schema: { type: integer, default: 10000, maximum: 10000 }, description: A page has fewer once its names have 1 MiB. }
       responses:
         "200":
           description: The page.
@@ -364,7 +364,7 @@ paths:
         "400": { $ref: "#/components/responses/Problem", description: A term is not written as N-Triples does. }
         "404": { $ref: "#/components/responses/Problem", description: The fact does not hold. }
         "410": { $ref: "#/components/responses/Dropped" }
-        "422": { $ref: "#/components/responses/Problem", description: "It holds, but the search for a proof was given up." }
+        "422": { $ref: "#/components/responses/Problem", description: "It holds, but the search for a proof was given up, or the proof is too large." }
         default: { $ref: "#/components/responses/Problem" }
 
   /status:

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::Problem;
+use crate::unread::Outlet;
 
 #[derive(Default)]
 struct AnswerCounts {
@@ -48,12 +49,13 @@ impl Drop for OpenAnswer {
 pub(crate) struct ClientStream<S> {
     inner: S,
     open_answers: OpenAnswers,
+    outlet: Arc<Outlet>,
     held_back: Vec<u8>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> ClientStream<S> {
-    pub fn new(inner: S, open_answers: OpenAnswers) -> Self {
-        Self { inner, open_answers, held_back: Vec::new() }
+    pub fn new(inner: S, open_answers: OpenAnswers, outlet: Arc<Outlet>) -> Self {
+        Self { inner, open_answers, outlet, held_back: Vec::new() }
     }
 
     /// Once hyper is done: sends our answer in place of its own, if it had one.
@@ -94,7 +96,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
         if !self.open_answers.0.lock().are_unsent {
             return Poll::Ready(io::Write::write_vectored(&mut self.held_back, parts));
         }
-        Pin::new(&mut self.inner).poll_write_vectored(context, parts)
+        let written = Pin::new(&mut self.inner).poll_write_vectored(context, parts);
+        self.outlet.note(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -103,7 +106,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
 
     /// hyper calls this only once it has written all that it had.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.inner).poll_flush(context))?;
+        let flushed = Pin::new(&mut self.inner).poll_flush(context);
+        ready!(self.outlet.note(flushed))?;
         let mut answers = self.open_answers.0.lock();
         answers.are_unsent = answers.unfinished > 0;
         Poll::Ready(Ok(()))

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tessera_peer::PendingConnection;
 
 use crate::Problem;
+use crate::unread::Outlet;
 
 /// Room for admitted connections. A token gets another slot only while it holds fewer than are free, so it
 /// can take half at most, and leaves some to the next.
@@ -59,18 +60,37 @@ impl Drop for ConnectionSlot {
 #[derive(Clone)]
 pub(crate) struct ClientConnection {
     from: IpAddr,
+    pub outlet: Arc<Outlet>,
     state: Arc<Mutex<ConnectionState>>,
     slots: Arc<Mutex<ConnectionSlots>>,
 }
 
 enum ConnectionState {
     Pending { _pending: PendingConnection },
-    Admitted { _slot: ConnectionSlot },
+    Admitted { slot: ConnectionSlot },
 }
 
 impl ClientConnection {
-    pub(crate) fn new(from: IpAddr, pending: PendingConnection, slots: Arc<Mutex<ConnectionSlots>>) -> Self {
-        Self { from, state: Arc::new(Mutex::new(ConnectionState::Pending { _pending: pending })), slots }
+    pub(crate) fn new(
+        from: IpAddr,
+        outlet: Arc<Outlet>,
+        pending: PendingConnection,
+        slots: Arc<Mutex<ConnectionSlots>>,
+    ) -> Self {
+        Self {
+            from,
+            outlet,
+            state: Arc::new(Mutex::new(ConnectionState::Pending { _pending: pending })),
+            slots,
+        }
+    }
+
+    /// Tells its client from others: the token that it was admitted with, or else its address.
+    pub fn holder(&self) -> String {
+        match &*self.state.lock() {
+            ConnectionState::Admitted { slot: ConnectionSlot { token: Some(token), .. } } => token.clone(),
+            _ => self.from.to_string(),
+        }
     }
 
     pub fn address(&self) -> IpAddr {
@@ -82,8 +102,8 @@ impl ClientConnection {
         let mut state = self.state.lock();
         if matches!(*state, ConnectionState::Pending { .. }) {
             let slot = ConnectionSlot::take(&self.slots, token);
-            let _slot = slot.ok_or_else(|| Problem::retry("this node has too many connections"))?;
-            *state = ConnectionState::Admitted { _slot };
+            let slot = slot.ok_or_else(|| Problem::retry("this node has too many connections"))?;
+            *state = ConnectionState::Admitted { slot };
         }
         Ok(())
     }

@@ -24,6 +24,7 @@ mod socket;
 mod sparql;
 mod status;
 mod store;
+mod unread;
 mod versions;
 mod write;
 
@@ -82,6 +83,10 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
         .layer(middleware::from_fn_with_state(
             body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,
+        ))
+        .layer(middleware::from_fn_with_state(
+            unread::UnreadAnswers::new(node.config.memory().answers()),
+            unread::make_room,
         ))
         .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);

@@ -27,6 +27,7 @@ use crate::bad_head::{ClientStream, OpenAnswers};
 use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
 use crate::connection::{ClientConnection, ConnectionSlots};
 use crate::socket::SharedSocket;
+use crate::unread::Outlet;
 
 /// Of clients that have shown a token. Unauthenticated ones are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
@@ -50,10 +51,11 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Rout
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
-                let evicted = CancellationToken::new();
-                let eviction = evicted.clone();
+                let outlet = Arc::<Outlet>::default();
+                let (evicted, eviction) = (outlet.closed.clone(), outlet.closed.clone());
                 let client = ClientConnection::new(
                     from.ip(),
+                    outlet,
                     unauthenticated.enter(from.ip(), move || eviction.cancel()),
                     slots.clone(),
                 );
@@ -93,7 +95,7 @@ async fn serve_client(
         None => Either::Right(socket.clone()),
     };
     let (routes, open_answers) = (TowerToHyperService::new(routes), OpenAnswers::default());
-    let mut stream = ClientStream::new(stream, open_answers.clone());
+    let mut stream = ClientStream::new(stream, open_answers.clone(), client.outlet.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(client.clone());
         let open = open_answers.begin();

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use tessera_api::{Graphs, Mentions, Verifying};
 use tessera_node::{Node, shortened};
 use tessera_query::Form;
-use tessera_read::{Explanation, Reads};
+use tessera_read::{ProofFormat, Reads};
 use tokio::sync::watch;
 
 use crate::Problem;
@@ -130,21 +130,21 @@ async fn explain(
     reads: WithReads,
     Query(question): Query<ExplainOptions>,
     headers: HeaderMap,
+    http: http::Version,
 ) -> Result<Response, Problem> {
     let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let line = fact.join(" ");
     let reader = reads.versions.open(question.version).await?;
     let version = reader.version;
-    let Some(Explanation { proof, origins }) = reads.queries.explain(reader, fact, TIME_LIMIT_MAX).await?
-    else {
+    let (media_type, format) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
+        true => ("text/plain; charset=utf-8", ProofFormat::Text),
+        false => ("application/json", ProofFormat::Json),
+    };
+    let Some(proof) = reads.queries.explain(reader, fact, format, TIME_LIMIT_MAX).await? else {
         let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
         return Ok((version_headers(version), absent).into_response());
     };
-    let (media_type, body) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
-        true => ("text/plain; charset=utf-8", proof.to_text(&origins)),
-        false => ("application/json", proof.to_json(&origins)),
-    };
-    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body).into_response())
+    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
 }
 
 /// The terms are in the body, which is never logged.

@@ -19,6 +19,7 @@ use crate::Uploads;
 
 /// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
 pub const RECORDS_PER_PART: usize = 1_000;
+const NAME_BYTES_MAX: usize = 8 << 10;
 /// More than a piece of text takes, even if it does not compress.
 const CHUNK_BYTES_MAX: u32 = 128 << 20;
 
@@ -67,6 +68,9 @@ pub async fn begin_restore(
     mut history: History,
     accept_loss: bool,
 ) -> Result<Vec<String>, Error> {
+    if backup.len() > NAME_BYTES_MAX {
+        return Err(Error::bad_input(format!("a backup's name has at most {NAME_BYTES_MAX} bytes")));
+    }
     let is_long = |history: &History| history.versions.len().max(history.batches.len()) > RECORDS_PER_PART;
     let job =
         if is_long(&history) { Some(node.consensus.open(Purpose::Restore(Vec::new())).await?) } else { None };
@@ -97,6 +101,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
     let batches = history.batches.into_iter().map(
         |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
             super::check_id(&batch)?;
+            let source = super::record::restored(source)?;
             Ok((
                 batch,
                 Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn, purged },

@@ -14,6 +14,7 @@ mod content_hash;
 mod copies;
 pub mod prefixes;
 mod purge;
+mod record;
 pub mod salvage;
 mod shared;
 mod upload;
@@ -32,7 +33,6 @@ use tokio::sync::Semaphore;
 pub use self::shared::Uploads;
 
 const ID_BYTES_MAX: usize = 255;
-const GRAPH_BYTES_MAX: usize = 2048;
 
 /// The least in which uploads can work, whatever their share.
 const MEMORY_BYTES_MIN: usize = 32 << 20;
@@ -73,9 +73,7 @@ impl NewBatch {
     /// Checks the id and the graph.
     fn scope(&self) -> Result<Scope, Error> {
         check_id(&self.id)?;
-        if self.graph.as_ref().is_some_and(|graph| graph.len() > GRAPH_BYTES_MAX) {
-            return Err(Error::bad_input(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
-        }
+        self.graph.as_deref().map_or(Ok(()), record::check_graph)?;
         Ok(Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?)
     }
 }

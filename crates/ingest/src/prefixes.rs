@@ -5,7 +5,7 @@ use tessera_catalog::Catalog;
 use tessera_rdf::Opening;
 
 /// They are kept in the catalog until a purge.
-const PREFIXES_MAX: usize = 1000;
+pub(crate) const PREFIXES_MAX: usize = 1000;
 
 /// Those that a batch declares, and that are worth recording with it.
 pub(crate) fn new_in(opening: &Opening, catalog: &Catalog) -> Prefixes {

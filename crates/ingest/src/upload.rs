@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
-use crate::{Condition, NewBatch, Uploads, prefixes};
+use crate::{Condition, NewBatch, Uploads, prefixes, record};
 
 /// How long to wait for a turn among the uploads.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -71,11 +71,12 @@ impl Uploads {
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
         let NewBatch { id, kind, graph, sender, imports, condition, is_patient, .. } = new;
-        let source = Source { kind, graph, sender, ..Source::default() };
+        let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
+        record::check_imports(&imports)?;
         // The catalog would refuse it too, but only after all of it was sent.
         if kind != BatchKind::Add && !is_patient && self.node.consensus.local().purge.is_some() {
             return Err(Refusal::Purging.into());
@@ -96,6 +97,11 @@ impl Uploads {
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
         let source =
             Source { saved_ms: now_ms(), prefixes, imports: state.content.imports(imports), ..source };
+        record::check_room(
+            &source.imports,
+            &self.node.consensus.local(),
+            self.node.config.memory().imports(),
+        )?;
         let upload = Upload { content_hash, chunks, source, if_match: None };
         let save =
             |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);

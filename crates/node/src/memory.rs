@@ -41,12 +41,22 @@ impl MemoryShares {
         self.upkeep / 8
     }
 
+    /// For the answers that wait for their clients.
+    pub fn answers(self) -> u64 {
+        self.upkeep / 4
+    }
+
+    /// For the long lists of imports in the catalog.
+    pub fn imports(self) -> u64 {
+        self.upkeep / 8
+    }
+
     /// For the segment that a merge builds. A larger one is built in files.
     pub fn merge(self) -> u64 {
         self.upkeep / 16
     }
 
-    /// For the cliques that readers remember, of all versions together.
+    /// For the cliques that readers remember, of all versions together. No read outside a sandbox holds more names at once.
     pub fn cliques(self) -> u64 {
         self.upkeep / 8
     }

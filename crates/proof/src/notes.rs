@@ -4,7 +4,7 @@
 //! layer may miss what a later stratum concludes.
 
 use tessera_api::{LayerNotes, Unconcluded};
-use tessera_query::{Closure, Error, Reply, Request, View};
+use tessera_query::{Closure, Error, Reply, Request, View, shortened};
 use tessera_rules::{RuleSet, Slot};
 use tessera_store::{Entry, Id, Order, Span};
 
@@ -40,7 +40,7 @@ pub fn layer_notes(closure: &Closure, rules: &RuleSet) -> Result<LayerNotes, Err
         let fact =
             reapplication.missing.drain(..).map(|(_, triple)| triple).find(|triple| triple[1].is_resource());
         if let Some(fact) = fact.filter(|_| unconcluded.iter().all(|known| known.rule != rule.name)) {
-            let example = facts(closure, &[fact])?.remove(0);
+            let example = facts(closure, &[fact])?.remove(0).map(|term| shortened(term.as_bytes()));
             unconcluded.push(Unconcluded { rule: rule.name.clone(), example });
         }
     }

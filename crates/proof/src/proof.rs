@@ -1,16 +1,18 @@
 //! A finished proof, and how it is shown to programs and to people.
 
 use std::collections::HashMap;
-use std::fmt::{self, Write};
+use std::fmt;
+use std::io::{self, Write};
 
 use serde_json::json;
 
 /// Subject, predicate and object in canonical text.
 pub type Fact = [String; 3];
 
-/// A lemma that is used twice at each of 40 levels would be written 2^40 times, so beyond this many steps as a
-/// tree, each is written in full only once.
+/// A lemma that is used twice at each of 40 levels would be written 2^40 times, so beyond this many steps or bytes of
+/// terms as a tree, each is written in full only once.
 const TREE_STEPS_MAX: u64 = 100_000;
+const TREE_BYTES_MAX: u64 = 32 << 20;
 
 /// The rules of equality that replace a subject, a predicate and an object.
 pub(crate) const REPLACEMENTS: [&str; 3] = ["eq-rep-s", "eq-rep-p", "eq-rep-o"];
@@ -78,6 +80,13 @@ pub struct Origin {
     pub graphs: Vec<Option<String>>,
 }
 
+impl Step {
+    fn text_bytes(&self) -> usize {
+        let axioms = self.axioms.iter().flat_map(|axiom| axiom.triple.iter().chain([&axiom.text]));
+        self.fact.iter().chain(&self.conditions).chain(axioms).map(String::len).sum()
+    }
+}
+
 impl fmt::Display for Origin {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "in batch {}", self.batch.as_deref().unwrap_or("?"))?;
@@ -97,48 +106,61 @@ impl Proof {
         self.steps.iter().filter(|step| step.reason == Reason::Asserted).map(|step| &step.fact)
     }
 
-    /// The proof as nested `{"triple", "rule", "premises"}` down to `{"triple", "batch", "graphs"}`, given the
-    /// origin of each
-    /// leaf. In a very large proof, a step that was written before has `"repeated": true` for its premises.
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.steps.iter().map(|step| size_of::<Step>() + step.text_bytes()).sum()
+    }
+
+    /// What [`Proof::write_json`] writes.
     pub fn to_json(&self, origins: &HashMap<Fact, Origin>) -> String {
-        let mut sizes: Vec<u64> = Vec::new();
-        for step in 0..self.steps.len() {
-            sizes.push(
-                self.premises(step).iter().fold(1, |size, &premise| sizes[premise].saturating_add(size)),
-            );
-        }
-        let (mut text, mut open) = (String::new(), 0);
-        for (depth, step, is_repeat) in self.as_tree(sizes[sizes.len() - 1] > TREE_STEPS_MAX, |_| true) {
-            text += &"]}".repeat(open - depth);
-            text += if depth > 0 && !text.ends_with('[') { "," } else { "" };
-            let triple = json!(step.fact.join(" ") + " .");
-            open = depth;
-            text += &match &step.reason {
+        in_memory(|out| self.write_json(origins, out))
+    }
+
+    /// What [`Proof::write_text`] writes.
+    pub fn to_text(&self, origins: &HashMap<Fact, Origin>) -> String {
+        in_memory(|out| self.write_text(origins, out))
+    }
+
+    /// The proof as nested `{"triple", "rule", "premises"}` down to `{"triple", "batch", "graphs"}`, given the origin of each
+    /// leaf. In a very large proof, a step that was written before has `"repeated": true` for its premises.
+    pub fn write_json(&self, origins: &HashMap<Fact, Origin>, out: &mut impl Write) -> io::Result<()> {
+        let is_large = self.tree_size(|_| 1) > TREE_STEPS_MAX
+            || self.tree_size(|step| step.text_bytes() as u64) > TREE_BYTES_MAX;
+        let (mut open, mut is_first, unknown) = (0, true, Origin::default());
+        for (depth, step, is_repeat) in self.as_tree(is_large, |_| true) {
+            let comma = if is_first && open == depth { "" } else { "," };
+            write!(
+                out,
+                r#"{}{comma}{{"triple":{}"#,
+                "]}".repeat(open - depth),
+                json!(step.fact.join(" ") + " .")
+            )?;
+            (open, is_first) = (depth, false);
+            match &step.reason {
                 Reason::Asserted => {
-                    let Origin { batch, graphs } = origins.get(&step.fact).cloned().unwrap_or_default();
-                    format!(r#"{{"triple":{triple},"batch":{},"graphs":{}}}"#, json!(batch), json!(graphs))
+                    let Origin { batch, graphs } = origins.get(&step.fact).unwrap_or(&unknown);
+                    write!(out, r#","batch":{},"graphs":{}}}"#, json!(batch), json!(graphs))?;
                 }
                 Reason::Rule { name, .. } if is_repeat => {
-                    format!(r#"{{"triple":{triple},"rule":{},"repeated":true}}"#, json!(name))
+                    write!(out, r#","rule":{},"repeated":true}}"#, json!(name))?;
                 }
                 Reason::Rule { name, .. } => {
-                    open += 1;
+                    (open, is_first) = (depth + 1, true);
                     let axioms = Vec::from_iter(step.axioms.iter().map(|axiom| axiom.text.clone()));
                     let lists = [("axioms", &axioms), ("conditions", &step.conditions)];
                     let lists = lists.iter().filter(|(_, texts)| !texts.is_empty());
                     let lists =
                         String::from_iter(lists.map(|(key, texts)| format!(r#""{key}":{},"#, json!(texts))));
-                    format!(r#"{{"triple":{triple},"rule":{},{lists}"premises":["#, json!(name))
+                    write!(out, r#","rule":{},{lists}"premises":["#, json!(name))?;
                 }
-            };
+            }
         }
-        text + &"]}".repeat(open)
+        out.write_all("]}".repeat(open).as_bytes())
     }
 
     /// The proof as indented lines, each premise below its conclusion, given the origin of each leaf. Where a step has
-    /// axioms, they take the place of its premises.
-    pub fn to_text(&self, origins: &HashMap<Fact, Origin>) -> String {
-        let mut text = String::new();
+    /// axioms, they take the place of its premises. The text may grow with the square of the proof's depth.
+    pub fn write_text(&self, origins: &HashMap<Fact, Origin>, out: &mut impl Write) -> io::Result<()> {
         let origin = |fact| origins.get(fact).unwrap_or(&Origin::default()).to_string();
         for (depth, step, is_repeat) in self.as_tree(true, |step| step.axioms.is_empty()) {
             let why = match &step.reason {
@@ -147,16 +169,25 @@ impl Proof {
                 Reason::Rule { name, .. } => format!("by {name}"),
             };
             let indent = "  ".repeat(depth);
-            writeln!(text, "{indent}{} .  # {why}", step.fact.join(" ")).expect("writing to memory");
+            writeln!(out, "{indent}{} .  # {why}", step.fact.join(" "))?;
             for condition in step.conditions.iter().filter(|_| !is_repeat) {
-                writeln!(text, "{indent}  # {condition}").expect("writing to memory");
+                writeln!(out, "{indent}  # {condition}")?;
             }
             for axiom in step.axioms.iter().filter(|_| !is_repeat) {
-                writeln!(text, "{indent}  {}  # {}", axiom.text, origin(&axiom.triple))
-                    .expect("writing to memory");
+                writeln!(out, "{indent}  {}  # {}", axiom.text, origin(&axiom.triple))?;
             }
         }
-        text
+        Ok(())
+    }
+
+    /// The sum of the `size` of the steps, each as often as it is used.
+    fn tree_size(&self, size: fn(&Step) -> u64) -> u64 {
+        let mut sums: Vec<u64> = Vec::new();
+        for (position, step) in self.steps.iter().enumerate() {
+            let premises = self.premises(position).iter();
+            sums.push(premises.fold(size(step), |sum, &premise| sums[premise].saturating_add(sum)));
+        }
+        sums[sums.len() - 1]
     }
 
     /// Each step, with its depth and whether it came earlier. Its premises follow if it did not, and it `is_unfolded`.
@@ -182,6 +213,12 @@ impl Proof {
             Reason::Rule { premises, .. } => premises,
         }
     }
+}
+
+fn in_memory(write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> String {
+    let mut text = Vec::new();
+    write(&mut text).expect("writing to memory");
+    String::from_utf8(text).expect("it is made of strings")
 }
 
 #[test]

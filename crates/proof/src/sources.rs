@@ -5,6 +5,7 @@ use std::path::Path;
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tessera_rdf::{Action, Chunk, term_hash};
 use tessera_store::{Entry, Error, Id, Reader, SortedRun, guarded};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,6 +16,7 @@ use crate::proof::Fact;
 const SUMMARY_BITS: u32 = 40;
 /// A smaller summary is not worth a file.
 const SPILLED_BYTES_MIN: u64 = 16 << 10;
+const GRAPH_KEY_BYTES_MAX: usize = 256;
 
 /// The hash of a triple, from the [`term_hash`]es of its terms.
 pub(crate) fn line_hash(terms: [u64; 3]) -> u64 {
@@ -92,11 +94,16 @@ impl WantedFacts {
         };
         let mention = |(action, graph, triples): (_, _, &[[u32; 3]])| {
             let facts = Vec::from_iter(triples.iter().filter_map(position));
-            let graph = || chunk.graph(graph).map(<[u8]>::to_vec);
+            let graph = || chunk.graph(graph).map(graph_key);
             (action == Action::Clear || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
         };
         chunk.changes().filter_map(mention).collect()
     }
+}
+
+/// Tells the graph `name` from all others, in few bytes.
+fn graph_key(name: &[u8]) -> Vec<u8> {
+    if name.len() <= GRAPH_KEY_BYTES_MAX { name.to_vec() } else { Sha256::digest(name).to_vec() }
 }
 
 /// An operation of a chunk, as far as it concerns the wanted facts.
@@ -104,6 +111,7 @@ impl WantedFacts {
 pub struct Mention {
     /// What is done to them.
     pub action: Action,
+    /// Its [`graph_key`].
     graph: Option<Vec<u8>>,
     /// Positions among the wanted facts.
     pub facts: Vec<usize>,

@@ -21,6 +21,7 @@ pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;
 pub use error::Error;
 pub use owner::{AliasCounts, answer};
+pub use report::shortened;
 pub use request::pattern::{Pattern, View};
 pub use request::{Reply, Request, counts::Estimate, search::Texts};
 pub use shards::{LocalShards, ServiceCall, Shards, Upstream};

@@ -54,7 +54,7 @@ impl Terms {
     }
 
     /// The terms in order.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
         (0..self.len()).map(|position| self.get(position))
     }
 

@@ -47,6 +47,7 @@ pub(crate) struct Admission {
     tasks: Arc<Semaphore>,
     exports: Arc<Semaphore>,
     export_threads: Arc<Semaphore>,
+    large_proofs: Arc<Semaphore>,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     owner_permits: [Arc<Semaphore>; 5],
@@ -69,6 +70,7 @@ impl Admission {
             tasks: semaphore((share_bytes / TASK_BYTES).min(task_permits(config.workers))),
             exports: semaphore(EXPORTS_MAX),
             export_threads: semaphore(config.memory().export_threads() as usize),
+            large_proofs: semaphore(1),
             audits: audits.clone(),
             owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
                 .map(semaphore),
@@ -102,6 +104,11 @@ impl Admission {
     pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Error> {
         let threads = (self.export_threads.available_permits() / 2).clamp(1, wanted);
         queue_for(&self.export_threads, threads as u32, "exports").await
+    }
+
+    /// A proof may be as large as its sandbox could send, and the node holds it until its client has read it.
+    pub async fn large_proof(&self) -> Result<Permit, Error> {
+        queue_for(&self.large_proofs, 1, "large proofs").await
     }
 
     pub async fn audit(&self) -> Result<Permit, Error> {

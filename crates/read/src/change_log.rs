@@ -53,7 +53,7 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
         let [earlier, later] = [earlier?, later?].map(VersionReader::without_hold);
         [&earlier, &later].into_iter().for_each(|reader| reader.replicas.weigh(Weight::Heavy));
         let compare = move |later: &Closure| {
-            let [earlier, later] = [&earlier.closure, later].map(|it| it.naming_within(NAMES_BYTES_MAX));
+            let [earlier, later] = [&earlier.bounded(), later].map(|it| it.naming_within(NAMES_BYTES_MAX));
             pack(VersionPair { from: (since, &earlier), to: (version, &later), same_ids })
         };
         later.run(compare).await?

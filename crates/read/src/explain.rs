@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Rules;
 use tessera_node::Error;
-use tessera_proof::{Fact, Origin, Proof, Verdict, explain};
+use tessera_proof::{Fact, Origin, Verdict, explain};
 use tessera_query::{Closure, Error as QueryError};
 use tessera_rules::RuleSet;
 use tessera_sandbox::{Parent, Task};
@@ -15,27 +15,33 @@ use tokio::task::spawn_blocking;
 
 use crate::batches::earliest_batches;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
+use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions};
 
-/// Why a fact holds.
-pub struct Explanation {
-    /// Its derivation.
-    pub proof: Proof,
-    /// Where the asserted triples in that came from.
-    pub origins: HashMap<Fact, Origin>,
+/// With its origins, a larger proof waits until the node holds no other such.
+const SMALL_PROOF_BYTES: usize = 1 << 20;
+
+/// How a proof is written.
+#[derive(Clone, Copy)]
+pub enum ProofFormat {
+    /// For programs.
+    Json,
+    /// For people.
+    Text,
 }
 
 impl Queries {
-    /// `None` if `fact` does not hold in the version of `reader`.
+    /// The proof of `fact`, which is written as its client takes it. `None` if it does not hold in the version of `reader`.
     pub async fn explain(
         self: &Arc<Self>,
         reader: VersionReader,
         fact: Fact,
+        format: ProofFormat,
         time_limit: Duration,
-    ) -> Result<Option<Explanation>, Error> {
+    ) -> Result<Option<Output>, Error> {
         let (version, catalog) = (reader.version, self.versions.node.consensus.local());
         let _until_answered = reader.closure.clone();
-        let _permit = self.versions.admission.export().await?;
+        let turn = self.versions.admission.export().await?;
         let _stop = reader.stop_on_drop();
         let rules = catalog.rules_of(&catalog.versions[&version]).clone();
         let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
@@ -45,8 +51,25 @@ impl Queries {
         });
         match prove.await.map_err(Error::internal)?? {
             Verdict::Proved(proof) => {
+                let admission = &self.versions.admission;
+                let mut room = match proof.bytes() > SMALL_PROOF_BYTES {
+                    true => Some(admission.large_proof().await?),
+                    false => None,
+                };
                 let origins = origins(&self.versions, version, proof.leaves().cloned().collect()).await?;
-                Ok(Some(Explanation { proof, origins }))
+                let graphs = origins.values().flat_map(|origin| &origin.graphs).flatten();
+                if room.is_none() && graphs.map(String::len).sum::<usize>() > SMALL_PROOF_BYTES {
+                    room = Some(admission.large_proof().await?);
+                }
+                let written = output(self.versions.node.stopped.child_token(), move |out| {
+                    let _until_done = (turn, room);
+                    let written = match format {
+                        ProofFormat::Json => proof.write_json(&origins, out),
+                        ProofFormat::Text => proof.write_text(&origins, out),
+                    };
+                    Ok(written.map_err(QueryError::from)?)
+                });
+                written.await.map(Some)
             }
             Verdict::Absent => Ok(None),
             Verdict::Unfounded => Err(Error::internal(format!(
@@ -80,13 +103,13 @@ async fn origins(
     version: u64,
     leaves: Arc<[Fact]>,
 ) -> Result<HashMap<Fact, Origin>, Error> {
-    let (mut batches, facts) =
-        (earliest_batches(&versions.node, version, leaves.clone()).await?, leaves.clone());
+    let facts = leaves.clone();
     let holding = move |closure: &Closure| {
         closure
             .graphs_holding(&Vec::from_iter(facts.iter().map(|fact| fact.each_ref().map(String::as_bytes))))
     };
     let graphs = versions.open_in(&versions.node.consensus.local(), Some(version))?.run(holding).await?;
+    let mut batches = earliest_batches(&versions.node, version, leaves.clone()).await?;
     let origin = |(fact, graphs): (&Fact, _)| (fact.clone(), Origin { batch: batches.remove(fact), graphs });
     Ok(leaves.iter().zip(graphs).map(origin).collect())
 }

@@ -93,7 +93,7 @@ impl Versions {
         output(cancelled, move |out| {
             let _until_done = (permit, keep_versions);
             let names_bytes = node.config.memory().export_names() as usize;
-            let closures = Vec::from_iter(readers.iter().map(|it| it.closure.naming_within(names_bytes)));
+            let closures = Vec::from_iter(readers.iter().map(|it| it.bounded().naming_within(names_bytes)));
             Ok(in_background(|| {
                 write(&closures, threads.num_permits(), &mut Throttled(&node.network.throttle, out))
             })?)

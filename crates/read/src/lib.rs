@@ -28,7 +28,7 @@ use tessera_sandbox::{Entry, entry};
 pub use self::change_log::NetChanges;
 pub use self::{
     batches::Batches,
-    explain::Explanation,
+    explain::ProofFormat,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest},
     stream::Output,
     versions::{VersionReader, Versions, find_version},

@@ -2,7 +2,8 @@
 //!
 //! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
 //! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
-//! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless.
+//! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless. If it would fail
+//! again, the report is left without its changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use tessera_api::{Changes, Contradictions};
 use tessera_catalog::{Catalog, Command};
 use tessera_node::Error;
-use tessera_query::{Closure, VersionPair};
+use tessera_query::{Closure, Error as QueryError, VersionPair};
 use tessera_rules::RuleSet;
 
 use crate::versions::{VersionReader, Versions};
@@ -20,6 +21,8 @@ use crate::versions::{VersionReader, Versions};
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Also limits how many changed cliques are followed up before what was removed is estimated instead.
 const NAMES_BYTES_MAX: u64 = 2 << 20;
+/// What is noted in place of changes that cannot be worked out.
+const NO_CHANGES: &str = "null";
 
 pub(crate) async fn keep_noting(versions: Arc<Versions>) {
     let node = &versions.node;
@@ -59,14 +62,21 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Error::internal)?;
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let compare = move |later: &Closure| {
-        let [earlier, later] = [&earlier.closure, later].map(|closure| closure.naming_within(names_bytes));
+        let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
         let mut changes =
             VersionPair { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
         later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
         let layers = tessera_proof::layer_notes(&later, &rules)?;
         Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
     };
-    let mut changes = later.run(compare).await?;
+    let mut changes = match later.run(compare).await {
+        Err(problem @ (Error::Query(QueryError::OverLimit(_)) | Error::Internal(_))) => {
+            tracing::warn!(run, %problem, "giving up saying what a run changed");
+            let (changes, contradictions) = (NO_CHANGES.to_owned(), BTreeMap::new());
+            return node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop);
+        }
+        other => other?,
+    };
     // Any other name came from the data, and must not outlast a purge. Those are counted together.
     let key = |it: &Contradictions| labels.get(&it.rule).cloned().unwrap_or_default();
     let mut contradictions = BTreeMap::new();

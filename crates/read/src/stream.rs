@@ -2,16 +2,19 @@
 //!
 //! The first piece is held back, so a short answer, or an early failure, is known as such before anything is sent. After that,
 //! the stream ends cleanly only when the writer has said that it is done; a failure or a panic breaks it off.
+//!
+//! A writer waits for its client, so it never has one of the threads that the node's files need.
 
 use std::io;
 use std::io::Write;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use tessera_node::{Error, shortened};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -21,6 +24,10 @@ pub(crate) const PIECE_BYTES: usize = 1 << 18;
 pub(crate) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// The answer is broken off if its client reads nothing for this long.
 pub(crate) const STALL_TIME_MAX: Duration = Duration::from_secs(60);
+/// More than a node has connections, so that no writer waits for another's client.
+const WRITERS_MAX: usize = 1 << 14;
+/// The node decodes a query's stages, which may nest deeply. Only the pages that are touched cost memory.
+const WRITER_STACK_BYTES: usize = 64 << 20;
 
 enum OutputPiece {
     More(Bytes),
@@ -34,6 +41,11 @@ pub enum Output {
     Whole(Bytes),
     /// It is whole only if the stream ends without an error. Dropping the stream stops the read.
     Streamed(BoxStream<'static, Result<Bytes, Error>>),
+}
+
+impl Output {
+    /// The most that a stream holds for a client that does not read: the queue, and a piece at each of its ends.
+    pub const STREAMED_BYTES_MAX: usize = QUEUED_BYTES_MAX + 2 * PIECE_BYTES;
 }
 
 /// The writing end of an [`Output`].
@@ -62,10 +74,11 @@ fn stopped_reading() -> io::Error {
 
 impl Write for OutputWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(PIECE_BYTES - self.buffer.len())];
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= PIECE_BYTES {
             let piece = std::mem::take(&mut self.buffer);
-            self.send(OutputPiece::More(piece.into()))?;
+            self.send(OutputPiece::More(piece.into_boxed_slice().into()))?;
         }
         Ok(bytes.len())
     }
@@ -80,12 +93,21 @@ pub(crate) async fn output(
     cancelled: CancellationToken,
     produce: impl FnOnce(&mut OutputWriter) -> Result<(), Error> + Send + 'static,
 ) -> Result<Output, Error> {
+    static WRITERS: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_current_thread();
+        builder
+            .thread_name("answers")
+            .thread_stack_size(WRITER_STACK_BYTES)
+            .max_blocking_threads(WRITERS_MAX);
+        builder.build().expect("it needs no resources")
+    });
     let (messages, mut received) = mpsc::channel(QUEUED_BYTES_MAX / PIECE_BYTES);
-    let wanted = cancelled.drop_guard();
-    tokio::task::spawn_blocking(move || {
+    let (wanted, runtime) = (cancelled.drop_guard(), Handle::current());
+    WRITERS.spawn_blocking(move || {
+        let _on_the_node = runtime.enter();
         let mut writer = OutputWriter { buffer: Vec::new(), messages, runtime: Handle::current() };
         let last = match produce(&mut writer) {
-            Ok(()) => OutputPiece::Last(std::mem::take(&mut writer.buffer).into()),
+            Ok(()) => OutputPiece::Last(std::mem::take(&mut writer.buffer).into_boxed_slice().into()),
             Err(error) => OutputPiece::Failed(error),
         };
         drop(writer.send(last));
@@ -109,4 +131,17 @@ pub(crate) async fn output(
         }
     });
     Ok(Output::Streamed(stream::once(async { Ok(first) }).chain(rest).boxed()))
+}
+
+#[test]
+fn an_unread_answer_holds_no_thread_of_the_node() {
+    let runtime = Builder::new_multi_thread().max_blocking_threads(1).enable_time().build().unwrap();
+    runtime.block_on(async {
+        let write = |out: &mut OutputWriter| {
+            (0..8).try_for_each(|_| out.write_all(&vec![0; PIECE_BYTES])).map_err(Error::unavailable)
+        };
+        let _unread = output(CancellationToken::new(), write).await.unwrap();
+        let other_work = timeout(STALL_TIME_MAX / 2, tokio::task::spawn_blocking(|| ()));
+        other_work.await.expect("a thread is free").unwrap();
+    });
 }

@@ -11,6 +11,7 @@ mod forks;
 mod hostile;
 mod imports;
 mod ingest;
+mod large;
 mod last_copies;
 mod late;
 mod operations;

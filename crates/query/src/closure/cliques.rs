@@ -1,7 +1,7 @@
 //! The members of cliques, which may be millions.
 //!
-//! Only [`View::Expanded`] holds a clique whole. The canonical form needs two members of each, and finds them by
-//! streaming through the others.
+//! Only [`View::Expanded`] holds a clique whole, and an export only if it fits. The canonical form needs two members of each, and
+//! finds them by streaming through the others.
 
 use std::mem;
 use std::sync::Arc;
@@ -18,9 +18,10 @@ use crate::{Closure, Error, View};
 const CACHED_MEMBERS_MIN: usize = 16;
 /// What a member costs beside its text while its clique is fetched.
 const MEMBER_BYTES: usize = 64;
-/// Members that are only streamed are named so many at a time, and in so many bytes.
+/// Members that are only streamed are named at most so many at a time.
 const STREAMED_MEMBERS: usize = 1 << 15;
-const STREAMED_BYTES_MAX: usize = 4 << 20;
+/// Two members of each clique of one triple are never too much.
+const CLIQUES_OF_A_TRIPLE: usize = 3;
 
 impl Closure {
     /// The members of the clique of each of `representatives`, that one first.
@@ -28,7 +29,7 @@ impl Closure {
         self.members_within(representatives, self.clique_bytes_max)
     }
 
-    /// What `view` needs of each clique. Fails if those that must be fetched whole are too large together.
+    /// What `view` needs of each clique. Fails if those that must be fetched are too large together.
     pub(super) fn cliques(
         &self,
         view: View,
@@ -43,9 +44,10 @@ impl Closure {
         if representatives.is_empty() {
             return Ok(cliques);
         }
+        let bytes_max = bytes_max.min(self.clique_bytes_max);
         let fetched = match whole {
-            true => self.whole_cliques(&representatives, bytes_max.min(self.clique_bytes_max))?,
-            false => self.canonical_cliques(&representatives)?,
+            true => self.whole_cliques(&representatives, bytes_max)?,
+            false => self.canonical_cliques(&representatives, bytes_max)?,
         };
         let few = representatives.len() <= FEW_TERMS_MAX;
         for (representative, (clique, members)) in representatives.into_iter().zip(fetched) {
@@ -67,33 +69,47 @@ impl Closure {
     }
 
     /// The representative and the canonical member of each, and its number of members.
-    fn canonical_cliques(&self, representatives: &[Id]) -> Result<Vec<(Clique, usize)>> {
-        let mut cliques: Vec<(Clique, usize)> = Vec::new();
-        self.for_each_member(representatives, |position, id, text| {
-            let Some((clique, members)) = cliques.get_mut(position) else {
-                return cliques.push((Clique::new([(id, text)]), 1));
-            };
-            *members += 1;
-            if precedence(text) < precedence(clique.texts.get(clique.canonical)) {
-                *clique = Clique::new([(clique.ids[0], clique.texts.get(0)), (id, text)]);
+    fn canonical_cliques(&self, representatives: &[Id], bytes_max: usize) -> Result<Vec<(Clique, usize)>> {
+        let (mut cliques, mut bytes) = (Vec::<(Clique, usize)>::new(), 0);
+        self.for_each_members(representatives, |members, texts| {
+            for (&(position, id), &text) in members.iter().zip(texts) {
+                let Some((clique, members)) = cliques.get_mut(position) else {
+                    bytes += text.len();
+                    cliques.push((Clique::new([(id, text)]), 1));
+                    continue;
+                };
+                *members += 1;
+                if precedence(text) < precedence(clique.texts.get(clique.canonical)) {
+                    let better = Clique::new([(clique.ids[0], clique.texts.get(0)), (id, text)]);
+                    bytes = bytes + better.texts.text_bytes() - clique.texts.text_bytes();
+                    *clique = better;
+                }
             }
+            let fits = bytes / 2 <= bytes_max || representatives.len() <= CLIQUES_OF_A_TRIPLE;
+            if fits { Ok(()) } else { Err(too_large()) }
         })?;
         Ok(cliques)
     }
 
-    /// Hands `take` the position of a clique, a member and its text: first all `representatives`, then the others.
-    pub(crate) fn for_each_member(
+    /// Hands `take` all the terms that `key` stands for in [`View::Expanded`], some at a time.
+    pub(crate) fn for_each_portion(
+        &self,
+        key: Id,
+        mut take: impl FnMut(&[&[u8]]) -> Result<()>,
+    ) -> Result<()> {
+        self.for_each_members(&[key], |_, texts| take(texts))
+    }
+
+    /// Hands `take` some members at a time, each after the position of its clique, and their texts: first all `representatives`,
+    /// then the others.
+    pub(crate) fn for_each_members(
         &self,
         representatives: &[Id],
-        mut take: impl FnMut(usize, Id, &[u8]),
+        mut take: impl FnMut(&[(usize, Id)], &[&[u8]]) -> Result<()>,
     ) -> Result<()> {
         let mut name = |members: Vec<(usize, Id)>| {
-            let keys = |range: std::ops::Range<_>| members[range].iter().map(|&(_, id)| id).collect();
-            let bytes_max = self.clique_bytes_max.min(STREAMED_BYTES_MAX);
-            self.for_each_names(View::Stored, members.len(), bytes_max, keys, |range, names| {
-                members[range].iter().for_each(|&(position, id)| take(position, id, names.one(id)));
-                Ok(())
-            })
+            let ids = Vec::from_iter(members.iter().map(|&(_, id)| id));
+            self.for_each_texts(View::Stored, &ids, |range, texts| take(&members[range], texts))
         };
         let mut waiting = Vec::from_iter(representatives.iter().copied().enumerate());
         self.for_each_alias(representatives, |position, alias| {
@@ -129,7 +145,7 @@ impl Closure {
     }
 }
 
-fn too_large() -> Error {
+pub(super) fn too_large() -> Error {
     Error::OverLimit(
         "a clique has more members than fit the query's memory: count them, or work on an export".to_owned(),
     )

@@ -129,6 +129,7 @@ impl Closure {
     ) -> Result<()> {
         let view = form.view();
         self.for_each_named(view, partition, visible(), &[0, 1, 2], |triples, names| {
+            let Some(names) = names else { return self.expand_in_portions(triples[0], &mut take) };
             for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
                 for predicate in iris(names, alike[0][1]) {
                     for &[subject, _, object] in alike {
@@ -145,28 +146,53 @@ impl Closure {
             return Ok(());
         }
         self.for_each_named(view, partition, Span::predicate(Id::ALIAS_OF), &[0, 2], |aliases, names| {
+            let names = names.expect("the canonical form holds no clique whole");
             aliases
                 .iter()
                 .try_for_each(|&[member, _, head]| take([names.one(member), SAME_AS, names.one(head)]))
         })
     }
 
-    /// Hands `take` the triples of `span`, some at a time, with the names of the terms at `positions`.
+    /// Hands `take` the expanded lines of a triple whose cliques are too large to hold.
+    fn expand_in_portions(&self, [subject, predicate, object]: [Id; 3], take: TakeLine) -> Result<()> {
+        self.for_each_portion(predicate, |predicates| {
+            self.for_each_portion(subject, |subjects| {
+                self.for_each_portion(object, |objects| {
+                    take_product([subjects, predicates, objects].map(|it| it.iter().copied()), take)
+                })
+            })
+        })
+    }
+
+    /// Hands `take` the triples of `span`, some at a time, with the names of the terms at `positions` if those fit.
     fn for_each_named(
         &self,
         view: View,
         partition: usize,
         span: Span,
         positions: &[usize],
-        mut take: impl FnMut(&[[Id; 3]], &Names) -> Result<()>,
+        mut take: impl FnMut(&[[Id; 3]], Option<&Names>) -> Result<()>,
     ) -> Result<()> {
         self.for_each_page(partition, span, |triples| {
             let keys = |range| terms_of(&triples[range], positions);
-            self.for_each_names(view, triples.len(), self.names_bytes_max, keys, |range, names| {
-                take(&triples[range], &names)
+            self.for_each_names_that_fit(view, triples.len(), self.names_bytes_max, keys, |range, names| {
+                take(&triples[range], names.as_ref())
             })
         })
     }
+}
+
+/// Hands `take` each line that users see with one of the subjects, one of the predicates and one of the objects.
+pub(crate) fn take_product<'a>(
+    [subjects, predicates, objects]: [impl Iterator<Item = &'a [u8]> + Clone; 3],
+    take: TakeLine,
+) -> Result<()> {
+    for predicate in predicates.filter(|name| Kind::of(name) == Kind::Iri) {
+        for subject in subjects.clone() {
+            objects.clone().try_for_each(|object| take([subject, predicate, object]))?;
+        }
+    }
+    Ok(())
 }
 
 /// The names of `predicate` that users see.

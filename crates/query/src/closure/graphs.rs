@@ -20,6 +20,9 @@ const FETCH_QUADS_MAX: usize = 1 << 17;
 /// The most named graphs that a query may go through.
 const LISTED_MAX: usize = 100_000;
 
+/// A page ends once its names have so many bytes.
+const PAGE_BYTES: usize = 1 << 20;
+
 /// Bounds the replies that are held at once.
 const PARTITIONS_AT_ONCE: usize = 64;
 
@@ -41,11 +44,12 @@ impl Closure {
         let known = patterns.filter(|(_, pattern): &(_, Pattern)| !pattern.contains(&None));
         self.ask_for_quads(known, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
             found.extend(matches);
-            Ok(())
+            self.check_held(found.len() * size_of::<QuadMatch>())
         })?;
         let named = found.iter().map(|&(.., graph)| graph).filter(|&graph| graph != Id::UNNAMED_GRAPH);
         let (names, mut graphs) =
-            (self.names(View::Asserted, named.collect())?, vec![Vec::new(); triples.len()]);
+            (self.names(View::Asserted, named.clone().collect())?, vec![Vec::new(); triples.len()]);
+        self.check_held(named.map(|graph| names.one(graph).len()).sum())?;
         for (position, _, graph) in found {
             let iri = || names.iri(graph);
             graphs[position].push((graph != Id::UNNAMED_GRAPH).then(iri));
@@ -54,16 +58,31 @@ impl Closure {
         Ok(graphs)
     }
 
-    /// Up to `limit` graphs, from 0 or from where the page before said. There may be as many graphs as triples, so no sizes are
-    /// stored, and each page takes one scan of the quads.
+    /// Up to `limit` graphs, or fewer if their names are long, from 0 or from where the page before said. There may be as many
+    /// graphs as triples, so no sizes are stored, and each page takes one scan of the quads.
     pub fn graph_page(&self, from: u64, limit: usize) -> Result<GraphPage> {
         let sizes = self.graph_sizes(Id::from_bits(from), limit + 1)?;
-        let next = sizes.keys().nth(limit).map(|graph| graph.bits());
-        let is_named = |graph: &Id| *graph != Id::UNNAMED_GRAPH;
-        let names = self.names(View::Asserted, sizes.keys().copied().filter(is_named).collect())?;
-        let iri = |graph| names.iri(graph);
-        let listed = |(graph, triples)| (Some(graph).filter(is_named).map(iri), triples);
-        Ok(GraphPage { graphs: sizes.into_iter().take(limit).map(listed).collect(), next })
+        let listed = sizes.keys().copied().take(limit);
+        let named = Vec::from_iter(listed.clone().filter(|&graph| graph != Id::UNNAMED_GRAPH));
+        let (mut iris, mut bytes) = (BTreeMap::new(), 0);
+        let ended = self.for_each_texts(View::Asserted, &named, |range, texts| {
+            for (&graph, text) in named[range].iter().zip(texts) {
+                iris.insert(graph, String::from_utf8_lossy(text).trim_matches(['<', '>']).to_owned());
+                bytes += text.len();
+                if bytes >= PAGE_BYTES {
+                    return Err(Error::Cancelled);
+                }
+            }
+            Ok(())
+        });
+        if bytes < PAGE_BYTES {
+            ended?;
+        }
+        let graphs = Vec::from_iter(listed.map_while(|graph| {
+            let iri = if graph == Id::UNNAMED_GRAPH { None } else { Some(iris.remove(&graph)?) };
+            Some((iri, sizes[&graph]))
+        }));
+        Ok(GraphPage { next: sizes.keys().nth(graphs.len()).map(|graph| graph.bits()), graphs })
     }
 
     /// The sizes of up to `limit` graphs from `first` on.

@@ -59,6 +59,7 @@ impl Closure {
             triple.into_iter().chain((graph != Id::UNNAMED_GRAPH).then_some(graph))
         };
         let names = self.names(View::Asserted, found.iter().flat_map(ids).collect())?;
+        self.check_held(found.iter().flat_map(ids).map(|id| names.one(id).len()).sum())?;
         let text = |id| names.text(id);
         Ok(BTreeSet::from_iter(found.iter().map(|quad| ids(quad).map(text).collect())).into_iter().collect())
     }

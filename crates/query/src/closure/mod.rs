@@ -25,7 +25,7 @@ use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::search::{Prefetch, TERM_BYTES_MAX};
 use crate::shards::LowerShards;
-use crate::{CliqueCache, LocalShards, Reply, Request, Shards, View};
+use crate::{CliqueCache, Error, LocalShards, Reply, Request, Shards, View};
 
 const CLIQUE_CACHE_BYTES: u64 = 64 << 20;
 const NAMES_BYTES_MAX: usize = 32 << 20;
@@ -39,6 +39,8 @@ pub struct Closure {
     cache: Arc<VersionCache>,
     /// The most bytes of cliques that it may fetch at once.
     clique_bytes_max: usize,
+    /// The most bytes of names that one call may return.
+    held_bytes_max: usize,
     /// The most bytes of names that one thread of an export may hold.
     pub(crate) names_bytes_max: usize,
 }
@@ -52,7 +54,13 @@ impl Closure {
     /// The same, remembering cliques in a cache that other versions use too.
     pub fn sharing(layout: Layout, shards: Arc<dyn Shards>, cliques: &CliqueCache) -> Self {
         let cache = Arc::new(VersionCache::new(layout, cliques));
-        Self { shards, cache, clique_bytes_max: usize::MAX, names_bytes_max: NAMES_BYTES_MAX }
+        Self {
+            shards,
+            cache,
+            clique_bytes_max: usize::MAX,
+            held_bytes_max: usize::MAX,
+            names_bytes_max: NAMES_BYTES_MAX,
+        }
     }
 
     /// Reads `partitions`, which are all there are, in order.
@@ -70,12 +78,31 @@ impl Closure {
     /// What the version would be without its upper layer of rules. That has no lower layer in turn.
     #[must_use]
     pub fn lower_layer(&self) -> Self {
-        Self::new(self.layout().clone(), Arc::new(LowerShards(self.shards.clone())))
+        let lower = Self::new(self.layout().clone(), Arc::new(LowerShards(self.shards.clone())));
+        Self { held_bytes_max: self.held_bytes_max, ..lower }
     }
 
     /// The same reader, for a query that may use `memory_bytes`. A clique is held twice while it is fetched.
     pub(crate) fn within(&self, memory_bytes: usize) -> Self {
         Self { clique_bytes_max: memory_bytes / 2, ..self.clone() }
+    }
+
+    /// The same reader, for work that no sandbox limits. It takes larger cliques than `bytes` in portions, and fails if it
+    /// would have to hold more names than that at once.
+    #[must_use]
+    pub fn holding_at_most(&self, bytes: usize) -> Self {
+        Self { clique_bytes_max: bytes, held_bytes_max: bytes, ..self.clone() }
+    }
+
+    /// Fails if so many `bytes` of names are too many to hold.
+    fn check_held(&self, bytes: usize) -> Result<()> {
+        if bytes <= self.held_bytes_max {
+            return Ok(());
+        }
+        Err(Error::OverLimit(format!(
+            "the answer has over {} MiB of terms, and needs nodes with more --memory",
+            self.held_bytes_max >> 20
+        )))
     }
 
     /// Which partition holds what.
@@ -116,15 +143,25 @@ impl Closure {
             View::Asserted | View::Expanded | View::Stored => {
                 found.map(|found| Some(view.likely_key(found?))).collect()
             }
-            View::Canonical => {
-                let representatives = found.clone().filter_map(|found| Some(found?.1));
-                let cliques =
-                    self.cliques(view, representatives.filter(|id| id.is_resource()).collect(), usize::MAX)?;
+            View::Canonical => self.canonical_keys(found.as_slice())?,
+        })
+    }
+
+    /// The keys in [`View::Canonical`] of some terms, given the id and the representative of each.
+    fn canonical_keys(&self, found: &[Option<(Id, Id)>]) -> Result<Vec<Option<Id>>> {
+        let representatives = found.iter().flatten().map(|&(_, id)| id).filter(|id| id.is_resource());
+        match self.cliques(View::Canonical, representatives.collect(), usize::MAX) {
+            Err(Error::OverLimit(_)) if found.len() > 1 => {
+                let (first, second) = found.split_at(found.len() / 2);
+                Ok([self.canonical_keys(first)?, self.canonical_keys(second)?].concat())
+            }
+            cliques => {
+                let cliques = cliques?;
                 let key =
                     |(id, representative)| cliques.get(&representative).map_or(id, |clique| clique.swap(id));
-                found.map(|found| found.map(key)).collect()
+                Ok(found.iter().map(|found| found.map(key)).collect())
             }
-        })
+        }
     }
 
     fn ids_and_representatives(

@@ -12,6 +12,7 @@ use tessera_rdf::Terms;
 use tessera_store::Id;
 
 use super::cache::{Clique, FEW_TERMS_MAX};
+use super::cliques::too_large;
 use super::sort_by_owner;
 use crate::error::Result;
 use crate::request::expect_reply;
@@ -72,6 +73,14 @@ impl Names {
         self.text(key).trim_matches(['<', '>']).to_owned()
     }
 
+    fn text_bytes(&self) -> usize {
+        let bytes = |list: &NameList| match list {
+            NameList::Fetched(texts) => texts.text_bytes(),
+            NameList::Clique(clique) => clique.texts.text_bytes(),
+        };
+        self.lists.iter().map(bytes).sum()
+    }
+
     fn append(&mut self, other: Self) {
         if self.lists.is_empty() {
             *self = other;
@@ -95,11 +104,29 @@ impl Closure {
     pub fn names(&self, view: View, mut keys: Vec<Id>) -> Result<Names> {
         sort_by_owner(&mut keys);
         let (mut all, keys_of) = (Names::default(), |range: Range<usize>| keys[range].to_vec());
+        let mut bytes = 0;
         self.for_each_names(view, keys.len(), REPLIES_BYTES_MAX, keys_of, |_, names| {
+            // The last portion may pass the limit, so that no term is too long by itself.
+            self.check_held(bytes)?;
+            bytes += names.text_bytes();
             all.append(names);
             Ok(())
         })?;
         Ok(all)
+    }
+
+    /// Hands `take` ranges of `keys` in order, each with one term for each key, however many and long those are.
+    pub(crate) fn for_each_texts(
+        &self,
+        view: View,
+        keys: &[Id],
+        mut take: impl FnMut(Range<usize>, &[&[u8]]) -> Result<()>,
+    ) -> Result<()> {
+        let (bytes_max, keys_of) =
+            (self.clique_bytes_max.min(REPLIES_BYTES_MAX), |range: Range<usize>| keys[range].to_vec());
+        self.for_each_names(view, keys.len(), bytes_max, keys_of, |range, names| {
+            take(range.clone(), &Vec::from_iter(keys[range].iter().map(|&key| names.one(key))))
+        })
     }
 
     /// Hands `take` ranges of `0..items` in order, each with the names of its keys, which `keys` lists. The
@@ -112,6 +139,21 @@ impl Closure {
         keys: impl Fn(Range<usize>) -> Vec<Id>,
         mut take: impl FnMut(Range<usize>, Names) -> Result<()>,
     ) -> Result<()> {
+        self.for_each_names_that_fit(view, items, bytes_max, keys, |range, names| {
+            take(range, names.ok_or_else(too_large)?)
+        })
+    }
+
+    /// The same, but an item whose cliques are too large to hold comes alone and without names. That happens only in
+    /// [`View::Expanded`], and [`Closure::for_each_portion`] has those.
+    pub(crate) fn for_each_names_that_fit(
+        &self,
+        view: View,
+        items: usize,
+        bytes_max: usize,
+        keys: impl Fn(Range<usize>) -> Vec<Id>,
+        mut take: impl FnMut(Range<usize>, Option<Names>) -> Result<()>,
+    ) -> Result<()> {
         let (mut start, mut length) = (0, items);
         while start < items {
             let range = start..items.min(start + length);
@@ -119,9 +161,13 @@ impl Closure {
             match self.names_within(view, keys(range.clone()), if alone { usize::MAX } else { bytes_max }) {
                 Ok(Some(names)) => {
                     (start, length) = (range.end, length + length.div_ceil(4));
-                    take(range, names)?;
+                    take(range, Some(names))?;
                 }
                 Ok(None) | Err(Error::OverLimit(_)) if !alone => length = range.len().div_ceil(4),
+                Err(Error::OverLimit(_)) if view == View::Expanded => {
+                    start = range.end;
+                    take(range, None)?;
+                }
                 failed => return failed.map(drop),
             }
         }

@@ -173,9 +173,12 @@ impl Closure {
         heads.dedup();
         for heads in heads.chunks(CLIQUES_AT_ONCE) {
             let cliques = self.cliques(View::Canonical, heads.to_vec(), usize::MAX)?;
-            self.for_each_member(heads, |position, _, name| {
-                let clique = &cliques[&heads[position]];
-                take(heads[position], name, clique.texts.get(clique.canonical));
+            self.for_each_members(heads, |members, names| {
+                for (&(position, _), name) in members.iter().zip(names) {
+                    let clique = &cliques[&heads[position]];
+                    take(heads[position], name, clique.texts.get(clique.canonical));
+                }
+                Ok(())
             })?;
         }
         Ok(())

@@ -15,11 +15,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
-use tessera_rdf::{Kind, Terms};
+use tessera_rdf::Terms;
 use tessera_store::{Entry, Id};
 
 use super::changed::ChangedTriples;
-use crate::closure::export::{TakeLine, in_parallel, terms_of};
+use crate::closure::export::{TakeLine, in_parallel, take_product, terms_of};
 use crate::closure::names::SAME_AS;
 use crate::error::Result;
 use crate::{Closure, Form, Names, VersionPair};
@@ -86,6 +86,13 @@ struct MemberGroup {
 
 type MemberGroups = Arc<[MemberGroup]>;
 
+/// Takes names, each after its key in the other version.
+fn grouped<'a>(names: impl Iterator<Item = (Option<Id>, &'a [u8])>) -> MemberGroups {
+    let mut by_key = BTreeMap::<Option<Id>, Terms>::new();
+    names.for_each(|(key, text)| by_key.entry(key).or_default().push(text));
+    by_key.into_iter().map(|(key, names)| MemberGroup { key, names }).collect()
+}
+
 /// Finds which lines of `here` are missing `there`.
 struct MissingLines<'a> {
     here: &'a Closure,
@@ -108,21 +115,45 @@ impl<'a> MissingLines<'a> {
             keys
         };
         let (view, bytes_max) = (self.form.view(), self.here.names_bytes_max / 2);
-        self.here.for_each_names(view, triples.len(), bytes_max, keys, |range, names| {
-            let (groups, mut choices) = (self.groups(keys(range.clone()), &names)?, Vec::new());
-            for triple in &triples[range] {
-                let [subjects, predicates, objects] = triple.map(|key| &*groups[&key]);
-                for (predicate, subject) in
-                    predicates.iter().flat_map(|p| subjects.iter().map(move |s| (p, s)))
-                {
-                    choices.extend(objects.iter().map(|object| [subject, predicate, object]));
-                    if choices.len() >= LOOK_UPS_AT_ONCE {
-                        self.settle(&std::mem::take(&mut choices), take)?;
-                    }
+        self.here.for_each_names_that_fit(view, triples.len(), bytes_max, keys, |range, names| {
+            let Some(names) = names else { return self.lines_in_portions(triples[range.start], take) };
+            let groups = self.groups(keys(range.clone()), &names)?;
+            self.settle_all(triples[range].iter().map(|triple| triple.map(|key| &*groups[&key])), take)
+        })
+    }
+
+    /// The same for a triple whose cliques are too large to hold.
+    fn lines_in_portions(&self, [subject, predicate, object]: [Id; 3], take: TakeLine) -> Result<()> {
+        let portions = |key, take: &mut dyn FnMut(&[MemberGroup]) -> Result<()>| {
+            self.here.for_each_portion(key, |texts| {
+                take(&grouped(
+                    self.there.keys(self.form.view(), texts)?.into_iter().zip(texts.iter().copied()),
+                ))
+            })
+        };
+        portions(predicate, &mut |predicates| {
+            portions(subject, &mut |subjects| {
+                portions(object, &mut |objects| self.settle_all([[subjects, predicates, objects]], take))
+            })
+        })
+    }
+
+    /// Settles each choice of groups for the three terms of each of `triples`.
+    fn settle_all<'g>(
+        &self,
+        triples: impl IntoIterator<Item = [&'g [MemberGroup]; 3]>,
+        take: TakeLine,
+    ) -> Result<()> {
+        let mut choices = Vec::new();
+        for [subjects, predicates, objects] in triples {
+            for (predicate, subject) in predicates.iter().flat_map(|p| subjects.iter().map(move |s| (p, s))) {
+                choices.extend(objects.iter().map(|object| [subject, predicate, object]));
+                if choices.len() >= LOOK_UPS_AT_ONCE {
+                    self.settle(&std::mem::take(&mut choices), take)?;
                 }
             }
-            self.settle(&choices, take)
-        })
+        }
+        self.settle(&choices, take)
     }
 
     fn groups(&self, mut keys: Vec<Id>, names: &Names) -> Result<HashMap<Id, MemberGroups>> {
@@ -138,10 +169,7 @@ impl<'a> MissingLines<'a> {
         for (key, members) in
             [(Id::ALIAS_OF, 1)].into_iter().chain(keys.iter().map(|&it| (it, names.of(it).len())))
         {
-            let mut by_key = BTreeMap::<Option<Id>, Terms>::new();
-            found.by_ref().take(members).for_each(|(key, text)| by_key.entry(key).or_default().push(text));
-            let own =
-                MemberGroups::from_iter(by_key.into_iter().map(|(key, names)| MemberGroup { key, names }));
+            let own = grouped(found.by_ref().take(members));
             if members >= CACHED_MEMBERS_MIN {
                 self.remember(key, &own);
             }
@@ -164,13 +192,9 @@ impl<'a> MissingLines<'a> {
     fn settle(&self, choices: &[[&MemberGroup; 3]], take: TakeLine) -> Result<()> {
         let wanted = choices.iter().flat_map(|&choice| self.entries(choice));
         let lacking = HashSet::<Entry>::from_iter(self.there.lacking(wanted)?);
-        for &choice @ [subjects, predicates, objects] in choices {
+        for &choice in choices {
             if self.entries(choice).all(|entry| lacking.contains(&entry)) {
-                for predicate in predicates.names.iter().filter(|name| Kind::of(name) == Kind::Iri) {
-                    for subject in subjects.names.iter() {
-                        objects.names.iter().try_for_each(|object| take([subject, predicate, object]))?;
-                    }
-                }
+                take_product(choice.map(|group| group.names.iter()), take)?;
             }
         }
         Ok(())

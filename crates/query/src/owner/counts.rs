@@ -6,7 +6,7 @@ use tessera_rdf::Kind;
 use tessera_store::{Id, Layout, Order, Partition, Span};
 
 use super::cliques::count_aliases;
-use crate::request::counts::{Aliases, OBJECTS_COUNTED_MAX, VersionCounts};
+use crate::request::counts::{Aliases, CountedPredicates, OBJECTS_COUNTED_MAX};
 use crate::request::pattern::visible;
 use crate::{Estimate, Pattern};
 
@@ -24,16 +24,30 @@ pub(super) fn stored_counts(partition: &Partition) -> (u64, Aliases) {
     (count(Order::BySubject, visible()), Aliases { all, of_blank_nodes })
 }
 
-pub(super) fn version_counts(layout: &Layout, partition: &Partition) -> VersionCounts {
+pub(super) fn by_predicate(partition: &Partition, wanted: &CountedPredicates) -> Vec<(Id, u64)> {
     let mut reader = partition.reader(Order::BySubject);
-    let predicates = reader.predicates(visible()).into_iter().chain([Id::ALIAS_OF]);
-    let triples = predicates.map(|predicate| (predicate, reader.count(Span::predicate(predicate)))).collect();
+    let predicates = match *wanted {
+        CountedPredicates::Among(ref predicates) => predicates.clone(),
+        CountedPredicates::From(first, limit) => {
+            let mut start = Span::predicate(first).start.max(visible().start);
+            let next = || {
+                let predicate = reader.first_from(start).filter(|&it| it < visible().end)?.predicate();
+                start = Span::predicate(predicate).end;
+                Some(predicate)
+            };
+            std::iter::from_fn(next).take(limit).collect()
+        }
+    };
+    predicates.into_iter().map(|predicate| (predicate, reader.count(Span::predicate(predicate)))).collect()
+}
+
+pub(super) fn largest_cliques(layout: &Layout, partition: &Partition) -> Vec<(Id, u64)> {
     // Only all partitions together know the size of a hub's clique, so none may leave its part out.
     let (hubs, mut others): (Vec<_>, Vec<_>) =
         count_aliases(partition).into_iter().partition(|&(id, _)| layout.is_hub(id));
     others.sort_unstable_by_key(|&(id, aliases)| (Reverse(aliases), id));
     others.truncate((CLIQUES_WATCHED / layout.partitions).max(CLIQUES_PER_PARTITION_MIN));
-    VersionCounts { triples, aliases: hubs.into_iter().chain(others).collect() }
+    [hubs, others].concat()
 }
 
 /// For a pattern with a predicate.

@@ -98,7 +98,8 @@ pub fn answer(
             let (visible, aliases) = counts::stored_counts(partition);
             Reply::StoredCounts { visible, aliases }
         }
-        Request::VersionCounts => Reply::VersionCounts(counts::version_counts(layout, partition)),
+        Request::LargestCliques => Reply::LargestCliques(counts::largest_cliques(layout, partition)),
+        Request::PredicateCounts(wanted) => Reply::PredicateCounts(counts::by_predicate(partition, wanted)),
         Request::CountByObject(predicate) => {
             Reply::CountByObject(counts::count_by_object(partition, *predicate))
         }

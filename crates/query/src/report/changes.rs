@@ -6,17 +6,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tessera_api::{Changes, Clique, Contradictions, PredicateChange};
+use tessera_api::{Changes, Clique, Contradictions};
 use tessera_store::Id;
 
-use super::shortened;
-use crate::closure::names::SAME_AS;
+use super::predicates::{PredicateChanges, sums};
 use crate::error::Result;
-use crate::request::counts::VersionCounts;
 use crate::request::expect_reply;
 use crate::{Closure, Reply, Request, VersionPair, View};
 
-const PREDICATES_NAMED: usize = 50;
 const CLIQUES_NAMED: usize = 10;
 /// The size in the other version of a clique that may be named is judged by this many of its members.
 const MEMBERS_SAMPLED: usize = 256;
@@ -24,7 +21,13 @@ const MEMBERS_SAMPLED: usize = 256;
 /// Growth is sudden if it is by this many members, and by a tenth.
 const SUDDEN_MEMBERS_MIN: u64 = 10;
 
-impl VersionCounts {
+/// The largest cliques of a version.
+struct LargestCliques {
+    /// For each representative, how many other terms it represents.
+    aliases: BTreeMap<Id, u64>,
+}
+
+impl LargestCliques {
     /// The largest first, each as if its members were alone in the other version.
     fn cliques(&self) -> Vec<CliqueChange> {
         let sizes = |(&representative, aliases): (&Id, &u64)| CliqueChange {
@@ -60,17 +63,14 @@ impl VersionPair<'_> {
     /// What a run's report says of the difference, but for the parts that need the rules.
     pub fn changes(self) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
-        let (now, before) = (later.version_counts()?, earlier.version_counts()?);
-        let triples_before = earlier.triples_by_predicate(&before)?;
-        let mut predicates = compare(&triples_before, &later.triples_by_predicate(&now)?);
-        let predicates_changed = predicates.len() as u64;
-        predicates.truncate(PREDICATES_NAMED);
+        let (now, before) = (later.largest_cliques()?, earlier.largest_cliques()?);
+        let predicates = PredicateChanges::between(earlier, later)?;
         let (removed, removed_is_estimate) = self.removed()?;
 
         let mut cliques = now.cliques();
         let largest = &cliques[..cliques.len().min(CLIQUES_NAMED)];
         let largest = later.measure_in((earlier, &before), largest, MEMBERS_SAMPLED)?;
-        if triples_before.is_empty() {
+        if !predicates.had_triples {
             cliques.clear();
         }
         let mut cliques_before = before.cliques();
@@ -89,8 +89,8 @@ impl VersionPair<'_> {
             since,
             removed,
             removed_is_estimate,
-            predicates_changed,
-            predicates,
+            predicates_changed: predicates.count,
+            predicates: predicates.largest,
             largest_cliques: later.name_cliques(&largest)?,
             grown_cliques: later.name_cliques(&grown)?,
             contradictions: later.contradictions(Some(earlier), Contradictions::EXAMPLES_MAX)?,
@@ -104,7 +104,7 @@ impl Closure {
     /// Those of `cliques` that are `notable` for being larger than in the `other` version, the most so first.
     fn most_larger_than_in(
         &self,
-        other: (&Self, &VersionCounts),
+        other: (&Self, &LargestCliques),
         mut cliques: Vec<CliqueChange>,
         notable: fn(&CliqueChange) -> bool,
     ) -> Result<Vec<CliqueChange>> {
@@ -119,34 +119,16 @@ impl Closure {
         Ok(cliques)
     }
 
-    fn version_counts(&self) -> Result<VersionCounts> {
-        let mut whole = VersionCounts::default();
-        for reply in self.ask_each(self.all_partitions(), &Request::VersionCounts)? {
-            let part = expect_reply!(reply, Reply::VersionCounts(counts) => counts);
-            for (sums, counts) in [(&mut whole.triples, part.triples), (&mut whole.aliases, part.aliases)] {
-                for (id, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
-                    *sums.entry(id).or_default() += count;
-                }
-            }
-        }
-        Ok(whole)
-    }
-
-    /// As the canonical form has them, where each alias is an `owl:sameAs`.
-    fn triples_by_predicate(&self, counts: &VersionCounts) -> Result<BTreeMap<String, u64>> {
-        let predicates = counts.triples.keys().copied().filter(|&id| id != Id::ALIAS_OF);
-        let (names, mut triples) = (self.names(View::Canonical, predicates.collect())?, BTreeMap::new());
-        for (&id, count) in &counts.triples {
-            let name = if id == Id::ALIAS_OF { SAME_AS } else { names.one(id) };
-            *triples.entry(String::from_utf8_lossy(name).into_owned()).or_default() += count;
-        }
-        Ok(triples)
+    fn largest_cliques(&self) -> Result<LargestCliques> {
+        let replies = self.ask_each(self.all_partitions(), &Request::LargestCliques)?.into_iter();
+        let parts = replies.map(|reply| expect_reply!(reply, Reply::LargestCliques(aliases) => aliases));
+        Ok(LargestCliques { aliases: sums(parts) })
     }
 
     /// `cliques`, each with the largest size that its representative or `sampled` other members have in `other`.
     fn measure_in(
         &self,
-        (other, counts): (&Self, &VersionCounts),
+        (other, counts): (&Self, &LargestCliques),
         cliques: &[CliqueChange],
         sampled: usize,
     ) -> Result<Vec<CliqueChange>> {
@@ -160,9 +142,11 @@ impl Closure {
                 members.extend(aliases.into_iter().map(|[alias, ..]| (alias, clique)));
             }
         }
-        let names = self.names(View::Stored, members.iter().map(|&(id, _)| id).collect())?;
-        let texts: Vec<_> = members.iter().map(|&(id, _)| names.one(id)).collect();
-        let keys = other.keys(View::Expanded, &texts)?;
+        let (ids, mut keys) = (Vec::from_iter(members.iter().map(|&(id, _)| id)), Vec::new());
+        self.for_each_texts(View::Stored, &ids, |_, texts| {
+            keys.extend(other.keys(View::Expanded, texts)?);
+            Ok(())
+        })?;
         // Asking for the size of a hub's clique would fetch all its members. The counts have every one.
         let plain = keys.iter().flatten().copied().filter(|&key| !other.layout().is_hub(key));
         let sizes = other.sizes(View::Expanded, plain)?;
@@ -176,24 +160,12 @@ impl Closure {
     }
 
     fn name_cliques(&self, cliques: &[CliqueChange]) -> Result<Vec<Clique>> {
-        let names = self.names(View::Stored, cliques.iter().map(|clique| clique.representative).collect())?;
-        let named = |&CliqueChange { representative, members, members_there }| Clique {
-            member: shortened(&names.text(representative)),
-            members,
-            members_before: members_there,
+        let representatives = Vec::from_iter(cliques.iter().map(|clique| clique.representative));
+        let named = |(clique, member): (&CliqueChange, String)| Clique {
+            member,
+            members: clique.members,
+            members_before: clique.members_there,
         };
-        Ok(cliques.iter().map(named).collect())
+        Ok(cliques.iter().zip(self.shortened_names(View::Stored, &representatives)?).map(named).collect())
     }
-}
-
-/// The predicates whose counts differ, those that differ most first.
-fn compare(before: &BTreeMap<String, u64>, now: &BTreeMap<String, u64>) -> Vec<PredicateChange> {
-    let change = |predicate: &String| {
-        let [before, triples] = [before, now].map(|counts| counts.get(predicate).copied().unwrap_or(0));
-        PredicateChange { predicate: shortened(predicate), triples, added: triples as i64 - before as i64 }
-    };
-    let predicates = now.keys().chain(before.keys().filter(|predicate| !now.contains_key(*predicate)));
-    let mut changes: Vec<_> = predicates.map(change).filter(|change| change.added != 0).collect();
-    changes.sort_by_key(|change| Reverse(change.added.abs()));
-    changes
 }

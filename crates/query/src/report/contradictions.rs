@@ -15,17 +15,16 @@ use crate::{Closure, Reply, Request, View};
 const VIOLATES: &str = "<urn:tessera:violates>";
 /// So many contradictions of each rule are looked for in the earlier version.
 const COMPARED_MAX: usize = 50_000;
-const NAMES_AT_ONCE: usize = 1000;
 
 impl Closure {
     /// For each rule that is violated, how often and by what. Without an `earlier` version, all are new.
     pub fn contradictions(&self, earlier: Option<&Self>, examples_max: usize) -> Result<Vec<Contradictions>> {
         let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
         let before = earlier.map(Self::violations).transpose()?.flatten();
-        let rules = self.names(View::Canonical, counts.keys().copied().collect())?;
         let mut found = Vec::new();
         for (&rule, &count) in &counts {
-            let name = rules.one(rule);
+            let names = self.names(View::Canonical, vec![rule])?;
+            let name = names.one(rule);
             // The earlier version and a pattern for the rule's contradictions there, if it had any.
             let mut known = None;
             if let Some((earlier, (violates, counts))) = earlier.zip(before.as_ref())
@@ -37,25 +36,24 @@ impl Closure {
             let violators =
                 self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?.remove(0);
             let (mut new, mut examples) = (0, Vec::new());
-            for violators in violators.chunks(NAMES_AT_ONCE) {
-                let names =
-                    self.names(View::Stored, violators.iter().map(|&[violator, ..]| violator).collect())?;
-                let mut names = Vec::from_iter(violators.iter().map(|&[violator, ..]| names.one(violator)));
+            let violators = Vec::from_iter(violators.into_iter().map(|[violator, ..]| violator));
+            self.for_each_texts(View::Stored, &violators, |_, names| {
+                let mut names = names.to_vec();
                 if let Some((earlier, violation, _)) = known {
                     names = earlier.not_violating(names, violation)?;
                 }
                 new += names.len() as u64;
                 let room = examples_max - examples.len();
-                examples
-                    .extend(names.iter().take(room).map(|name| shortened(&String::from_utf8_lossy(name))));
-            }
+                examples.extend(names.into_iter().take(room).map(shortened));
+                Ok(())
+            })?;
             let gain = count.saturating_sub(known.map_or(0, |(.., count)| count));
             let name = String::from_utf8_lossy(name);
             let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
             examples.sort();
             let new = if violators.len() as u64 == count { new } else { new.max(gain) };
             found.push(Contradictions {
-                rule: shortened(short.unwrap_or(&name)),
+                rule: shortened(short.unwrap_or(&name).as_bytes()),
                 count,
                 new,
                 examples,

@@ -3,12 +3,17 @@
 mod changes;
 mod contradictions;
 mod ignored;
+mod predicates;
 mod roots;
 mod unchecked;
 
 use std::sync::LazyLock;
 
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_store::Id;
+
+use crate::error::Result;
+use crate::{Closure, View};
 
 /// Reports are kept in the catalog, which must stay small however long a term is.
 const NAME_BYTES_MAX: usize = 1000;
@@ -18,7 +23,21 @@ static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]>
     RuleFile::BUILT_IN_SETS.map(|name| (name, parse(name).expect("the built-in rules are valid")))
 });
 
-fn shortened(term: &str) -> String {
-    let kept = &term[..term.floor_char_boundary(NAME_BYTES_MAX)];
-    if kept.len() < term.len() { format!("{kept}…>") } else { term.to_owned() }
+/// As much of `term` as a report has.
+pub fn shortened(term: &[u8]) -> String {
+    let start = String::from_utf8_lossy(&term[..term.len().min(2 * NAME_BYTES_MAX)]);
+    let kept = &start[..start.floor_char_boundary(NAME_BYTES_MAX)];
+    if kept.len() < start.len() { format!("{kept}…>") } else { start.into_owned() }
+}
+
+impl Closure {
+    /// A term for each of `keys`, as a report has it.
+    fn shortened_names(&self, view: View, keys: &[Id]) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        self.for_each_texts(view, keys, |_, texts| {
+            names.extend(texts.iter().copied().map(shortened));
+            Ok(())
+        })?;
+        Ok(names)
+    }
 }

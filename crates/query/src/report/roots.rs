@@ -9,7 +9,6 @@ use tessera_api::Contradictions;
 use tessera_rules::{RuleSet, Slot};
 use tessera_store::Id;
 
-use super::shortened;
 use crate::error::Result;
 use crate::{Closure, View};
 
@@ -38,8 +37,7 @@ impl Closure {
         let dependencies = self.triples(View::Stored, &[pattern], Some(DEPENDENCIES_MAX))?.remove(0);
         if dependencies.len() < DEPENDENCIES_MAX {
             let roots = Vec::from_iter(roots(&dependencies).into_iter().take(roots_max));
-            let names = self.names(View::Canonical, roots.clone())?;
-            unsatisfiable.roots = roots.iter().map(|&it| shortened(&names.text(it))).collect();
+            unsatisfiable.roots = self.shortened_names(View::Canonical, &roots)?;
             unsatisfiable.roots.sort();
         }
         Ok(())

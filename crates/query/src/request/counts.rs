@@ -1,7 +1,5 @@
 //! What a partition says of its own size.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
@@ -16,13 +14,13 @@ pub struct Aliases {
     pub(crate) of_blank_nodes: u64,
 }
 
-/// What one partition holds, or all of them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct VersionCounts {
-    /// The live triples of each visible predicate, and of [`Id::ALIAS_OF`].
-    pub(crate) triples: BTreeMap<Id, u64>,
-    /// For the representatives of the largest cliques, how many other terms they represent.
-    pub(crate) aliases: BTreeMap<Id, u64>,
+/// Predicates whose live triples are to be counted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CountedPredicates {
+    /// So many at most of those that users see, from this one on.
+    From(Id, usize),
+    /// These, in order.
+    Among(Vec<Id>),
 }
 
 /// About how many stored triples match a pattern, and how many subjects and objects they have between them.

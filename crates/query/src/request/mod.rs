@@ -14,7 +14,7 @@ use tessera_expression::ValueRange;
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Order, Span};
 
-use self::counts::{Aliases, VersionCounts};
+use self::counts::{Aliases, CountedPredicates};
 use self::literals::{LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest};
 use self::quads::{EffectPage, EffectRequest, GraphSizes, QuadPage, QuadRequest};
 use self::search::{Page, PageRequest, Prefetch, Prefetched, Texts};
@@ -51,8 +51,8 @@ pub enum Request {
     GraphSizes(GraphSizes, Entry),
     /// How many live triples there are.
     StoredCounts,
-    /// How many triples each predicate has, and which cliques are largest.
-    VersionCounts,
+    /// Which cliques are largest.
+    LargestCliques,
     /// How many triples the first few objects of a predicate have.
     CountByObject(Id),
     /// About how many triples match a pattern.
@@ -73,6 +73,8 @@ pub enum Request {
     Labels(LabelsRequest),
     /// Another request, to be answered from the lower layer alone.
     Lower(#[serde(deserialize_with = "deserialize_lower")] Box<Request>),
+    /// How many triples some predicates have.
+    PredicateCounts(CountedPredicates),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -126,8 +128,8 @@ pub enum Reply {
         /// The terms that another one represents.
         aliases: Aliases,
     },
-    /// The part of this partition.
-    VersionCounts(VersionCounts),
+    /// Their representatives and the hubs, each with its number of aliases here.
+    LargestCliques(Vec<(Id, u64)>),
     /// In this partition.
     CountByObject(Vec<(Id, u64)>),
     /// Counts for this partition alone.
@@ -146,6 +148,8 @@ pub enum Reply {
     Totals(TotalsPage),
     /// The shortest, and where to go on.
     Labels(LabelsPage),
+    /// In this partition, in order.
+    PredicateCounts(Vec<(Id, u64)>),
 }
 
 impl Reply {
@@ -170,7 +174,7 @@ impl Reply {
             Self::Terms(terms) => terms.len(),
             Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) => 1,
             Self::Literals(page) => page.found.len(),
-            Self::VersionCounts(counts) => counts.triples.len() + counts.aliases.len(),
+            Self::LargestCliques(items) | Self::PredicateCounts(items) => items.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,
             Self::Effect(page) => page.work,

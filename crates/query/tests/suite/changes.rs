@@ -107,3 +107,20 @@ fn predicates_are_counted_as_the_canonical_form_has_them() {
         assert_eq!([&counts[..same_as], &counts[same_as + 1..]].concat(), expected);
     }
 }
+
+#[test]
+fn predicates_are_compared_across_pages() {
+    let facts =
+        |numbers: std::ops::Range<u32>| -> String { numbers.map(|n| format!(":s{n} :p{n} :o . ")).collect() };
+    let night = format!("{} :t :p50000 :o, :u . :p60000 owl:sameAs :p60001 .", facts(10..70_020));
+    let [earlier, later] =
+        [facts(0..70_000), night].map(|text| Metered::build(&[chunk(&text)], 2, usize::MAX).reader());
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let added =
+        |name: &str| found.predicates.iter().find(|it| it.predicate.ends_with(name)).map(|it| it.added);
+    assert_eq!(
+        ["/p50000>", "/p60000>", "/p60001>", "/p0>", "/p70019>"].map(added),
+        [2, 1, -1, -1, 1].map(Some)
+    );
+    assert_eq!(found.predicates_changed, 10 + 20 + 3 + 1, "the last is owl:sameAs");
+}

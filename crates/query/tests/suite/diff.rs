@@ -118,6 +118,28 @@ fn a_patch_is_the_difference_of_the_exports() {
 }
 
 #[test]
+fn cliques_that_are_not_held_whole_give_the_same_lines() {
+    for seed in 0..30 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let nights = [(); 2].map(|()| random_night(&mut random));
+        let [whole, bounded] = [usize::MAX, 0].map(|bytes| {
+            let versions =
+                versions(&nights, if seed % 2 == 0 { 3 } else { usize::MAX }, false, &Arc::default());
+            let [earlier, later] = [0, 1].map(|number| versions[number].holding_at_most(bytes));
+            let pair = VersionPair { from: (0, &earlier), to: (1, &later), same_ids: true };
+            let mut text = Vec::new();
+            for form in [Form::Expanded, Form::Canonical] {
+                later.export(form, 1, &mut text).and_then(|_| pair.patch(form, 1, &mut text)).unwrap();
+            }
+            let mut lines = Vec::from_iter(String::from_utf8(text).unwrap().lines().map(str::to_owned));
+            lines.sort();
+            (lines, pair.changes().unwrap())
+        });
+        assert_eq!(whole, bounded, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_cost_follows_the_change() {
     let facts: String = (0..30_000).map(|n| format!(":s{n} :p :o{} . ", n % 100)).collect();
     let clique: String = (1..500).map(|n| format!(":m0 owl:sameAs :m{n} . ")).collect();

@@ -152,6 +152,36 @@ fn long_literals_are_fetched_a_few_at_a_time() {
 }
 
 #[test]
+fn a_wide_star_has_all_its_rows_though_no_page_holds_them() {
+    let values = |predicate, count| String::from_iter((0..count).map(|n| format!(":s :{predicate} {n} . ")));
+    let text = values("p", 120) + &values("q", 110) + &values("one", 1);
+    let closure = Metered::build(&[chunk(&text)], 2, usize::MAX).reader();
+    for (before, after) in [("", "."), ("OPTIONAL {", "}")] {
+        let step = |(n, predicate)| format!("{before} :s :{predicate} ?v{n} {after} ");
+        let predicates = [["one"; 30].as_slice(), &["p"], &["one"; 30], &["q"], &["one"; 30]].concat();
+        let query = format!(
+            "SELECT * {{ :s :one ?u . {} }}",
+            String::from_iter(predicates.iter().enumerate().map(step))
+        );
+        let rows = ask(&closure, View::Expanded, LIMITS, &query).unwrap();
+        assert_eq!([rows.len(), std::collections::HashSet::<_>::from_iter(&rows).len()], [120 * 110; 2]);
+    }
+}
+
+#[test]
+fn pages_that_end_early_still_list_every_graph() {
+    let text: String = (0..40).map(|n| format!(":g{n}{} {{ :s :p :o }} ", "x".repeat(100_000))).collect();
+    let closure = Metered::build(&[chunk(&format!("{text} :s :p :o ."))], 2, 256).reader();
+    let (mut graphs, mut pages, mut next) = (Vec::new(), 0, Some(0));
+    while let Some(from) = next {
+        let page = closure.graph_page(from, 30).unwrap();
+        graphs.extend(page.graphs);
+        (pages, next) = (pages + 1, page.next);
+    }
+    assert_eq!([pages, graphs.len(), std::collections::HashSet::<_>::from_iter(&graphs).len()], [4, 41, 41]);
+}
+
+#[test]
 fn a_large_constructed_graph_has_each_triple_once() {
     let text: String = (0..400).map(|n| format!(":s{n} :p '{n}{}' . ", "x".repeat(20_000))).collect();
     let closure = Metered::build(&[chunk(&text)], 2, 256).reader();

@@ -90,6 +90,11 @@ impl VersionReader {
         self.replicas.weigh(Weight::Heavy);
     }
 
+    /// Its contents, for work in the node's own process.
+    pub(crate) fn bounded(&self) -> Closure {
+        self.closure.holding_at_most(self.replicas.versions.node.config.memory().cliques() as usize)
+    }
+
     /// Runs blocking `work` on the contents, yielding to look-ups. Dropping the future stops it at its next look-up.
     pub(crate) async fn run<T: Send + 'static>(
         self,
@@ -97,6 +102,6 @@ impl VersionReader {
     ) -> Result<T, Error> {
         let _stop = self.stop_on_drop();
         self.replicas.weigh(Weight::Wide);
-        Ok(spawn_in_background(move || work(&self.closure)).await.map_err(Error::internal)??)
+        Ok(spawn_in_background(move || work(&self.bounded())).await.map_err(Error::internal)??)
     }
 }

@@ -1,0 +1,214 @@
+//! Reads whose rows are few and whose bytes are many. The node's own process has a part in each, which no sandbox limits.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use serde_json::{Value, json};
+use socket2::{Domain, Socket, Type};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::costly::{QUERY, numbered, withstands};
+
+const OWL: &str = "http://www.w3.org/2002/07/owl#";
+const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+const GIVING_UP: &str = "giving up saying what a run changed";
+/// So many IRIs of 2 MiB take half of the node's memory.
+const LONG_IRIS: usize = 128;
+
+fn publish(cluster: &Cluster, id: &str, quads: &str) {
+    let path = format!("/batches/{id}");
+    assert_eq!(retried(|| cluster.send(0, "PUT", &path, "application/n-quads", quads)).status, 201);
+    cluster.tessera(&["run"]);
+}
+
+/// Publishes a `line` for each of the long IRIs, in eight runs.
+fn publish_long_iris(cluster: &Cluster, line: impl Fn(&str) -> String) {
+    let (long, count) = ("a".repeat(2 << 20), LONG_IRIS / 8);
+    for run in 0..8 {
+        publish(cluster, &run.to_string(), &numbered(count, |n| line(&format!("<x:{run}-{n}-{long}>"))));
+    }
+}
+
+fn changes_of(cluster: &Cluster, run: u64) -> Value {
+    let path = format!("/runs/{run}?wait_ms=60000&wait_for=changes");
+    let changes = || retried(|| cluster.get(0, &path)).json()["changes"].take();
+    wait_until("the report is made, or given up", || {
+        !changes().is_null() || cluster.log(0).contains(GIVING_UP)
+    });
+    changes()
+}
+
+/// Sends a `GET` on a connection whose buffers take little. Returns the status, and the rest unread.
+fn begin(cluster: &Cluster, path: &str, accept: &str) -> (u16, TcpStream) {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(4096).and_then(|()| socket.set_tcp_mss(1460)).unwrap();
+    socket.connect(&cluster.address(0).parse::<SocketAddr>().unwrap().into()).unwrap();
+    let (mut socket, mut start) = (TcpStream::from(socket), [0; 12]);
+    write!(socket, "GET {path} HTTP/1.1\r\nhost: localhost\r\naccept: {accept}\r\n\r\n").unwrap();
+    socket.read_exact(&mut start).unwrap();
+    (String::from_utf8_lossy(&start[9..]).parse().unwrap(), socket)
+}
+
+/// How many lines a command prints, of the first `lines_max`.
+fn lines_of(cluster: &Cluster, arguments: &[&str], lines_max: usize) -> usize {
+    let mut child = cluster.command(arguments).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).split(b'\n').take(lines_max).count();
+    assert!(child.wait().unwrap().success() || lines == lines_max, "{arguments:?}");
+    lines
+}
+
+#[test]
+fn a_wide_star_is_matched_a_few_rows_at_a_time() {
+    let values = numbered(250, |n| format!("<x:s> <x:p> <x:o{n}> .\n"));
+    let others = numbered(50_000, |n| format!("<x:s{n}> <x:p> <x:o{n}> .\n"));
+    let optionals = numbered(900, |n| format!("OPTIONAL {{ <x:s> <x:p> ?o{n} }} "));
+    withstands(|cluster| {
+        publish(cluster, "data", &format!("{values}{others}<x:s> <x:q> <x:u> .\n"));
+        let query = format!("SELECT * {{ <x:s> <x:q> ?u {optionals} }} ORDER BY ?o0");
+        let answer = retried(|| cluster.send(0, "POST", "/sparql?timeout=10", QUERY, &query));
+        assert_eq!(answer.status, 422, "{answer:?}");
+    });
+}
+
+#[test]
+fn unread_answers_are_held_to_their_share() {
+    let triples = numbered(1000, |n| format!("<x:s{n}> <x:p> \"{n}{}\" .\n", "v".repeat(1000)));
+    let path = "/sparql?query=SELECT*%7B?s?p?o%7D";
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    withstands(|cluster| {
+        publish(cluster, "data", &triples);
+        let unread = Vec::from_iter((0..600).map(|_| begin(cluster, path, "text/csv")));
+        assert!(unread.iter().all(|(status, _)| matches!(status, 200 | 503)));
+        assert_eq!(retried(|| cluster.send(0, "POST", "/sparql", QUERY, "ASK {}")).status, 200);
+        // It takes the place of one of those.
+        let whole = retried(|| cluster.get(0, path)).json();
+        assert_eq!(whole["results"]["bindings"].as_array().unwrap().len(), 1000);
+    });
+}
+
+#[test]
+fn a_report_names_long_predicates_a_few_at_a_time() {
+    withstands(|cluster| {
+        publish_long_iris(cluster, |iri| format!("<x:s> {iri} <x:o> .\n"));
+        assert_eq!(changes_of(cluster, 8)["predicates_changed"], LONG_IRIS / 8);
+    });
+}
+
+#[test]
+fn a_report_that_cannot_be_made_is_given_up() {
+    let long = |name: &str| format!("<x:{name}{}>", "a".repeat(12 << 20));
+    // The report's example of what the first rule does not conclude has more text than it may hold.
+    let rules = json!([
+        {"name": "lower", "text": "{ ?a <x:q> ?b } => { ?a <x:r> ?b } ."},
+        {"name": "upper.srl", "text": "RULE { ?a <x:q> ?b } WHERE { ?a <x:from> ?c . ?b <x:to> ?c }"},
+    ]);
+    withstands(|cluster| {
+        let set = retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", rules.to_string()));
+        assert_eq!(set.status, 200);
+        for end in ["from", "to"] {
+            publish(cluster, end, &format!("{} <x:{end}> <x:o> .\n", long(end)));
+        }
+        assert!(changes_of(cluster, 2).is_null());
+        assert_eq!(cluster.log(0).matches(GIVING_UP).count(), 1);
+    });
+}
+
+#[test]
+fn a_large_clique_is_reported_and_exported_in_portions() {
+    withstands(|cluster| {
+        publish_long_iris(cluster, |iri| format!("<x:s> <{OWL}sameAs> {iri} .\n"));
+        assert_eq!(changes_of(cluster, 8)["largest_cliques"][0]["members"], LONG_IRIS + 1);
+        for command in ["export", "diff"] {
+            assert_eq!(lines_of(cluster, &[command], 20), 20, "{command}");
+        }
+    });
+}
+
+#[test]
+fn graphs_with_long_names_come_in_short_pages() {
+    withstands(|cluster| {
+        publish_long_iris(cluster, |iri| format!("<x:s> <x:p> <x:o> {iri} .\n"));
+        let page = retried(|| cluster.get(0, "/graphs")).json();
+        assert!(page["graphs"].as_array().unwrap().len() == 1 && page["next"].is_u64());
+        let proof = retried(|| cluster.get(0, "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:o%3E"));
+        assert_eq!(proof.status, 422, "{:.200}", proof.text);
+    });
+}
+
+#[test]
+fn a_deep_proof_is_written_as_it_is_read() {
+    const LINKS: usize = 8000;
+    let class = format!("<x:C> <{OWL}allValuesFrom> <x:C> .\n<x:C> <{OWL}onProperty> <x:next> .\n");
+    let chain = numbered(LINKS, |n| format!("<x:{n}> <x:next> <x:{}> .\n", n + 1));
+    withstands(|cluster| {
+        publish(cluster, "chain", &format!("{class}{chain}<x:0> {TYPE} <x:C> .\n"));
+        let last = format!("<x:{LINKS}>");
+        assert_eq!(lines_of(cluster, &["explain", &last, TYPE, "<x:C>"], usize::MAX), 4 * LINKS + 1);
+        assert!(cluster.peak_memory_bytes(0) < 4 * (LINKS * LINKS) as u64, "that is its indentation alone");
+    });
+}
+
+#[test]
+fn a_proof_does_not_repeat_long_lemmas() {
+    let name = |kind: &str, level: usize| format!("<x:{kind}{level}{}>", "x".repeat(10_000));
+    // That x is a D follows from its being a C in two ways, so each level doubles the proof.
+    let levels = numbered(13, |level| {
+        let ([c, d, p], next) = (["C", "D", "p"].map(|kind| name(kind, level)), name("C", level + 1));
+        format!(
+            "{c} <{OWL}hasValue> <x:x> .\n{c} <{OWL}onProperty> {p} .\n{d} <{OWL}someValuesFrom> {c} .\n\
+             {d} <{OWL}onProperty> {p} .\n{d} <http://www.w3.org/2000/01/rdf-schema#subClassOf> {next} .\n"
+        )
+    });
+    withstands(|cluster| {
+        publish(cluster, "data", &format!("{levels}<x:x> {TYPE} {} .\n", name("C", 0)));
+        let proof = cluster.tessera(&["explain", "--json", "<x:x>", TYPE, &name("C", 13)]);
+        assert!(proof.len() < 10 << 20 && proof.contains(r#""repeated":true"#));
+        serde_json::from_str::<Value>(&proof).unwrap();
+    });
+}
+
+#[test]
+fn imports_cannot_fill_the_catalog() {
+    let list = |count: usize| numbered(count, |n| format!("x:{}{n}+", "a".repeat(50)));
+    withstands(|cluster| {
+        let save = |id: &str, imports: &str| {
+            retried(|| cluster.put_batch(0, &format!("{id}?imports={imports}"), "")).status
+        };
+        for refused in ["a".to_owned(), "x:+".repeat(20_000), format!("x:{}", "a".repeat(3000))] {
+            assert_eq!(save("refused", &refused), 400, "{refused:.20}");
+        }
+        let saved = (0..200).take_while(|n| save(&n.to_string(), &list(1000)) == 201).count();
+        assert!((50..200).contains(&saved), "{saved}");
+        assert_eq!(
+            [save("0", &list(1000)), save("short", &list(10))],
+            [200, 201],
+            "a retry, and a short list"
+        );
+    });
+}
+
+#[test]
+fn a_restore_records_no_more_than_an_upload_may() {
+    let long = "a".repeat(100_000);
+    let imports = [vec!["a"; 32_000], vec!["x:kept"; 1000]].concat();
+    let source =
+        json!({"sender": long, "imports": imports, "prefixes": {"long": format!("x:{long}"), "e": "x:e"}});
+    withstands(|cluster| {
+        let mut history = retried(|| cluster.get(0, "/admin/backup")).json();
+        assert_eq!(retried(|| cluster.put_batch(0, "empty", "")).status, 201);
+        history["batches"] = retried(|| cluster.get(0, "/admin/backup")).json()["batches"].take();
+        history["batches"][0]["source"] = source;
+        let restore = json!({"backup": "b", "last_seen": 0, "history": history}).to_string();
+        withstands(|new| {
+            assert_eq!(
+                retried(|| new.send(0, "PUT", "/admin/restore", "application/json", &restore)).status,
+                200
+            );
+            assert_eq!(retried(|| new.send(0, "PUT", "/admin/restore/batches/empty", "", "")).status, 200);
+            new.tessera(&["run"]);
+            let listed = retried(|| new.get(0, "/batches"));
+            assert!(listed.text.len() < 2000, "{:.200}", listed.text);
+            assert_eq!(listed.json()[0]["imports"], json!(["x:kept"]));
+        });
+    });
+}

@@ -1,0 +1,83 @@
+//! Bounds what a batch's record takes in the catalog, which every node holds for good.
+
+use std::collections::HashSet;
+
+use tessera_api::Source;
+use tessera_catalog::Catalog;
+use tessera_node::Error;
+use tessera_rdf::Scope;
+
+use crate::prefixes::PREFIXES_MAX;
+
+const GRAPH_BYTES_MAX: usize = 2048;
+const SENDER_BYTES_MAX: usize = 512;
+/// More than a document can declare, with its namespace.
+const PREFIX_BYTES_MAX: usize = 512;
+/// The imports that a request names, as [`imports_bytes`] counts them. A URL has room for fewer real ones.
+const IMPORTS_BYTES_MAX: usize = 128 << 10;
+/// So much of them takes no more than the rest of a record may, and is not counted against their share.
+const SHORT_IMPORTS_BYTES: usize = 2048;
+/// What a string takes beside its text.
+const STRING_BYTES: usize = 48;
+
+pub(crate) fn check_graph(iri: &str) -> Result<(), Error> {
+    if iri.len() > GRAPH_BYTES_MAX {
+        return Err(Error::bad_input(format!("`graph` has at most {GRAPH_BYTES_MAX} bytes")));
+    }
+    Ok(())
+}
+
+/// For those that a request names.
+pub(crate) fn check_imports(imports: &[String]) -> Result<(), Error> {
+    if imports_bytes(imports) > IMPORTS_BYTES_MAX {
+        return Err(Error::bad_input("`imports` names too many graphs"));
+    }
+    if !imports.iter().all(|iri| is_graph(iri)) {
+        return Err(Error::bad_input(format!(
+            "`imports` has absolute IRIs of at most {GRAPH_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
+}
+
+/// Fails unless `imports` fit into `share_bytes`, beside those in `catalog`.
+pub(crate) fn check_room(imports: &[String], catalog: &Catalog, share_bytes: u64) -> Result<(), Error> {
+    let bytes = imports_bytes(imports);
+    let recorded = catalog.batches.values().map(|batch| imports_bytes(&batch.source.imports));
+    let long = recorded.filter(|&bytes| bytes > SHORT_IMPORTS_BYTES);
+    if bytes > SHORT_IMPORTS_BYTES && (bytes + long.sum::<usize>()) as u64 > share_bytes {
+        return Err(Error::bad_input(
+            "the catalog has no room for another long list of `imports`: give the nodes more --memory",
+        ));
+    }
+    Ok(())
+}
+
+/// As much of `sender` as is recorded.
+pub(crate) fn shortened_sender(sender: &str) -> String {
+    sender[..sender.floor_char_boundary(SENDER_BYTES_MAX)].to_owned()
+}
+
+/// The record of a backup, without what no upload may bring. None of that is part of the batch's content.
+pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
+    source.graph.as_deref().map_or(Ok(()), check_graph)?;
+    let (mut seen, mut bytes) = (HashSet::new(), 0);
+    let imports = source.imports.iter().filter(|iri| seen.insert(*iri) && is_graph(iri)).take_while(|iri| {
+        bytes += STRING_BYTES + iri.len();
+        // A record also has the imports that were found among its triples, which are fewer.
+        bytes <= 2 * IMPORTS_BYTES_MAX
+    });
+    let (imports, sender) = (imports.cloned().collect(), shortened_sender(&source.sender));
+    let prefixes = std::mem::take(&mut source.prefixes.0).into_iter();
+    let short = prefixes.filter(|(prefix, namespace)| prefix.len() + namespace.len() <= PREFIX_BYTES_MAX);
+    source.prefixes.0 = short.take(PREFIXES_MAX).collect();
+    Ok(Source { imports, sender, ..source })
+}
+
+fn is_graph(iri: &str) -> bool {
+    check_graph(iri).is_ok() && Scope::of_batch("").in_graph(Some(iri)).is_ok()
+}
+
+fn imports_bytes(imports: &[String]) -> usize {
+    imports.iter().map(|iri| STRING_BYTES + iri.len()).sum()
+}
