@@ -5,7 +5,7 @@
 **Cause.** A batch's record kept whatever `imports` said. A restore checked nothing of a record but its id.
 
 **Fix.** `ingest/record` bounds each field. Imports are IRIs that a graph could have, 128 KiB of them at most, and lists of over 2 KiB have one share of the
-catalog together. A sender is cut at 512 bytes. A restore must not refuse a backup for these, so it leaves out what is beyond the bounds of one record, and long
+catalog together. A sender is cut at 512 bytes, or in a restore at the 96 KiB that 0.2 could record. A restore must not refuse a backup for these, so it leaves out what is beyond the bounds of one record, and long
 prefixes too. None of that is part of a batch's content.
 
 **Tests.** `large::imports_cannot_fill_the_catalog` and `large::a_restore_records_no_more_than_an_upload_may`.

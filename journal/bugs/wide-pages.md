@@ -11,3 +11,10 @@ for, plus 256 KiB. Otherwise the binding goes back to the reader, whose sandbox 
 **Tests.** `large::a_wide_star_is_matched_a_few_rows_at_a_time`. `a_wide_star_has_all_its_rows_though_no_page_holds_them` checks the answers.
 
 **Cost.** A star of over a hundred patterns may take more round trips.
+
+## Two more of the kind
+Trying to break this found two other requests that took a node with 1 GiB past 1.5 GiB.
+- Twenty queries for the graphs of a triple that 3 million hold. A page never parted the quads of one triple. Now it does, unless the query lists the graphs.
+  The request between nodes has changed. Test: `the_graphs_of_one_triple_come_in_pages`.
+- Forty queries for three literals of 15 MB. One row's terms were fetched without a bound, by a query that still counted as a look-up. Now such a fetch makes
+  the query heavy first, and costs one more round trip. Test: `large::queries_for_long_terms_wait_their_turn`.

@@ -11,6 +11,8 @@ use crate::prefixes::PREFIXES_MAX;
 
 const GRAPH_BYTES_MAX: usize = 2048;
 const SENDER_BYTES_MAX: usize = 512;
+/// Release 0.2 recorded any name that fitted the head of a request.
+const RESTORED_SENDER_BYTES_MAX: usize = 96 << 10;
 /// More than a document can declare, with its namespace.
 const PREFIX_BYTES_MAX: usize = 512;
 /// The imports that a request names, as [`imports_bytes`] counts them. A URL has room for fewer real ones.
@@ -67,7 +69,8 @@ pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
         // A record also has the imports that were found among its triples, which are fewer.
         bytes <= 2 * IMPORTS_BYTES_MAX
     });
-    let (imports, sender) = (imports.cloned().collect(), shortened_sender(&source.sender));
+    let imports = imports.cloned().collect();
+    let sender = source.sender[..source.sender.floor_char_boundary(RESTORED_SENDER_BYTES_MAX)].to_owned();
     let prefixes = std::mem::take(&mut source.prefixes.0).into_iter();
     let short = prefixes.filter(|(prefix, namespace)| prefix.len() + namespace.len() <= PREFIX_BYTES_MAX);
     source.prefixes.0 = short.take(PREFIXES_MAX).collect();

@@ -71,6 +71,28 @@ fn a_wide_star_is_matched_a_few_rows_at_a_time() {
 }
 
 #[test]
+fn queries_for_long_terms_wait_their_turn() {
+    withstands(|cluster| {
+        for n in 0..2 {
+            publish(cluster, &n.to_string(), &format!("<x:s> <x:p{n}> \"{n}{}\" .\n", "v".repeat(8 << 20)));
+        }
+        let query = "SELECT (STRLEN(?a) + STRLEN(?b) AS ?n) { <x:s> <x:p0> ?a ; <x:p1> ?b }";
+        std::thread::scope(|scope| {
+            for _ in 0..30 {
+                scope.spawn(|| {
+                    let answer = cluster.send(0, "POST", "/sparql", QUERY, query);
+                    assert!(matches!(answer.status, 200 | 422 | 503), "{answer:?}");
+                });
+            }
+        });
+        let answer = retried(|| {
+            cluster.send(0, "POST", "/sparql", QUERY, "ASK { <x:s> <x:p0> ?a FILTER(STRLEN(?a) > 1) }")
+        });
+        assert_eq!(answer.json()["boolean"], true);
+    });
+}
+
+#[test]
 fn unread_answers_are_held_to_their_share() {
     let triples = numbered(1000, |n| format!("<x:s{n}> <x:p> \"{n}{}\" .\n", "v".repeat(1000)));
     let path = "/sparql?query=SELECT*%7B?s?p?o%7D";
@@ -189,7 +211,7 @@ fn imports_cannot_fill_the_catalog() {
 
 #[test]
 fn a_restore_records_no_more_than_an_upload_may() {
-    let long = "a".repeat(100_000);
+    let long = "a".repeat(500_000);
     let imports = [vec!["a"; 32_000], vec!["x:kept"; 1000]].concat();
     let source =
         json!({"sender": long, "imports": imports, "prefixes": {"long": format!("x:{long}"), "e": "x:e"}});
@@ -207,7 +229,7 @@ fn a_restore_records_no_more_than_an_upload_may() {
             assert_eq!(retried(|| new.send(0, "PUT", "/admin/restore/batches/empty", "", "")).status, 200);
             new.tessera(&["run"]);
             let listed = retried(|| new.get(0, "/batches"));
-            assert!(listed.text.len() < 2000, "{:.200}", listed.text);
+            assert!(listed.text.len() < 100_000, "{:.200}", listed.text);
             assert_eq!(listed.json()[0]["imports"], json!(["x:kept"]));
         });
     });

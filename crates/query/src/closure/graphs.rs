@@ -13,7 +13,7 @@ use super::search::SearchBounds;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::route;
-use crate::request::quads::{GraphFilter, GraphSizes, QuadMatch, QuadRequest};
+use crate::request::quads::{FIRST_QUAD, GraphFilter, GraphSizes, QuadMatch, QuadRequest};
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
 const FETCH_QUADS_MAX: usize = 1 << 17;
@@ -140,8 +140,8 @@ impl Closure {
         if has_any { Ok(true) } else { ended.map(|()| false) }
     }
 
-    /// Hands `take` the matches of `patterns` in `graphs`, those of one pattern and triple together. The first fetch is
-    /// for about `fetch_rows`. With `only`, it is just the matches that are first found in that partition.
+    /// Hands `take` the matches of `patterns` in `graphs`, those of one pattern and triple together if the graphs are listed.
+    /// The first fetch is for about `fetch_rows`. With `only`, it is just the matches that are first found in that partition.
     pub(crate) fn quads(
         &self,
         patterns: &[Pattern],
@@ -189,7 +189,7 @@ impl Closure {
         }
         let requests = by_owner.into_iter().map(|(owner, mut patterns)| {
             patterns.sort_unstable_by_key(|&(_, [subject, predicate, object])| (predicate, subject, object));
-            (owner, QuadRequest { graphs: graphs.clone(), patterns, from: Entry::default(), found_max: 0 })
+            (owner, QuadRequest { graphs: graphs.clone(), patterns, from: FIRST_QUAD, found_max: 0 })
         });
         let mut pages = Pages::growing(requests, fetch_rows, FETCH_QUADS_MAX);
         while pages.remain() {

@@ -158,7 +158,14 @@ impl Closure {
         while start < items {
             let range = start..items.min(start + length);
             let alone = range.len() == 1;
-            match self.names_within(view, keys(range.clone()), if alone { usize::MAX } else { bytes_max }) {
+            let within = |bytes_max| self.names_within(view, keys(range.clone()), bytes_max);
+            // A request without a bound makes its query a heavy one, so it is the last resort.
+            let found = match within(bytes_max) {
+                Ok(None) if alone => within(usize::MAX),
+                Err(Error::OverLimit(_)) if alone && bytes_max < self.clique_bytes_max => within(usize::MAX),
+                found => found,
+            };
+            match found {
                 Ok(Some(names)) => {
                     (start, length) = (range.end, length + length.div_ceil(4));
                     take(range, Some(names))?;

@@ -4,10 +4,14 @@ use tessera_store::{Change, Entry, Order, Partition, Quad, Span};
 
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
-use crate::request::quads::{EffectPage, EffectRequest, GraphFilter, GraphSizes, QuadPage, QuadRequest};
+use crate::request::quads::{
+    EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest,
+};
 
 /// How many quads an owner looks at for one reply.
 const PAGE_WORK_MAX: usize = 1 << 16;
+/// Going on within a triple means passing over its earlier graphs, so a page with fewer quads does not end there.
+const PARTED_QUADS_MIN: usize = 1 << 13;
 /// An owner answers after about this many quads.
 const COUNTED_QUADS_MAX: usize = 4 << 20;
 /// An owner answers after this many triples.
@@ -20,14 +24,18 @@ impl QuadRequest {
             GraphFilter::Among(graphs) => partition.quads_of(graphs),
             GraphFilter::All | GraphFilter::Named => partition.quads(),
         };
-        let mut last = None;
+        let (mut last, may_part) = (None, !matches!(self.graphs, GraphFilter::Among(_)));
         for &(position, pattern) in &self.patterns {
             let mut span = if pattern[1].is_some() { span(Order::BySubject, pattern) } else { Span::ALL };
-            span.start = span.start.max(page.from);
+            span.start = span.start.max(page.from.0);
             for Quad { triple: entry, graph, .. } in reader.within(span) {
+                if (entry, graph) < page.from {
+                    continue;
+                }
                 let is_full = page.found.len() >= self.found_max || page.work >= PAGE_WORK_MAX;
-                if last.replace((position, entry)) != Some((position, entry)) && is_full {
-                    return QuadPage { from: entry, ..page };
+                let is_new = last.replace((position, entry)) != Some((position, entry));
+                if is_full && (is_new || may_part && page.found.len() >= PARTED_QUADS_MIN) {
+                    return QuadPage { from: (entry, graph), ..page };
                 }
                 page.work += 1;
                 let triple = entry.triple(Order::BySubject);
@@ -35,7 +43,7 @@ impl QuadRequest {
                     page.found.push((position, triple, graph));
                 }
             }
-            (page.done, page.from) = (page.done + 1, Entry::default());
+            (page.done, page.from) = (page.done + 1, FIRST_QUAD);
         }
         page
     }

@@ -89,6 +89,14 @@ fn deserialize_lower<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<R
 }
 
 impl Request {
+    /// Whether its reply may have more than `bytes` of terms, because some are known to be long.
+    pub fn wants_more_text_than(&self, bytes: usize) -> bool {
+        match self {
+            Self::Lower(request) => request.wants_more_text_than(bytes),
+            _ => matches!(*self, Self::Texts(_, _, bytes_max) if bytes_max > bytes),
+        }
+    }
+
     /// Whether it may go through millions of entries or terms, for a short reply.
     pub fn is_long(&self) -> bool {
         matches!(self, Self::Labels(_))

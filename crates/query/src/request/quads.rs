@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Span};
 
 use crate::Pattern;
 
 /// A triple that matches the pattern at some position, and a graph that holds it.
 pub(crate) type QuadMatch = (usize, [Id; 3], Id);
+
+/// Before all quads.
+pub(crate) const FIRST_QUAD: (Entry, Id) = (Span::ALL.start, Id::MIN);
 
 /// The graphs to look in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,19 +43,19 @@ pub struct QuadRequest {
     pub(crate) graphs: GraphFilter,
     /// Each with the position by which its matches are to name it.
     pub(crate) patterns: Vec<(usize, Pattern)>,
-    /// Where the first pattern resumes.
-    pub(crate) from: Entry,
+    /// At which triple the first pattern resumes, and at which of its graphs.
+    pub(crate) from: (Entry, Id),
     pub(crate) found_max: usize,
 }
 
-/// What one partition found, and how far it got. The quads of one triple are never parted.
+/// What one partition found, and how far it got. Under [`GraphFilter::Among`], the quads of one triple are never parted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuadPage {
     pub(crate) found: Vec<QuadMatch>,
     /// How many of the patterns are finished.
     pub(crate) done: usize,
     /// Where the next one resumes.
-    pub(crate) from: Entry,
+    pub(crate) from: (Entry, Id),
     pub(crate) work: usize,
 }
 

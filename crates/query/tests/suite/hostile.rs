@@ -182,6 +182,17 @@ fn pages_that_end_early_still_list_every_graph() {
 }
 
 #[test]
+fn the_graphs_of_one_triple_come_in_pages() {
+    let text: String = (0..60_000).map(|n| format!(":g{n} {{ :s :p :o }} ")).collect();
+    let shards = Metered::build(&[chunk(&format!("{text} :s :p :o, :u . :g7 {{ :s :p :u }}"))], 2, 256);
+    let rows = |query| ask(&shards.reader(), View::Expanded, LIMITS, query).unwrap();
+    assert_eq!(rows("SELECT * { GRAPH ?g { :s :p :o } } LIMIT 1").len(), 1);
+    assert!(shards.work.load(Relaxed) < 10_000);
+    let all = rows("SELECT * { GRAPH ?g { :s :p ?o } }");
+    assert_eq!([all.len(), std::collections::HashSet::<_>::from_iter(&all).len()], [60_001; 2]);
+}
+
+#[test]
 fn a_large_constructed_graph_has_each_triple_once() {
     let text: String = (0..400).map(|n| format!(":s{n} :p '{n}{}' . ", "x".repeat(20_000))).collect();
     let closure = Metered::build(&[chunk(&text)], 2, 256).reader();

@@ -28,6 +28,8 @@ const STALL_TIME_WITH_PERMIT_MAX: Duration = Duration::from_secs(1);
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
+/// In one reply, which the node holds on its way to the sandbox.
+const LOOK_UP_TEXT_BYTES_MAX: usize = 5 << 20;
 
 /// It lives on a thread of its own.
 pub(crate) struct Supervisor<'a> {
@@ -97,7 +99,14 @@ impl<'a> Supervisor<'a> {
         let mut open = None;
         let answer = |call: SandboxCall<P>| {
             self.proceed()?;
-            if matches!(call, SandboxCall::Start(_) | SandboxCall::Spill(_)) && !self.heavy.get() {
+            let is_heavy = match &call {
+                SandboxCall::Start(_) | SandboxCall::Spill(_) => true,
+                SandboxCall::Ask(asked) => {
+                    asked.iter().any(|(_, it)| it.wants_more_text_than(LOOK_UP_TEXT_BYTES_MAX))
+                }
+                _ => false,
+            };
+            if is_heavy && !self.heavy.get() {
                 self.make_heavy()?;
             }
             Ok(match call {
