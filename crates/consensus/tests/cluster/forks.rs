@@ -116,6 +116,10 @@ async fn a_node_that_was_removed_raises_the_alarm() {
     cluster.start(voters.clone()).await;
     cluster.ready().await;
     cluster.node(voters[0]).propose(Command::Remove { node }).await.unwrap();
+    // A leader tries for a moment to tell a node that it has been removed.
+    cluster.kill(voters.clone()).await;
+    cluster.start(voters.clone()).await;
+    cluster.ready().await;
     cluster.start([witness]).await;
     eventually("the lost history", || cluster.knows_of_loss(voters[0])).await;
 }
