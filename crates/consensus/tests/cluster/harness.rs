@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Refusal, Rules};
 use tessera_consensus::{Config, Consensus, Error};
 use tessera_peer::{Call, Network};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpSocket;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -120,22 +120,27 @@ impl Cluster {
 
     pub async fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for index in nodes {
-            let config = Config {
-                dir: self.disk(index),
-                history: self.disk(index).join("history"),
-                address: self.address(index),
-                seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
-                machine: self.machine.map_or(format!("machine-{index}"), String::from),
-                workers: 1,
-                gone_after: Duration::from_secs(3),
-                holds: Arc::new(|_| true),
-                unknown_chunks: Arc::new(|_| Ok(Vec::new())),
-            };
-            let network = Network::new(None);
-            let listener: TcpListener = bind(self.peer_port(index)).listen(1024).unwrap();
-            let node = Consensus::start(config, network.clone()).await.unwrap();
-            self.running[index] = Some((node, tokio::spawn(network.clone().serve(listener)), network));
+            self.start_unreachable(index).await;
+            self.reopen_port(index);
         }
+    }
+
+    /// Starts a node that no other can call.
+    pub async fn start_unreachable(&mut self, index: usize) {
+        let config = Config {
+            dir: self.disk(index),
+            history: self.disk(index).join("history"),
+            address: self.address(index),
+            seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
+            machine: self.machine.map_or(format!("machine-{index}"), String::from),
+            workers: 1,
+            gone_after: Duration::from_secs(3),
+            holds: Arc::new(|_| true),
+            unknown_chunks: Arc::new(|_| Ok(Vec::new())),
+        };
+        let network = Network::new(None);
+        let node = Consensus::start(config, network.clone()).await.unwrap();
+        self.running[index] = Some((node, tokio::spawn(async {}), network));
     }
 
     pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
@@ -211,12 +216,6 @@ impl Cluster {
     /// Gives a stopped node the disk that was last [backed up](Self::back_up).
     pub fn restore(&mut self, index: usize) {
         self.replace_disk(index, &self.disk(index).with_extension("old"));
-    }
-
-    /// Starts a node that no other can call.
-    pub async fn start_unreachable(&mut self, index: usize) {
-        self.start([index]).await;
-        self.close_port(index);
     }
 
     pub fn knows_of_loss(&self, index: usize) -> bool {
