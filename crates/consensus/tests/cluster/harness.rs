@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Refusal, Rules};
 use tessera_consensus::{Config, Consensus, Error};
 use tessera_peer::{Call, Network};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
