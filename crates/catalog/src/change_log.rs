@@ -1,7 +1,7 @@
 //! What changed from each version to the next, which outlasts the versions.
 //!
 //! The leader records one *step* after another. A small step is kept as its rows. Of a large one the two closures are kept
-//! instead, to be compared when somebody asks, and so only the last few. None of this is needed for a right answer: where
+//! instead, to be compared when somebody asks, for as long as the disks have room. None of this is needed for a right answer: where
 //! a step is missing, the changes across it are gone.
 
 use std::sync::Arc;
@@ -16,6 +16,8 @@ pub(crate) const CHANGES_KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
 /// Beyond either of these the oldest steps go early. Every node has the catalog in memory, and a reader the rows' hashes.
 const BYTES_MAX: u64 = 32 << 20;
 const ROWS_MAX: u64 = 2_000_000;
+/// The same for large steps, unless more versions than that are kept. The catalog lists the segments of each of their closures.
+const LARGE_MAX: usize = 64;
 /// If the leader falls further behind than so many versions, its next step spans several.
 const UNRECORDED_MAX: u64 = 64;
 
@@ -28,8 +30,26 @@ pub struct ChangeStep {
     pub version: u64,
     /// When it was recorded, in Unix time.
     pub at_ms: u64,
-    /// `None` if it is large.
-    pub rows: Option<PackedRows>,
+    /// Its rows, if it is small.
+    pub rows: StepRows,
+}
+
+/// How a step is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepRows {
+    /// A large step as release 0.2 recorded it, which kept only one for each version. Its log must still have the same effect.
+    LargeAmongFew,
+    /// As its rows.
+    Small(PackedRows),
+    /// As its two closures.
+    Large,
+}
+
+impl ChangeStep {
+    /// Its rows, if it is small.
+    pub fn packed(&self) -> Option<&PackedRows> {
+        if let StepRows::Small(rows) = &self.rows { Some(rows) } else { None }
+    }
 }
 
 /// The patches of a step in both forms, compressed.
@@ -77,7 +97,7 @@ impl ChangeLog {
         while let Some((since, oldest)) = self.small.get_min().cloned()
             && (is_old(&oldest) || self.rows > ROWS_MAX || self.bytes > BYTES_MAX)
         {
-            let rows = oldest.rows.as_ref().expect("a small step has rows");
+            let rows = oldest.packed().expect("a small step has rows");
             (self.rows, self.bytes) = (self.rows - rows.count, self.bytes - rows.bytes.len() as u64);
             self.small.remove(&since);
         }
@@ -128,24 +148,30 @@ impl Catalog {
         let ChangeLog { head, large, .. } = &self.change_log;
         let is_unrecorded =
             version == *head || (version > *head && self.latest().version - version < UNRECORDED_MAX);
-        // So with only large steps, as many closures are kept as without them.
-        let mut last = large.iter().rev().take(self.versions_kept as usize - 1);
+        let mut kept =
+            large.iter().rev().zip(0..).filter(|(step, later)| *later < self.large_steps_max(step));
         (is_unrecorded && self.changes_kept_ms > 0)
-            || last.any(|it| [it.since, it.version].contains(&version))
+            || kept.any(|(it, _)| [it.since, it.version].contains(&version))
+    }
+
+    /// How many large steps like this one are kept.
+    fn large_steps_max(&self, step: &ChangeStep) -> usize {
+        let between_versions = self.versions_kept as usize - 1;
+        if step.rows == StepRows::Large { between_versions.max(LARGE_MAX) } else { between_versions }
     }
 
     pub(crate) fn record_step(&mut self, step: &Arc<ChangeStep>) -> Result<(), Refusal> {
         if self.next_step() != Some((step.since, step.version)) {
             return Err(Refusal::Superseded);
         }
-        let log = &mut self.change_log;
+        let (large_max, log) = (self.large_steps_max(step), &mut self.change_log);
         log.head = step.version;
-        if let Some(rows) = &step.rows {
+        if let Some(rows) = step.packed() {
             (log.rows, log.bytes) = (log.rows + rows.count, log.bytes + rows.bytes.len() as u64);
             log.small.insert(step.since, step.clone());
         } else {
             log.large.push(step.clone());
-            log.large.drain(..log.large.len().saturating_sub(self.versions_kept as usize - 1));
+            log.large.drain(..log.large.len().saturating_sub(large_max));
         }
         log.trim(step.at_ms, self.changes_kept_ms);
         self.drop_old_versions();

@@ -35,7 +35,7 @@ use simulation::planted;
 use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
-pub use change_log::{ChangeRoute, ChangeStep, PackedRows};
+pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
 pub use changesets::Changeset;
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};

@@ -428,11 +428,33 @@ fn publish_another(catalog: &mut Catalog) {
 }
 
 #[test]
-fn only_the_last_large_steps_and_those_not_yet_recorded_keep_closures() {
-    use tessera_catalog::{ChangeStep, PackedRows};
+fn large_steps_are_kept_by_their_age() {
+    use tessera_catalog::{ChangeStep, StepRows};
+    const DAY_MS: u64 = 86_400_000;
+    let mut catalog = running();
+    let publish = |catalog: &mut Catalog, at_ms| {
+        publish_another(catalog);
+        let (since, version) = catalog.next_step().unwrap();
+        let step = ChangeStep { since, version, at_ms, rows: StepRows::Large };
+        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+    };
+    (1..=10).for_each(|day| publish(&mut catalog, day * DAY_MS));
+    let reach = |since| catalog.change_route(since, 10, 10 * DAY_MS).and_then(|route| route.compared);
+    assert_eq!([reach(2), reach(3)], [None, Some((3, 10))]);
+    assert!(catalog.closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
+    (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
+    assert_eq!(catalog.closures.len(), 65);
+    catalog.apply(&FreeOldVersions).unwrap();
+    assert_eq!(catalog.closures.len(), 3);
+}
+
+#[test]
+fn only_the_last_large_steps_of_release_0_2_and_those_not_yet_recorded_keep_closures() {
+    use tessera_catalog::{ChangeStep, PackedRows, StepRows};
     let mut catalog = running();
     let record = |(since, version), is_small: bool| {
         let rows = is_small.then(|| PackedRows { count: 1, bytes: Arc::default() });
+        let rows = rows.map_or(StepRows::LargeAmongFew, StepRows::Small);
         RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows }) }
     };
     for version in 1..=12 {

@@ -146,12 +146,10 @@ impl<'a> FormulaCompiler<'a> {
         flags: Option<&FormulaNode>,
     ) -> Result<RegexCache, CompileError> {
         let patterns = RegexCache::new(self.context.is_limited);
-        match pattern.as_constant() {
-            Some(text) if patterns.is_too_large(text, flags.and_then(FormulaNode::as_constant)) => {
-                Err(CompileError::LargePattern)
-            }
-            _ => Ok(patterns),
+        if let Some(text) = pattern.as_constant() {
+            patterns.check(text, flags.and_then(FormulaNode::as_constant))?;
         }
+        Ok(patterns)
     }
 
     fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<FormulaNode, CompileError> {

@@ -3,7 +3,7 @@
 /// The longest text that a [limited](crate::CompileOptions::is_limited) formula gives. The input has no longer terms either.
 pub(crate) const VALUE_BYTES_MAX: usize = 16 << 20;
 
-/// A [limited](crate::CompileOptions::is_limited) formula would cost too much for some row. Its value for that row is unknown, so
+/// A [limited](crate::CompileOptions::is_limited) formula would cost too much for some row, or any formula cannot be evaluated for it. Its value for that row is unknown, so
 /// whatever needed that value must fail.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverLimit {
@@ -13,6 +13,9 @@ pub enum OverLimit {
     /// A text is too long, or a `REPLACE` could make it so.
     #[error("an expression gives a text of over {} MiB", VALUE_BYTES_MAX >> 20)]
     Text,
+    /// A valid regular expression has something that cannot be evaluated.
+    #[error("a regular expression in the data has {0}, which is not supported")]
+    Unsupported(&'static str),
 }
 
 impl OverLimit {
@@ -45,4 +48,6 @@ pub enum CompileError {
     Now,
     #[error("a regular expression in it has over 64 KiB, or takes over 10 MiB once compiled")]
     LargePattern,
+    #[error("a regular expression in it has {0}, which is not supported")]
+    UnsupportedPattern(&'static str),
 }

@@ -21,6 +21,7 @@ mod range;
 mod strings;
 mod sum;
 mod value;
+mod xpath;
 
 pub use aggregate::{Accumulator, Aggregate};
 pub use cast::INTEGERS;

@@ -13,8 +13,9 @@ use regex::{NoExpand, Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    OverLimit, Value,
+    CompileError, OverLimit, Value,
     error::{Evaluated, NoValue, VALUE_BYTES_MAX},
+    xpath,
 };
 
 /// How many patterns that differ from row to row a thread keeps compiled.
@@ -44,6 +45,7 @@ struct CompiledRegex {
 enum RegexError {
     Invalid,
     TooLarge,
+    Unsupported(&'static str),
 }
 
 impl RegexCache {
@@ -51,12 +53,18 @@ impl RegexCache {
         Self { is_limited, first: OnceLock::new() }
     }
 
-    /// Whether a constant is over the limits, if there are any. It then counts as the first pattern.
-    pub fn is_too_large(&self, text: &Value, flags: Option<&Value>) -> bool {
-        let Some(text) = text.as_simple().filter(|_| self.is_limited) else { return false };
+    /// Refuses a constant that is not supported, or over the limits, if there are any. With those it counts as the first pattern.
+    pub fn check(&self, text: &Value, flags: Option<&Value>) -> Result<(), CompileError> {
+        let Some(text) = text.as_simple() else { return Ok(()) };
         let flags = flags.and_then(Value::as_simple).unwrap_or_default();
-        let first = self.first.get_or_init(|| CompiledRegex::compile(text, flags, true));
-        first.regex.as_ref().err() == Some(&RegexError::TooLarge)
+        if !self.is_limited {
+            return xpath::translate(text, flags).map(drop).map_err(CompileError::UnsupportedPattern);
+        }
+        match self.first.get_or_init(|| CompiledRegex::compile(text, flags, true)).regex {
+            Err(RegexError::TooLarge) => Err(CompileError::LargePattern),
+            Err(RegexError::Unsupported(what)) => Err(CompileError::UnsupportedPattern(what)),
+            _ => Ok(()),
+        }
     }
 
     /// `REGEX(text, pattern, flags)`
@@ -116,24 +124,26 @@ impl CompiledRegex {
         self.regex.as_ref().map_err(|error| match error {
             RegexError::Invalid => NoValue::Error,
             RegexError::TooLarge => NoValue::OverLimit(OverLimit::pattern(&self.text).into()),
+            RegexError::Unsupported(what) => NoValue::OverLimit(OverLimit::Unsupported(what).into()),
         })
     }
 
     fn compile(text: &str, flags: &str, is_limited: bool) -> Self {
-        let mut builder =
-            RegexBuilder::new(&if flags.contains('q') { regex::escape(text) } else { text.into() });
-        builder.size_limit(if is_limited { COMPILED_BYTES_MAX } else { usize::MAX });
-        builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
-        builder.dot_matches_new_line(flags.contains('s')).ignore_whitespace(flags.contains('x'));
+        let build = |translated: String| {
+            let mut builder = RegexBuilder::new(&translated);
+            builder.size_limit(if is_limited { COMPILED_BYTES_MAX } else { usize::MAX });
+            builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
+            builder.dot_matches_new_line(flags.contains('s')).build().map_err(|error| match error {
+                regex::Error::CompiledTooBig(_) => RegexError::TooLarge,
+                _ => RegexError::Invalid,
+            })
+        };
         let regex = if is_limited && text.len() > TEXT_BYTES_MAX {
             Err(RegexError::TooLarge)
         } else if !flags.chars().all(|flag| "imqsx".contains(flag)) {
             Err(RegexError::Invalid)
         } else {
-            builder.build().map_err(|error| match error {
-                regex::Error::CompiledTooBig(_) => RegexError::TooLarge,
-                _ => RegexError::Invalid,
-            })
+            xpath::translate(text, flags).map_err(RegexError::Unsupported).and_then(build)
         };
         Self { text: text.into(), flags: flags.into(), is_limited, regex }
     }

@@ -109,7 +109,7 @@ pub(crate) async fn answer(
     let headers = version_headers(reader.version);
     let [_, (_, tag), ..] = &headers;
     let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
-    if is_known && head.method != Method::POST && !reads.queries.may_use_services(&text) {
+    if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
     let (base_iri, dataset, accept) = (base_iri(node), dataset.clone(), header(head, ACCEPT).to_owned());

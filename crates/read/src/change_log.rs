@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows};
+use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, StepRows};
 use tessera_node::{Error, now_ms};
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -58,6 +58,7 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
         };
         later.run(compare).await?
     };
+    let rows = rows.map_or(StepRows::Large, StepRows::Small);
     let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows });
     versions.node.propose(Command::RecordStep { step }).await.map(drop)
 }
@@ -140,7 +141,7 @@ impl<'a, W: Write> NetChanges<'a, W> {
     }
 
     fn for_each_row(&mut self, mut take: impl FnMut(&mut Self, &[u8]) -> io::Result<()>) -> io::Result<()> {
-        for packed in self.steps.iter().flat_map(|step| &step.rows) {
+        for packed in self.steps.iter().filter_map(|step| step.packed()) {
             let text = unpack(packed)?;
             let rows = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
             let patch = rows.split(|row| *row == b"\n").nth(usize::from(self.form == Form::Canonical));
@@ -193,7 +194,7 @@ fn hash(row: &[u8], seed: u64) -> [u64; 2] {
 #[test]
 fn rows_that_no_leader_records_are_refused() {
     let is_refused = |text: &[u8]| {
-        let rows = Some(PackedRows { count: 1, bytes: zstd::encode_all(text, 1).unwrap().into() });
+        let rows = StepRows::Small(PackedRows { count: 1, bytes: zstd::encode_all(text, 1).unwrap().into() });
         let steps = [Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows })];
         NetChanges::new(&steps, Form::Expanded, false, io::sink()).is_err()
     };
@@ -201,4 +202,11 @@ fn rows_that_no_leader_records_are_refused() {
     assert!(!is_refused(&[&longest[..], b"\n", &longest].concat()));
     assert!(is_refused(&[&longest[..], b"\nA", &longest].concat()));
     assert!(is_refused(&b"A <e:s> <e:p> <e:o> .\n".repeat(256)));
+}
+
+#[test]
+fn the_steps_of_release_0_2_can_be_read() {
+    let rows = PackedRows { count: 1, bytes: [2].into() };
+    let read = |rows: Option<&PackedRows>| postcard::from_bytes(&postcard::to_stdvec(&rows).unwrap());
+    assert_eq!([read(None), read(Some(&rows))], [Ok(StepRows::LargeAmongFew), Ok(StepRows::Small(rows))]);
 }

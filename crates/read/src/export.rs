@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::{io, thread};
 
-use tessera_catalog::{ChangeRoute, Refusal};
+use tessera_catalog::ChangeRoute;
 use tessera_failpoints::failpoint;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, now_ms};
@@ -67,11 +67,7 @@ impl Versions {
             }
             Ok(changes.finish()?)
         });
-        output.await.map(|output| (version, output)).map_err(|error| match error {
-            // A version may have been dropped since the route was chosen, and its changes still be kept.
-            Error::Refused(Refusal::VersionDropped(_)) => Error::unavailable(error),
-            other => other,
-        })
+        Ok((version, output.await?))
     }
 
     /// What `write` makes of `readers` on so many threads.

@@ -6,7 +6,7 @@ use tessera_rules::RuleFile;
 
 use super::world::World;
 use super::{attempt, leader, node, purge};
-use crate::{Catalog, ChangeStep, Command, Content, Health, NodeId, PackedRows, Profile, RunState};
+use crate::{Catalog, ChangeStep, Command, Content, Health, NodeId, PackedRows, Profile, RunState, StepRows};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
     let node = world.state().computers.len();
@@ -137,6 +137,7 @@ pub async fn keep_changes(world: World) {
         world.idle(60).await;
         if let Some((since, version)) = next {
             let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
+            let rows = rows.map_or(StepRows::Large, StepRows::Small);
             let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows });
             world.propose(Command::RecordStep { step }).await;
         }

@@ -51,6 +51,10 @@ fn a_query_sees_the_version_and_the_view_that_it_asks_for() {
     let known = [("if-none-match", answer.headers["etag"].to_str().unwrap())];
     let again = || retried(|| request("GET", &cluster.url(2, "/sparql?query=ASK%7B%7D"), &known, &[])).status;
     assert_eq!(again(), 304);
+    for (call, status) in [("now()", 200), ("RAND%20()", 200), ("%5Cu0055UID()", 200), ("%3Fknows", 304)] {
+        let url = cluster.url(2, &format!("/sparql?query=ASK%7BFILTER({call})%7D"));
+        assert_eq!(retried(|| request("GET", &url, &known, &[])).status, status, "{call}");
+    }
     publish(&cluster, "three", "<e:a> <e:p> 1 .");
     assert_eq!(again(), 200);
 

@@ -106,3 +106,28 @@ fn changes_are_not_gone_if_their_versions_go_while_they_are_asked_for() {
         answer.text.contains("is not kept")
     });
 }
+
+#[test]
+fn the_latest_version_is_never_gone() {
+    let mut cluster = Cluster::stopped(BINARY, 4);
+    cluster.start_node(2, &[("TESSERA_FAILPOINTS", "read-before-hold=stop")]);
+    cluster.start_all();
+    cluster.init();
+    let edit = || assert_eq!(update(&cluster, "", &[], "INSERT DATA { [] <e:p> 1 }").status, 200);
+    let stops = || cluster.log(2).matches("failpoint read-before-hold").count();
+    // As above, it may take several tries.
+    wait_until("the version has gone in between", || {
+        edit();
+        let stops_before = stops();
+        let answer = std::thread::scope(|scope| {
+            let export = || cluster.get(2, "/versions/latest/triples");
+            let answer = scope.spawn(move || std::iter::repeat_with(export).find(|_| stops() > stops_before));
+            wait_until("it has chosen the version", || stops() > stops_before);
+            (0..6).for_each(|_| edit());
+            cluster.signal(2, Signal::CONT);
+            answer.join().unwrap().unwrap()
+        });
+        assert!([200, 503].contains(&answer.status), "{answer:?}");
+        answer.text.contains("is not kept")
+    });
+}

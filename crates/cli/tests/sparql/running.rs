@@ -77,3 +77,22 @@ fn a_query_is_seen_and_cancelled_by_its_sender_or_an_administrator_and_ends_at_a
     assert!(complaint_of(outdated).contains("dropped"));
     assert!((0..3).all(|node| !cluster.log(node).contains("Jane")));
 }
+
+#[test]
+fn an_update_that_is_cancelled_at_its_very_end_saves_nothing() {
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "update-evaluated=sleep:2000")]);
+    cluster.init();
+    std::thread::scope(|scope| {
+        let (url, form) = (cluster.url(0, "/sparql"), [("content-type", "application/sparql-update")]);
+        let sender = scope
+            .spawn(move || retried(|| request("POST", &url, &form, b"INSERT { <e:s> <e:p> 1 } WHERE {}")));
+        wait_until("it has been evaluated", || cluster.log(0).contains("failpoint update-evaluated"));
+        let listed = retried(|| cluster.get(0, "/queries")).json();
+        let cancel = |id| request("DELETE", &cluster.url(0, &format!("/queries/{id}")), &[], &[]);
+        let is_cancelled =
+            listed["queries"][0]["id"].as_str().is_some_and(|id| retried(|| cancel(id)).status == 200);
+        assert_eq!(sender.join().unwrap().status, if is_cancelled { 422 } else { 200 });
+        assert_eq!(cluster.tessera(&["batches", "--json"]).lines().count(), usize::from(!is_cancelled));
+    });
+}

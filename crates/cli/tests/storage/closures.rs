@@ -104,6 +104,8 @@ fn a_disk_with_every_file_damaged_spoils_neither_a_run_nor_an_answer() {
 #[test]
 fn old_versions_are_collected_but_not_from_under_a_reader() {
     let cluster = Cluster::start(TESSERA, 3);
+    // Or else the versions would stay for the sake of their changes.
+    cluster.tessera(&["admin", "keep-changes", "0s"]);
     save(&cluster, 0, 300_000);
     let all_files = || (0..3).flat_map(|node| cluster.files(node)).collect::<Vec<PathBuf>>();
     let chunks = all_files();

@@ -159,3 +159,45 @@ fn a_limited_formula_stops_at_a_text_of_over_16_mib() {
         assert!(formula.evaluate(&arguments) == expected, "{text}");
     }
 }
+
+#[test]
+fn patterns_are_those_of_xpath() {
+    // (pattern, flags, a text that it matches, and one that it does not)
+    let cases = [
+        ("^[a-z-[aeiou]]$", "", "b", "e"),
+        ("^[^a-z-[0-9]]$", "", "A", "1"),
+        ("^[a-z-[a-f-[c]]]$", "", "c", "d"),
+        (r"^\p{IsBasicLatin}+\P{IsGreek}$", "", "abé", "abα"),
+        (r"^\i\c*$", "", "a-1", "1a"),
+        (r"^[\I][\C]$", "", "1 ", "11"),
+        ("[a&&b]", "", "&", "c"),
+        ("[a~~b]", "", "~", "c"),
+        ("^[+--]$", "", ",", "a"),
+        (r"^[-a][a-][\--/][\[-\]]$", "", r"--.\", r"-b.\"),
+        (r"^\w+$", "", "C++", "a_b"),
+        (r"^[\W]$", "", "_", "+"),
+        (r"\s", "", "\t", "\u{a0}"),
+        ("a.b", "", "a b", "a\rb"),
+        ("a.b", "s", "a\rb", "ab"),
+        ("a #c[ ]", "x", "a#c ", "a#b "),
+        ("a b", "qx", "a b", "ab"),
+        (r"a\p{Lu}", "i", "AB", "Ab"),
+        (r"\\1", "", r"\1", "1"),
+        // These are not XPath's, but mean what they do elsewhere.
+        (r"(?is)\bA.[[:digit:]]", "", "a\n1", "ba\n1"),
+        ("^[]a]$", "", "]", "b"),
+    ];
+    let test = formula("REGEX(?text, ?pattern, ?flags)");
+    let evaluate = |texts: [&str; 3]| {
+        test.evaluate(&texts.map(|it| Some(Value::string(it)))).map(|it| it.map(Value::into_owned))
+    };
+    for (pattern, flags, matched, other) in cases {
+        let found = [matched, other].map(|text| evaluate([text, pattern, flags]));
+        assert_eq!(found, [true, false].map(|it| Ok(Some(Value::Boolean(it)))), "{pattern}");
+    }
+    for (pattern, flags) in [(r"(CAG)\1", ""), (r"\p{IsOgham}", ""), (r"[\p{Lu}]", "i")] {
+        assert!(evaluate(["", pattern, flags]).is_err(), "{pattern}");
+        let constant = parse(&format!("REGEX(?text, {pattern:?}, {flags:?})"));
+        assert!(Formula::compile(&constant, &CompileOptions::default()).is_err(), "{pattern}");
+    }
+}

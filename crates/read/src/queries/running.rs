@@ -59,6 +59,13 @@ impl Listed {
             |by| tessera_query::Error::OverLimit(format!("the query was cancelled by {by}")).into();
         self.entry.cancelled_by.get().map_or(error, cancelled)
     }
+
+    /// Takes it off the list, after which it cannot be cancelled. If it has been, that is its `outcome`.
+    pub fn finish(self, outcome: Result<(), Error>) -> Result<(), Error> {
+        self.running.by_id.lock().remove(&self.id);
+        let cancelled = self.entry.cancelled_by.get().map(|_| tessera_query::Error::Cancelled.into());
+        cancelled.map_or(outcome, Err).map_err(|error| self.explain(error))
+    }
 }
 
 impl Drop for Listed {

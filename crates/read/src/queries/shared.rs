@@ -28,9 +28,13 @@ impl Queries {
     }
 
     /// Whether the answer to `query` may depend on more than a version.
-    pub fn may_use_services(&self, query: &str) -> bool {
-        !self.versions.node.config.allowed_services.is_empty()
-            && query.to_ascii_uppercase().contains("SERVICE")
+    pub fn may_vary(&self, query: &str) -> bool {
+        // Only a sandbox may parse it, so this errs on the safe side. An escape may hide any word.
+        let query = query.to_ascii_uppercase();
+        let calls = |name| query.split(name).skip(1).any(|rest| rest.trim_start().starts_with(['(', '#']));
+        query.contains(r"\U")
+            || ["NOW", "RAND", "UUID", "BNODE"].into_iter().any(calls)
+            || !self.versions.node.config.allowed_services.is_empty() && query.contains("SERVICE")
     }
 
     /// How much of the disk they have.

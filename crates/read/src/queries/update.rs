@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessera_failpoints::failpoint;
 use tessera_node::Error as NodeError;
 use tessera_query::sparql::{Dataset, Outline, Update};
 use tessera_query::{Error, View};
@@ -106,7 +107,8 @@ impl Queries {
                 Supervisor::new(&queries, &reader, permit, request.time_limit).and_then(|supervisor| {
                     supervisor.run(&UpdateEvaluation(request, supervisor.grant(), scope), send)
                 });
-            drop(chunks.blocking_send(outcome.err().map(|error| Err(listed.explain(error)))));
+            failpoint("update-evaluated");
+            drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));
         });
         let stopped = || Some(Err(NodeError::internal("the update stopped without a reason")));
         Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())

@@ -1,9 +1,13 @@
 //! Opens a version for one read.
+//!
+//! Only [`Versions::open`] says that a version is gone for good, and only if it was asked for by its number. If one is dropped after
+//! that, the read may be tried again, since it may have been for the latest.
 
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Refusal};
 use tessera_consensus::OpenJob;
+use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
 use tessera_query::Closure;
@@ -32,8 +36,8 @@ impl Versions {
         };
         catalog.check_serving()?;
         match find_version(&catalog, version)?.version {
-            number if catalog.is_readable(number) => self.open_in(&catalog, version),
-            number => Err(dropped(number)),
+            number if version.is_some() && !catalog.is_readable(number) => Err(dropped(number)),
+            _ => self.open_in(&catalog, version),
         }
     }
 
@@ -44,7 +48,7 @@ impl Versions {
         version: Option<u64>,
     ) -> Result<VersionReader, Error> {
         let number = find_version(catalog, version)?.version;
-        let version = self.get(catalog, number).ok_or_else(|| dropped(number))?;
+        let version = self.get(catalog, number).ok_or_else(|| Error::unavailable(dropped(number)))?;
         let replicas = Arc::new(Replicas::new(self.clone(), version.clone()));
         *replicas.hold.lock() = Some(holds::hold_in_time(self.node.clone(), version.clone()));
         Ok(VersionReader { version: number, closure: version.read_through(replicas.clone()), replicas })
@@ -82,7 +86,12 @@ impl VersionReader {
 
     /// For a read that is known to be long, and had better fail before it begins.
     pub(crate) async fn hold_now(&self) -> Result<Arc<OpenJob>, Error> {
-        holds::hold_now(&self.replicas.versions.node, &self.replicas.version).await
+        failpoint("read-before-hold");
+        let held = holds::hold_now(&self.replicas.versions.node, &self.replicas.version).await;
+        held.map_err(|error| match error {
+            Error::Refused(Refusal::VersionDropped(_)) => Error::unavailable(error),
+            other => other,
+        })
     }
 
     /// From now on its requests yield to those of look-ups, and wait longer for a partition to come back.
