@@ -87,3 +87,13 @@ fn the_load_gets_only_right_answers_while_a_node_dies() {
     let output = cluster.command(&other_seed.split(' ').collect::<Vec<_>>()).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("answers were wrong"));
 }
+
+#[test]
+fn a_query_waits_for_stalled_owners_no_longer_than_its_timeout() {
+    let mut cluster = Cluster::start(BINARY, 1);
+    publish(&cluster, "one", "<e:s> <e:p> 1 .");
+    cluster.kill(0);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "owner-before-answer=sleep:600000")]);
+    let answer = ask(&cluster, 0, "timeout=1", "*/*", SUM);
+    assert!(answer.status == 422 && answer.text.contains("took more than 1s"), "{answer:?}");
+}

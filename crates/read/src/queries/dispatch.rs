@@ -29,7 +29,7 @@ use super::spill;
 use super::spill::SpillError;
 use super::tasks::{RunTask, TaskFailure, run};
 use crate::admission::task_permits;
-use crate::versions::Replicas;
+use crate::versions::{Replicas, too_late};
 
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// A node that takes longer to renew a lease loses its tasks.
@@ -79,6 +79,8 @@ impl<'a> Dispatch<'a> {
     }
 
     pub fn of_task(queries: &'a Arc<Queries>, replicas: &'a Replicas, query: QueryInfo) -> Self {
+        let deadline = tokio::time::Instant::now() + query.time_limit.saturating_sub(query.elapsed);
+        *replicas.deadline.lock() = Some((deadline, query.time_limit));
         Self {
             queries,
             replicas,
@@ -95,24 +97,17 @@ impl<'a> Dispatch<'a> {
 
     /// Fails if the query's time is up.
     pub fn check_time(&self) -> Result<(), Error> {
-        if self.elapsed() > self.time_limit() { Err(self.too_late()) } else { Ok(()) }
+        if self.elapsed() > self.time_limit() { Err(too_late(self.time_limit())) } else { Ok(()) }
     }
 
     pub fn time_limit(&self) -> Duration {
         self.clock.0.time_limit
     }
 
-    fn too_late(&self) -> Error {
-        Error::OverLimit(format!(
-            "the query took more than {:?}: make it more selective, or ask for longer with timeout=SECONDS",
-            self.time_limit()
-        ))
-    }
-
     fn wait_for<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         let in_time = timeout(self.time_limit().saturating_sub(self.elapsed()), work);
         let outcome = Handle::current().block_on(self.replicas.cancelled.run_until_cancelled(in_time));
-        outcome.ok_or(Error::Cancelled)?.map_err(|_| self.too_late())?
+        outcome.ok_or(Error::Cancelled)?.map_err(|_| too_late(self.time_limit()))?
     }
 
     /// Keeps up a lease on `worker` from now on. Returns [`LeasedNode::lost`].

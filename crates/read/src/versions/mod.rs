@@ -15,7 +15,12 @@ pub use self::{
     cache::Versions,
     reader::{VersionReader, find_version},
 };
-pub(crate) use self::{cache::held_by, owner::catch_up, reader::dropped, replicas::Replicas};
+pub(crate) use self::{
+    cache::held_by,
+    owner::catch_up,
+    reader::dropped,
+    replicas::{Replicas, too_late},
+};
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 

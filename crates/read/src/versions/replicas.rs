@@ -19,12 +19,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
 use tessera_consensus::addressee;
+use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
 use tessera_peer::{Addressee, Call};
 use tessera_query::{Error, Reply, Request, Shards};
 use tessera_store::Span;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -94,6 +95,15 @@ pub(crate) struct Replicas {
     /// What the read has cost the owners so far, in the units of [`Reply::work`].
     pub work: AtomicUsize,
     pub cancelled: CancellationToken,
+    /// When a query stops waiting for the owners, and its time limit.
+    pub deadline: Mutex<Option<(Instant, Duration)>>,
+}
+
+/// The error of a query that has used up its time.
+pub(crate) fn too_late(limit: Duration) -> Error {
+    Error::OverLimit(format!(
+        "the query took more than {limit:?}: make it more selective, or ask for longer with timeout=SECONDS"
+    ))
 }
 
 /// One request on its way.
@@ -112,7 +122,8 @@ impl Shards for Replicas {
                 let mut catalogs = self.versions.node.consensus.watch();
                 drop(timeout(YIELD_FOR, catalogs.wait_for(|catalog| catalog.attempt().is_none())).await);
             }
-            self.gather(requests).await
+            let Some((deadline, limit)) = *self.deadline.lock() else { return self.gather(requests).await };
+            timeout_at(deadline, self.gather(requests)).await.map_err(|_| too_late(limit))?
         };
         let replies =
             self.runtime.block_on(self.cancelled.run_until_cancelled(gather)).ok_or(Error::Cancelled)??;
@@ -133,6 +144,7 @@ impl Replicas {
             yields_to_runs: false.into(),
             work,
             cancelled,
+            deadline: Mutex::default(),
         }
     }
 
@@ -308,6 +320,7 @@ pub(super) async fn answer<T: Send + 'static>(
     let permit = versions.admission.owner_permit(weight).await;
     let runtime = tokio::runtime::Handle::current();
     let work = move || {
+        failpoint("owner-before-answer");
         let catalog = versions.node.consensus.local();
         let version = versions.get(&catalog, ask.version).ok_or("the node does not have the version")?;
         let reply = |request: &Arc<_>| answer_one(&versions, &catalog, &version, request);
