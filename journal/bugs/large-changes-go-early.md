@@ -8,6 +8,6 @@ So with over nine large runs a day, the oldest still go early.
 A step's rows were an option and are now an enum with the same encoding. The large steps in a log of 0.2 keep their old effect, so that a node which replays it agrees with one that has a snapshot.
 
 **Test.** `large_steps_are_kept_by_their_age`. The older test of large steps now covers those of 0.2. `old_versions_are_collected_but_not_from_under_a_reader`
-relied on the early loss, and now keeps no changes.
+and the fault `slow_reader` relied on the early loss to have a version dropped, and now keep no changes.
 
 **Cost.** Disk: a week of nights, and a whole closure for each rebuild in that week. 0.2 cannot read a catalog that has such a step.

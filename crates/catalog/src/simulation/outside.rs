@@ -137,7 +137,9 @@ pub async fn keep_changes(world: World) {
         world.idle(60).await;
         if let Some((since, version)) = next {
             let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
-            let rows = rows.map_or(StepRows::Large, StepRows::Small);
+            // Mostly the kind that keeps few closures, so that versions go while they are read.
+            let large = if version % 4 == 0 { StepRows::Large } else { StepRows::LargeAmongFew };
+            let rows = rows.map_or(large, StepRows::Small);
             let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows });
             world.propose(Command::RecordStep { step }).await;
         }
