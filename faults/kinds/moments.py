@@ -91,7 +91,7 @@ def publish_much(t):
 def slow_reader(t):
     """Its version is dropped while it reads, but nothing may be collected from under it."""
     # Or else it would stay for the sake of its changes, with or without a reader.
-    t.admin("keep-changes", "0s")
+    t.operate("keep-changes", "0s")
     reader, version = t.victim(), publish_much(t)
 
     def supersede():

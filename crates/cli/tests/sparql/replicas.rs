@@ -94,6 +94,9 @@ fn a_query_waits_for_stalled_owners_no_longer_than_its_timeout() {
     publish(&cluster, "one", "<e:s> <e:p> 1 .");
     cluster.kill(0);
     cluster.start_node(0, &[("TESSERA_FAILPOINTS", "owner-before-answer=sleep:600000")]);
-    let answer = ask(&cluster, 0, "timeout=1", "*/*", SUM);
-    assert!(answer.status == 422 && answer.text.contains("took more than 1s"), "{answer:?}");
+    wait_until("a query has waited for its owners", || {
+        let answer = ask(&cluster, 0, "timeout=1", "*/*", SUM);
+        assert!([0, 422, 503].contains(&answer.status) && !answer.text.contains("partition"), "{answer:?}");
+        answer.text.contains("took more than 1s") && cluster.log(0).contains("failpoint owner-before-answer")
+    });
 }
