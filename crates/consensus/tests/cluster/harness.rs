@@ -139,7 +139,14 @@ impl Cluster {
             unknown_chunks: Arc::new(|_| Ok(Vec::new())),
         };
         let network = Network::new(None);
-        let node = Consensus::start(config, network.clone()).await.unwrap();
+        // A killed node's last write runs to its end, as the process lives on, and may rename a draft that its successor has just listed.
+        let node = match Consensus::start(config.clone(), network.clone()).await {
+            Err(Error::Storage(why)) if why.contains("No such file") => {
+                Consensus::start(config, network.clone()).await
+            }
+            started => started,
+        };
+        let node = node.unwrap();
         self.running[index] = Some((node, tokio::spawn(async {}), network));
     }
 
