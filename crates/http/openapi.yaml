@@ -17,6 +17,8 @@ paths:
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 200 } }
         - { name: kind, in: query, schema: { $ref: "#/components/schemas/Source/properties/kind" }, description: Only those of this kind. }
+        - { name: since, in: query, schema: { type: integer }, description: Only those with a higher sequence. }
+        - { name: adds-to, in: query, schema: { type: string }, description: "Only those that add to one of these named graphs and are not withdrawn. IRIs, with spaces between them. It reads the batches, so give `since` too." }
       responses:
         "200":
           description: The latest first.
@@ -34,6 +36,7 @@ paths:
         - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
         - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
+        - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true

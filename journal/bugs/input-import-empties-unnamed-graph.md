@@ -5,7 +5,7 @@
 **Cause.** The import's IRI was used as the graph, unchecked.
 
 **Fix.** Before anything is saved, `cli/commands/ingest/by_hand` checks that each import's graph is a named one, not that of `--graph`, and either empty or last replaced by an import. A graph that the
-user has replaced with the very same file is left alone. Anything else is refused. The check is not atomic with the saving: it does not see a batch that is saved in between.
+user has replaced with the very same file is left alone. Anything else is refused. [import-takes-what-others-saved.md](import-takes-what-others-saved.md) makes that check atomic with the saving.
 
 **Test.** `an_import_replaces_no_graph_that_was_filled_by_hand` in `cli/tests/storage/ingest.rs`.
 

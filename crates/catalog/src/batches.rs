@@ -214,6 +214,19 @@ impl Catalog {
         Ok(outcome)
     }
 
+    pub(crate) fn save_batch_after(
+        &mut self,
+        job: JobId,
+        id: &str,
+        upload: &Upload,
+        sequence: u64,
+    ) -> Result<Outcome, Refusal> {
+        if self.last_sequence > sequence && !self.batches.contains_key(id) {
+            return Err(Refusal::Changed(self.latest().version));
+        }
+        self.save_batch(job, id, upload)
+    }
+
     pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
         if batch.withdrawn.unwrap_or(batch.version) > self.latest().version {
             self.pending.insert(id.to_owned());

@@ -121,6 +121,8 @@ pub enum Command {
     NameCopies { batch: Option<usize>, segment: Option<usize> },
     /// These processes all answer the leader, so the copies grow to [what their machines allow](crate::Catalog::copies_with).
     RaiseCopies { answering: Vec<Holder> },
+    /// As [`Self::SaveBatch`], but it is refused if a batch has been saved after the one with this `sequence`.
+    SaveBatchAfter { job: JobId, batch: String, upload: Box<Upload>, sequence: u64 },
 }
 
 impl Command {

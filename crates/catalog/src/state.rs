@@ -76,7 +76,8 @@ pub struct Catalog {
     pub(crate) next_job: u64,
     /// The ids that recoveries have passed over, since a history that was lost may have used them.
     pub(crate) skipped_jobs: Vec<Range<u64>>,
-    pub(crate) last_sequence: u64,
+    /// That of the batch that was saved last.
+    pub last_sequence: u64,
     pub(crate) change_log: crate::change_log::ChangeLog,
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
@@ -106,6 +107,7 @@ impl Catalog {
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
             C::SaveBatch { .. }
+            | C::SaveBatchAfter { .. }
             | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::StartRun { .. }
@@ -139,6 +141,9 @@ impl Catalog {
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
+            C::SaveBatchAfter { job, batch, upload, sequence } => {
+                return self.save_batch_after(*job, batch, upload, *sequence);
+            }
             C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),

@@ -124,6 +124,13 @@ impl Client {
         })
     }
 
+    /// The batches after the sequence `since` that add to any of the named `graphs`, and have not been withdrawn.
+    pub fn adding_to(&self, graphs: &[&str], since: u64) -> Result<Vec<ListedBatch>, Error> {
+        let parameters =
+            [("adds-to", graphs.join(" ")), ("since", since.to_string()), ("limit", usize::MAX.to_string())];
+        self.call(Method::GET, &["batches"], |request| request.query(&parameters))
+    }
+
     /// Whether the graph `iri` holds anything in the latest version.
     pub fn has_graph(&self, iri: &str) -> Result<bool, Error> {
         let query = format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}");

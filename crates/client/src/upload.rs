@@ -40,11 +40,13 @@ pub struct Target<'a> {
     pub imports: &'a [String],
     /// The id under which the same file was first sent. It then gets no new blank nodes.
     pub again: Option<&'a str>,
+    /// It is a 412 if a batch after this sequence needs the graph that is to be replaced.
+    pub since: Option<u64>,
 }
 
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
     fn from(id: &'a T) -> Self {
-        Self { id: id.as_ref(), graph: None, replace: false, imports: &[], again: None }
+        Self { id: id.as_ref(), graph: None, replace: false, imports: &[], again: None, since: None }
     }
 }
 
@@ -77,13 +79,15 @@ impl Client {
         (format, compression): (Format, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, imports, again } = target.into();
+        let Target { id, graph, replace, imports, again, since } = target.into();
+        let since = since.map(|sequence| sequence.to_string());
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
             ("graph", graph),
             ("replace", replace.then_some("true")),
             ("imports", imports.as_deref()),
             ("again", again),
+            ("since", since.as_deref()),
         ];
         self.put(&["batches", id], &parameters, (format.media_type(), compression), content)
     }

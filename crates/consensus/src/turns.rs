@@ -65,6 +65,7 @@ impl Ordering {
         use Command as C;
         let (line, only_adds) = match command {
             C::SaveBatch { upload, .. } => (Line::Clients, upload.only_adds()),
+            C::SaveBatchAfter { upload, .. } => (Line::Clients, upload.only_adds()),
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
             C::Withdraw { .. }
             | C::Purge { .. }

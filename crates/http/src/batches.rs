@@ -1,6 +1,7 @@
 //! Saving, listing and withdrawing batches, and starting a purge.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -10,6 +11,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
+use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, ListedBatch, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
@@ -46,13 +48,16 @@ struct SaveOptions {
     #[serde(default)]
     imports: String,
     again: Option<String>,
+    /// The sequence of the last batch that the client knew when it chose to replace the graph.
+    since: Option<u64>,
 }
 
 async fn save(
     Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(SaveOptions { graph, replace, imports, again }): Query<SaveOptions>,
+    Query(SaveOptions { graph, replace, imports, again, since }): Query<SaveOptions>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -63,7 +68,17 @@ async fn save(
     let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
     let imports = imports.split_whitespace().map(str::to_owned).collect();
-    let condition = if_match(&headers)?.map(Condition::Unchanged);
+    let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
+        (version, None, _) => version.map(Condition::Unchanged),
+        (None, Some(sequence), Some(graph)) => {
+            let test = move |sequence, empties| {
+                let (reads, graph) = (reads.clone(), graph.clone());
+                async move { reads.batches.check_replaceable(&graph, sequence, empties).await }.boxed()
+            };
+            Some(Condition::Since(sequence, Box::new(test)))
+        }
+        _ => return Err(Problem::bad_request("`since` is for replacing a named graph, without If-Match")),
+    };
     let new =
         NewBatch { id, kind, graph, sender: caller.sender(), imports, again, condition, is_patient: false };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
@@ -102,17 +117,30 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
 struct ListOptions {
     limit: Option<usize>,
     kind: Option<BatchKind>,
+    /// IRIs, with spaces between them.
+    #[serde(rename = "adds-to")]
+    adds_to: Option<String>,
+    /// A sequence.
+    #[serde(default)]
+    since: u64,
 }
 
 /// The batches that were saved or withdrawn most recently.
 async fn list(
     State(node): State<Arc<Node>>,
-    Query(ListOptions { limit, kind }): Query<ListOptions>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Query(ListOptions { limit, kind, adds_to, since }): Query<ListOptions>,
 ) -> Result<Json<Vec<ListedBatch>>, Problem> {
     let catalog = node.catalog().await?;
     let mut batches = Vec::from_iter(
         catalog.batches.iter().filter(|(_, it)| kind.is_none_or(|kind| kind == it.source.kind)),
     );
+    batches.retain(|(_, batch)| since == 0 || batch.sequence > since);
+    if let Some(graphs) = adds_to {
+        let adding = reads.batches.adding_to(&catalog, &Vec::from_iter(graphs.split(' ')), since).await?;
+        let adding = BTreeSet::from_iter(adding);
+        batches.retain(|(id, _)| adding.contains(*id));
+    }
     batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
     let listed = batches
         .into_iter()

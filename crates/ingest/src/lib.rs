@@ -67,7 +67,12 @@ pub enum Condition {
     Unchanged(u64),
     /// A test of the data, which gives the version that passed it. It is made again if that has changed by the saving.
     Passes(Box<dyn Fn() -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>),
+    /// No batch after this sequence fails the test.
+    Since(u64, LaterTest),
 }
+
+/// Given a sequence, and whether the new batch has no triples, it tests the later batches, and gives the last sequence on record.
+pub type LaterTest = Box<dyn Fn(u64, bool) -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>;
 
 impl NewBatch {
     /// Checks the id and the graph.

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
-use crate::{Condition, NewBatch, Uploads, prefixes, record};
+use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
 
 /// How long to wait for a turn among the uploads.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -31,6 +31,8 @@ const PIECES_AHEAD_MAX: usize = 1024;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
 /// How often a [`Condition::Passes`] is tested before the client is asked to come back.
 const TESTS_MAX: usize = 20;
+/// The same for a [`Condition::Since`], whose tests cost far less.
+const LATER_TESTS_MAX: usize = 500;
 
 /// What the pieces of one upload share.
 struct UploadState {
@@ -103,12 +105,16 @@ impl Uploads {
             self.node.config.memory().imports(),
         )?;
         let upload = Upload { content_hash, chunks, source, if_match: None };
-        let save =
-            |if_match| self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, is_patient);
+        let save = |if_match| {
+            self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, None, is_patient)
+        };
         let test = match condition {
             None => return save(None).await,
             Some(Condition::Unchanged(version)) => return save(Some(version)).await,
             Some(Condition::Passes(test)) => test,
+            Some(Condition::Since(sequence, test)) => {
+                return self.save_since(state.job, id, upload, sequence, test).await;
+            }
         };
         for _ in 0..TESTS_MAX {
             let passed = test().await;
@@ -122,6 +128,30 @@ impl Uploads {
             }
         }
         Err(Error::unavailable("other changes keep coming between the condition and the saving"))
+    }
+
+    /// Each try tests only the batches that have come since the one before.
+    async fn save_since(
+        &self,
+        job: Option<JobId>,
+        id: String,
+        upload: Upload,
+        mut sequence: u64,
+        test: LaterTest,
+    ) -> Result<(bool, Batch), Error> {
+        let is_empty = upload.chunks.iter().all(|chunk| chunk.triples == 0);
+        for _ in 0..LATER_TESTS_MAX {
+            let passed = test(sequence, is_empty).await;
+            if self.node.consensus.local().batches.contains_key(&id) {
+                return self.repeat(&id, upload.content_hash).await;
+            }
+            sequence = passed?;
+            match self.save(job, id.clone(), upload.clone(), Some(sequence), false).await {
+                Err(Error::Refused(Refusal::Changed(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::unavailable("other batches keep coming between the condition and the saving"))
     }
 
     /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are
@@ -148,7 +178,7 @@ impl Uploads {
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
-        self.save(state.job, id, Upload { content_hash, chunks, source, if_match: None }, false).await
+        self.save(state.job, id, Upload { content_hash, chunks, source, if_match: None }, None, false).await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
@@ -255,6 +285,7 @@ impl Uploads {
         job: Option<JobId>,
         id: String,
         mut upload: Upload,
+        after: Option<u64>,
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {
         let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
@@ -262,7 +293,11 @@ impl Uploads {
         let (started, mut may_be_saved) = (Instant::now(), false);
         loop {
             self.replace_lost_copies(upload.chunks.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
-            let save = Command::SaveBatch { job, batch: id.clone(), upload: upload.clone() };
+            let (batch, upload) = (id.clone(), upload.clone());
+            let save = match after {
+                None => Command::SaveBatch { job, batch, upload },
+                Some(sequence) => Command::SaveBatchAfter { job, batch, upload: upload.into(), sequence },
+            };
             match self.node.consensus.propose(save).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");

@@ -1,8 +1,11 @@
 //! `tessera ingest` empties no graph on a guess, and says "already saved" only of what is in force.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Barrier, Once};
+use std::thread;
 
 use tessera_testkit::cluster::{Cluster, Signal, retried};
 
@@ -42,6 +45,37 @@ impl Scene {
     fn release(&self, name: &str, text: &str, options: &str) -> i32 {
         self.write(&format!("{name}.nt"), text);
         self.ingest(&format!("{name}.nt --graph=e:{name}.nt --replace{options}")).0
+    }
+
+    /// Replaces the graph `<e:NAME.nt>` with that file, but does `meanwhile` before the node gets the first upload whose id begins so.
+    fn release_around(&self, name: &str, id: &str, meanwhile: impl FnOnce()) -> i32 {
+        let (proxy, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.0.url(0, ""));
+        let mut command = self.command(&format!("{name}.nt --graph=e:{name}.nt --replace"));
+        let command = command.env("TESSERA_URL", format!("http://{}", proxy.local_addr().unwrap()));
+        let (held, request) = (Arc::new((Once::new(), Barrier::new(2))), format!("PUT /batches/{id}"));
+        let holding = held.clone();
+        thread::spawn(move || {
+            for mut client in proxy.incoming().map_while(Result::ok) {
+                let Ok(mut node) = TcpStream::connect(node.trim_start_matches("http://")) else { return };
+                let (mut answers, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+                thread::spawn(move || (io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
+                let (held, request, mut block) = (holding.clone(), request.clone(), [0; 4096]);
+                thread::spawn(move || {
+                    while let Ok(read @ 1..) = client.read(&mut block) {
+                        if block[..read].starts_with(request.as_bytes()) {
+                            held.0.call_once(|| (0..2).for_each(|_| _ = held.1.wait()));
+                        }
+                        _ = node.write_all(&block[..read]);
+                    }
+                    node.shutdown(Shutdown::Both)
+                });
+            }
+        });
+        let mut ingest = command.spawn().unwrap();
+        held.1.wait();
+        meanwhile();
+        held.1.wait();
+        ingest.wait().unwrap().code().unwrap()
     }
 
     fn put(&self, path: &str, media_type: &str, text: &str) {
@@ -92,6 +126,57 @@ fn an_import_replaces_no_graph_that_was_filled_by_hand() {
     assert_eq!(published(&scene.0), "new replaced theirs unnamed");
     assert_eq!(scene.release("main", "", ""), 0);
     assert_eq!(published(&scene.0), "replaced theirs unnamed");
+}
+
+#[test]
+fn an_import_takes_nothing_that_was_added_to_its_graph() {
+    let (scene, text) = (Scene::new(), imports("e:upper.nt"));
+    scene.write("upper.nt", &here("old"));
+    assert_eq!(scene.release("main", &text, ""), 0);
+    scene.put("/batches/mine", "application/n-quads", "<e:mine> <e:is> <e:here> <e:upper.nt> .");
+    scene.write("upper.nt", &here("new"));
+    // The addition is saved, then published, then purged.
+    for is_purged in [false, false, true] {
+        if is_purged {
+            scene.0.tessera(&["admin", "purge"]);
+        }
+        assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (2, "mine old"));
+    }
+    assert_eq!((scene.release("main", "", ""), &*published(&scene.0)), (0, "mine old"));
+    assert_eq!(scene.release("upper", "", ""), 0);
+    scene.write("upper.nt", &here("new"));
+    assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (0, "new"));
+}
+
+#[test]
+fn an_import_takes_nothing_that_is_saved_while_it_is_sent() {
+    let scene = Scene::new();
+    scene.write("upper.nt", &here("upper"));
+    scene.write("main.nt", &imports("e:upper.nt"));
+    let add = |id, graph| scene.put(&format!("/batches/{id}?graph={graph}"), "text/turtle", &here(id));
+    assert_eq!(scene.release_around("main", "owl-imports", || add("mine", "e:upper.nt")), 2);
+    assert_eq!(published(&scene.0), "mine");
+    scene.0.tessera(&["withdraw", "mine"]);
+    scene.0.tessera(&["run"]);
+    assert_eq!(scene.release_around("main", "owl-imports", || add("other", "e:other")), 0);
+    scene.write("main.nt", "");
+    assert_eq!(scene.release_around("main", "dropped", || add("late", "e:upper.nt")), 0);
+    assert_eq!(published(&scene.0), "late other upper");
+}
+
+#[test]
+fn two_releases_at_once_leave_the_import_that_one_needs() {
+    let (scene, text) = (Scene::new(), imports("e:upper.nt"));
+    scene.write("upper.nt", &here("upper"));
+    // One has judged that nothing needs the import, and then the other comes to need it.
+    assert_eq!(scene.release("a", &text, ""), 0);
+    scene.write("a.nt", "");
+    assert_eq!(scene.release_around("a", "dropped", || assert_eq!(scene.release("b", &text, ""), 0)), 0);
+    assert_eq!(published(&scene.0), "upper");
+    // One has found the import in force, and then the other empties it.
+    scene.write("a.nt", &text);
+    assert_eq!(scene.release_around("a", "a.nt", || assert_eq!(scene.release("b", "", ""), 0)), 0);
+    assert_eq!(published(&scene.0), "upper");
 }
 
 #[test]

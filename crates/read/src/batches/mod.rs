@@ -1,5 +1,6 @@
 //! Reads that go to the batches themselves, since a version does not say who sent what.
 
+mod additions;
 mod chunks;
 mod content;
 mod mentions;

@@ -1,35 +1,33 @@
 //! Keeps an import from replacing a graph that was filled in another way.
 //!
-//! An import's IRI is whatever a downloaded file says. So it gets only a graph that holds nothing, or that an import has filled.
+//! An import's IRI is whatever a downloaded file says. So it gets only a graph that holds nothing, or only what an import has put there.
 
-use std::io::{BufRead, BufReader};
-
-use tessera_api::{BatchKind, ListedBatch};
-use tessera_client::Method;
+use tessera_api::{Batch, BatchKind, ListedBatch};
 
 use super::release::is_import;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 impl Ingest {
-    /// Those of the `imports` of `file` that are to replace their graphs. It leaves out any that the user has loaded there
-    /// already, and fails if a graph holds something else of theirs.
+    /// Those of the `imports` of `file` that are to replace their graphs, and the sequence of the last batch that this takes into
+    /// account. It leaves out any that the user has loaded there already, and fails if a graph holds something else of theirs.
     pub(super) fn permitted<'a>(
         &self,
         file: &Upload,
         imports: &'a [Upload],
-    ) -> anyhow::Result<Vec<&'a Upload>> {
+    ) -> anyhow::Result<(Vec<&'a Upload>, u64)> {
         if imports.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), 0));
         }
         // In this order, so that each batch is either in the version or known to wait.
         let version = self.client.version(None)?.version;
         let mut batches = self.client.batches(usize::MAX)?;
-        batches.retain(|it| it.withdrawn.is_none_or(|since| since > version));
         batches.sort_by_key(|it| it.batch.sequence);
-        let is_waiting = |it: &ListedBatch| it.batch.version > version && it.withdrawn.is_none();
+        let sequence_of = |batch: Option<&ListedBatch>| batch.map_or(0, |it| it.batch.sequence);
+        let last_published = sequence_of(batches.iter().rfind(|it| it.batch.version <= version));
 
-        let (mut permitted, mut unfilled) = (Vec::new(), Vec::new());
+        // Each with the sequence up to which nothing of the user's is in its graph.
+        let mut permitted = Vec::new();
         for import in imports {
             let Some(graph) = import.named_graph().filter(|graph| Some(*graph) != file.named_graph()) else {
                 return Err(refusal(
@@ -37,35 +35,35 @@ impl Ingest {
                     "which is no graph of its own. Pass --no-imports, or another --graph",
                 ));
             };
-            let replaces = |it: &&ListedBatch| {
+            let mut replacements = batches.iter().filter(|it| {
                 it.source.kind == BatchKind::Replace && it.source.graph.as_deref() == Some(graph)
-            };
-            let last = batches.iter().filter(|it| it.withdrawn.is_none() || is_import(it)).rfind(replaces);
-            match last {
-                Some(last) if is_import(last) => {}
-                Some(last) if last.batch.triples > 0 && self.has_content_of(import, last)? => {
-                    self.progress
-                        .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
-                    continue;
-                }
-                Some(last) if is_waiting(last) && last.batch.triples > 0 => return Err(taken(import)),
-                _ if !last.is_some_and(is_waiting) && self.client.has_graph(graph)? => {
-                    return Err(taken(import));
-                }
-                _ => unfilled.push((import, last.map_or(0, |it| it.batch.sequence))),
+            });
+            let last = replacements.clone().rfind(|it| it.withdrawn.is_none());
+            let by_hand = last.filter(|it| !is_import(it) && it.batch.triples > 0);
+            if let Some(saved) = by_hand
+                && self.has_content_of(import, saved)?
+            {
+                self.progress
+                    .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
+                continue;
             }
-            permitted.push(import);
+            let is_about_to_change =
+                replacements.any(|it| it.withdrawn.unwrap_or(it.batch.version) > version);
+            if !is_about_to_change && !self.client.has_graph(graph)? {
+                permitted.push((import, last_published));
+            } else if by_hand.is_none() && (is_about_to_change || last.is_some_and(is_import)) {
+                permitted.push((import, sequence_of(last)));
+            } else {
+                return Err(taken(import));
+            }
         }
-        for batch in batches.iter().filter(|it| is_waiting(it) && it.source.kind != BatchKind::Replace) {
-            let open = unfilled.iter().filter(|(_, emptied)| *emptied < batch.batch.sequence);
-            self.check_adds_to_none(batch, &Vec::from_iter(open.map(|(import, _)| *import)))?;
-        }
-        Ok(permitted)
+        self.check_nothing_added(&permitted)?;
+        Ok((permitted.into_iter().map(|(import, _)| import).collect(), sequence_of(batches.last())))
     }
 
     /// Under a used id a file takes no effect, and the cluster only compares it.
     fn has_content_of(&self, import: &Upload, saved: &ListedBatch) -> anyhow::Result<bool> {
-        match self.send(import, &saved.batch.batch) {
+        match self.send(import, &saved.batch.batch, None) {
             Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) == Some(409) => {
                 Ok(false)
             }
@@ -73,26 +71,28 @@ impl Ingest {
         }
     }
 
-    /// A quad may name any graph, so only the rows tell.
-    fn check_adds_to_none(&self, waiting: &ListedBatch, imports: &[&Upload]) -> anyhow::Result<()> {
-        if imports.is_empty() {
-            return Ok(());
-        }
-        let rows =
-            self.client
-                .open(Method::GET, &["batches", &waiting.batch.batch, "content"], |request| request)?;
-        for row in BufReader::new(rows).lines() {
-            let row = row?;
-            // Of a triple, only the object can have spaces. Here that is followed by another IRI.
-            let rest =
-                row.strip_prefix("A ").and_then(|terms| terms.splitn(3, ' ').nth(2)?.strip_suffix("> ."));
-            if let Some((_, graph)) = rest.and_then(|rest| rest.rsplit_once(" <"))
-                && let Some(import) = imports.iter().find(|it| it.named_graph() == Some(graph))
-            {
-                return Err(taken(import));
+    /// Each import comes with the sequence after which to look.
+    fn check_nothing_added(&self, imports: &[(&Upload, u64)]) -> anyhow::Result<()> {
+        let Some(earliest) = imports.iter().map(|(_, since)| *since).min() else { return Ok(()) };
+        // Mostly one reading does for all graphs.
+        let graphs = Vec::from_iter(imports.iter().filter_map(|(import, _)| import.named_graph()));
+        let Some(first) = self.added_by_hand(&graphs, earliest)? else { return Ok(()) };
+        for (&(import, since), graph) in imports.iter().zip(graphs) {
+            if let Some(Batch { batch, .. }) = self.added_by_hand(&[graph], since.max(first.sequence - 1))? {
+                let advice = format!(
+                    "to which batch {batch} has added. Keep those triples in a graph of your own, and then empty this \
+                    one or withdraw that batch. Otherwise pass --no-imports"
+                );
+                return Err(refusal(import, &advice));
             }
         }
         Ok(())
+    }
+
+    /// The first batch after the sequence `since` that adds to any of the `graphs`, and is no import.
+    pub(super) fn added_by_hand(&self, graphs: &[&str], since: u64) -> anyhow::Result<Option<Batch>> {
+        let adding = self.client.adding_to(graphs, since)?.into_iter().filter(|it| !is_import(it));
+        Ok(adding.map(|it| it.batch).min_by_key(|it| it.sequence))
     }
 }
 

@@ -92,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if ingest.args.replace {
         return ingest.save_release();
     }
-    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload).map(drop))
+    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload, None).map(drop))
 }
 
 /// A file that becomes a batch.
@@ -138,9 +138,10 @@ struct Ingest {
 }
 
 impl Ingest {
-    fn save(&self, upload: &Upload) -> anyhow::Result<Batch> {
+    /// See [`Target::since`].
+    fn save(&self, upload: &Upload, since: Option<u64>) -> anyhow::Result<Batch> {
         let saved = match self.choose_id(upload)? {
-            Choice::Send(id) => self.send(upload, &id)?,
+            Choice::Send(id) => self.send(upload, &id, since)?,
             Choice::InForce(batch) => {
                 self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
                 Saved { batch, already: true }
@@ -150,13 +151,14 @@ impl Ingest {
         Ok(saved.batch)
     }
 
-    fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
+    fn send(&self, upload: &Upload, id: &str, since: Option<u64>) -> anyhow::Result<Saved> {
         let Upload { path, graph, imports, derived_id, .. } = upload;
         // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
         let again = derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
         let (format, compression) =
             if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
-        let target = Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again };
+        let target =
+            Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again, since };
         if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
             return self.send_good_lines(target, upload);
         }

@@ -3,10 +3,13 @@
 //! The imports are saved first, and then the file itself, whose record names their graphs. A node adds any other imports that it
 //! finds in a replacement, however that was sent. From those records it follows
 //! which imports no release has any more, even if no run has published them. The same command finishes any of these steps.
+//!
+//! An import fills or empties its graph on condition that no batch has come to need that graph since it was judged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
-use tessera_api::{Batch, ListedBatch};
+use tessera_api::{Batch, BatchKind, ListedBatch};
 use tessera_client::Target;
 use tessera_rdf::Format;
 
@@ -15,18 +18,42 @@ use super::{Ingest, Upload};
 use crate::exit::bad_input;
 use crate::parallel::in_parallel;
 
+/// How often a step is judged anew because another command has come between.
+const TRIES_MAX: usize = 20;
+
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
         let (file, imports) = self.uploads.split_last().expect("a replacement is of one file");
-        let imports = self.permitted(file, imports)?;
-        self.check_no_mixing(file, &imports)?;
-        in_parallel(&imports, self.args.jobs, |import| self.save(import).map(drop))?;
-        let saved = self.save(file)?;
+        let mut filled = until_undisturbed(|| {
+            let (imports, since) = self.permitted(file, imports)?;
+            self.check_no_mixing(file, &imports)?;
+            self.save_imports(&imports, since).map(Some)
+        })?;
+        let saved = self.save(file, None)?;
+        // Until now no record has told other commands that these imports are needed.
+        until_undisturbed(|| {
+            if filled.is_empty() || !has_lost_import(&self.client.replacements()?, file, &saved, &filled) {
+                return Ok(Some(()));
+            }
+            let (imports, since) = self.permitted(file, imports)?;
+            filled = self.save_imports(&imports, since)?;
+            Ok(None)
+        })?;
         if self.args.imports.are_followed_in(&file.path) {
-            self.empty_dropped_imports(file, &saved)
-        } else {
-            Ok(())
+            until_undisturbed(|| self.empty_dropped_imports(file, &saved).map(Some))?;
         }
+        Ok(())
+    }
+
+    /// Gives the batch that fills each graph.
+    fn save_imports<'a>(&self, imports: &[&'a Upload], since: u64) -> anyhow::Result<Filled<'a>> {
+        let filled = Mutex::new(Filled::new());
+        in_parallel(imports, self.args.jobs, |&import| {
+            let batch = self.save(import, Some(since))?;
+            filled.lock().expect("no panic while it is held").insert(import.named_graph(), batch);
+            Ok(())
+        })?;
+        Ok(filled.into_inner().expect("no panic while it is held"))
     }
 
     /// Under a used id the file itself changes nothing, so its imports must not either.
@@ -47,9 +74,17 @@ impl Ingest {
     }
 
     fn empty_dropped_imports(&self, file: &Upload, saved: &Batch) -> anyhow::Result<()> {
-        for (graph, import) in dropped_imports(&self.client.replacements()?, file, saved) {
-            let id = format!("dropped-{import}");
-            let target = Target { graph: Some(graph), replace: true, ..Target::from(&id) };
+        let replacements = self.client.replacements()?;
+        let since = replacements.iter().map(|it| it.batch.sequence).max();
+        for (graph, import) in dropped_imports(&replacements, file, saved) {
+            if let Some(Batch { batch, .. }) = self.added_by_hand(&[graph], import.sequence)? {
+                self.progress.line(format!(
+                    "<{graph}> is no longer imported, but stays: batch {batch} has added to it"
+                ));
+                continue;
+            }
+            let id = format!("dropped-{}", import.batch);
+            let target = Target { graph: Some(graph), replace: true, since, ..Target::from(&id) };
             if !self.client.upload_text(target, Format::NTriples, |_| Ok(()))?.already {
                 self.progress.line(format!("<{graph}> is no longer imported, and is emptied by batch {id}"));
             }
@@ -58,22 +93,55 @@ impl Ingest {
     }
 }
 
-/// Whether an import has replaced its graph by this batch.
-pub(super) fn is_import(replacement: &ListedBatch) -> bool {
-    replacement.batch.batch.starts_with(IMPORT_PREFIX)
+type Filled<'a> = BTreeMap<Option<&'a str>, Batch>;
+
+/// Repeats a `step` while it gives nothing, or the cluster says that a batch has come between its judging and its saving.
+fn until_undisturbed<T>(mut step: impl FnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
+    for _ in 0..TRIES_MAX {
+        match step() {
+            Ok(Some(done)) => return Ok(done),
+            Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) != Some(412) => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+    anyhow::bail!("other commands keep changing the graphs of the imports. Run this one again")
 }
 
-/// The graphs that some release of the graph of `file` has imported, that no graph's latest release imports, directly or not,
-/// and that nobody has replaced by hand. Each comes with the id of the batch that filled it. `saved` is that of `file`.
-fn dropped_imports<'a>(
-    replacements: &'a [ListedBatch],
-    file: &'a Upload,
-    saved: &Batch,
-) -> BTreeMap<&'a str, &'a str> {
+/// The last replacement of each graph.
+fn latest(replacements: &[ListedBatch]) -> BTreeMap<Option<&str>, &ListedBatch> {
     let mut live = Vec::from_iter(replacements.iter().filter(|it| it.withdrawn.is_none()));
     live.sort_by_key(|it| it.batch.sequence);
     let mut latest = BTreeMap::new();
     latest.extend(live.into_iter().map(|it| (it.source.graph.as_deref(), it)));
+    latest
+}
+
+/// Whether the release that was `saved` is in force, but the graph of an import has been emptied, or replaced before it.
+fn has_lost_import(replacements: &[ListedBatch], file: &Upload, saved: &Batch, filled: &Filled) -> bool {
+    let latest = latest(replacements);
+    let is_lost = |(graph, import): (_, &Batch)| {
+        latest.get(graph).is_some_and(|now| {
+            now.batch != *import && (now.batch.triples == 0 || now.batch.sequence < saved.sequence)
+        })
+    };
+    latest.get(&file.named_graph()).is_some_and(|it| it.batch == *saved) && filled.iter().any(is_lost)
+}
+
+/// Whether an import has replaced its graph by this batch.
+pub(super) fn is_import(listed: &ListedBatch) -> bool {
+    listed.source.kind == BatchKind::Replace && listed.batch.batch.starts_with(IMPORT_PREFIX)
+}
+
+/// The graphs that some release of the graph of `file` has imported, that no graph's latest release imports, directly or not,
+/// and that nobody has replaced by hand. Each comes with the batch that filled it. `saved` is that of `file`.
+fn dropped_imports<'a>(
+    replacements: &'a [ListedBatch],
+    file: &'a Upload,
+    saved: &Batch,
+) -> BTreeMap<&'a str, &'a Batch> {
+    let latest = latest(replacements);
     let with_their_imports = |releases: Vec<&'a ListedBatch>| {
         let (mut graphs, mut unread) = (BTreeSet::new(), releases);
         while let Some(release) = unread.pop() {
@@ -89,5 +157,5 @@ fn dropped_imports<'a>(
     let releases = replacements.iter().filter(|it| it.source.graph.as_deref() == file.named_graph());
     let unwanted = with_their_imports(releases.collect()).into_iter().filter(|iri| !wanted.contains(iri));
     let filled = unwanted.filter_map(|iri| Some((iri.as_str(), *latest.get(&Some(iri.as_str()))?)));
-    filled.filter(|(_, it)| is_import(it)).map(|(iri, it)| (iri, it.batch.batch.as_str())).collect()
+    filled.filter(|(_, it)| is_import(it)).map(|(iri, it)| (iri, &it.batch)).collect()
 }
