@@ -223,6 +223,19 @@ fn a_file_that_is_in_force_is_not_sent_again_and_none_gets_its_blank_nodes_twice
 }
 
 #[test]
+fn skipping_bad_lines_only_once_doubles_no_blank_nodes() {
+    let scene = Scene::new();
+    for (name, options) in [("a", ["", " --skip-bad-lines"]), ("b", [" --skip-bad-lines", ""])] {
+        scene.write("samples.nt", &format!("_:sample <e:of> <e:{name}> .\n{}", here(name)));
+        assert_eq!(scene.ingest(&format!("samples.nt{}", options[0])), (0, 1));
+        scene.put(&format!("/batches/no-{name}"), "application/rdf-patch", &format!("D {}", here(name)));
+        assert_eq!(scene.ingest(&format!("samples.nt{}", options[1])), (0, 1));
+    }
+    assert_eq!(published(&scene.0), "a b");
+    assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 2);
+}
+
+#[test]
 fn a_used_id_is_refused_once_its_graph_has_been_replaced() {
     let scene = Scene::new();
     scene.write("genes.nt", &here("tp53"));

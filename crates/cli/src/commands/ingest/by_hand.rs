@@ -5,7 +5,7 @@
 use tessera_api::{Batch, BatchKind, ListedBatch};
 
 use super::release::is_import;
-use super::{Ingest, Upload};
+use super::{Ingest, Upload, is_same_content};
 use crate::exit::bad_input;
 
 impl Ingest {
@@ -41,7 +41,7 @@ impl Ingest {
             let last = replacements.clone().rfind(|it| it.withdrawn.is_none());
             let by_hand = last.filter(|it| !is_import(it) && it.batch.triples > 0);
             if let Some(saved) = by_hand
-                && self.has_content_of(import, saved)?
+                && is_same_content(self.send(import, &saved.batch.batch, None))?
             {
                 self.progress
                     .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
@@ -59,16 +59,6 @@ impl Ingest {
         }
         self.check_nothing_added(&permitted)?;
         Ok((permitted.into_iter().map(|(import, _)| import).collect(), sequence_of(batches.last())))
-    }
-
-    /// Under a used id a file takes no effect, and the cluster only compares it.
-    fn has_content_of(&self, import: &Upload, saved: &ListedBatch) -> anyhow::Result<bool> {
-        match self.send(import, &saved.batch.batch, None) {
-            Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) == Some(409) => {
-                Ok(false)
-            }
-            outcome => outcome.map(|_| true),
-        }
     }
 
     /// Each import comes with the sequence after which to look.

@@ -159,15 +159,27 @@ impl Ingest {
             if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
         let target =
             Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again, since };
-        if self.args.skip_bad_lines && matches!(format, Format::NTriples | Format::NQuads) {
-            return self.send_good_lines(target, upload);
-        }
-        let outcome = match file_bytes(path) {
-            Some(_) => self.send_file(target, upload, format, compression),
-            None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
-            None => self.send_stream(target, compression.unpack(File::open(path)?), format),
+        let send = |target: Target<'_>, is_filtered| {
+            let outcome = match file_bytes(path) {
+                _ if is_filtered => return self.send_good_lines(target, upload),
+                Some(_) => self.send_file(target, upload, format, compression),
+                None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
+                None => self.send_stream(target, compression.unpack(File::open(path)?), format),
+            };
+            outcome.map_err(|error| explain(error, path, format))
         };
-        outcome.map_err(|error| explain(error, path, format))
+        let has_lines = matches!(format, Format::NTriples | Format::NQuads);
+        let mut is_filtered = self.args.skip_bad_lines && has_lines;
+        // Filtering gives blank nodes other labels, so the file must go the way that it first went.
+        if let Some(id) = again.filter(|_| has_lines) {
+            let first = Target { id, again: None, ..target };
+            is_filtered ^= !is_same_content(send(first, is_filtered))?
+                && match send(first, !is_filtered) {
+                    Err(error) if error.is::<tessera_rdf::Error>() => false,
+                    outcome => is_same_content(outcome)?,
+                };
+        }
+        send(target, is_filtered)
     }
 
     fn send_file(
@@ -236,6 +248,14 @@ impl Ingest {
 }
 
 type SendResult = Result<Saved, tessera_client::Error>;
+
+/// Under a used id a file takes no effect, and the cluster only compares it. This reads the outcome.
+fn is_same_content(outcome: anyhow::Result<Saved>) -> anyhow::Result<bool> {
+    match outcome {
+        Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) == Some(409) => Ok(false),
+        outcome => outcome.map(|_| true),
+    }
+}
 
 fn is_patch(path: &Path) -> bool {
     matches!(Format::of_path(path), Ok((Format::Patch, _)))
