@@ -196,7 +196,7 @@ async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
     save: impl Fn(Arc<VersionReader>, Option<u64>) -> F,
 ) -> Result<T, Error> {
     for _ in 0..TRIES_MAX {
-        if !publish_waiting(node).await? && must_see_all {
+        if !publish_waiting(node).await? {
             return Err(Error::unavailable(
                 "what the update copies depends on batches that no run has published",
             ));

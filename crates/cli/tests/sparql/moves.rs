@@ -1,6 +1,6 @@
 //! Updates that copy and clear, and those that read the unnamed graph by a name.
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::updates::{apply, found, update};
 use crate::{BINARY, rows};
@@ -34,6 +34,25 @@ fn a_move_loses_nothing_that_is_only_saved() {
             assert_eq!(found(&cluster, "GRAPH ?g { [] :p ?n }"), expected, "{text}, wait={wait}");
         }
     }
+}
+
+#[test]
+fn a_move_whose_run_is_cancelled_saves_nothing() {
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "worker-after-round=sleep:600000")]);
+    cluster.init();
+    upload(&cluster, "waiting", 1);
+    let (url, headers) = (cluster.url(0, "/sparql"), [("content-type", "application/sparql-update")]);
+    let mover = std::thread::spawn(move || request("POST", &url, &headers, MOVES[0].as_bytes()));
+    wait_until("the move is answered", || {
+        if let Some(run) = cluster.status(0)["run"].as_u64() {
+            cluster.send(0, "DELETE", &format!("/runs/{run}"), "text/plain", "");
+        }
+        mover.is_finished()
+    });
+    let answer = mover.join().unwrap();
+    assert_eq!(answer.status, 503, "{answer:?}");
+    assert_eq!(cluster.get(0, "/batches").json().as_array().unwrap().len(), 1);
 }
 
 #[test]
