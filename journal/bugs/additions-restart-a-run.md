@@ -14,3 +14,4 @@ Sealing the attempt after a setback was the other option. Uploads and withdrawal
 and resume from a random round. It fails without the fix.
 
 **Cost.** Such a changeset pays for retiring the whole layer, and saves the rebuild of the lower one. No format or protocol changes.
+The seal still ends with its attempt. So while batches keep coming, a run publishes once no node fails for as long as the rest of one changeset and three more take.

@@ -11,4 +11,7 @@ is made after all atoms have matched, whatever the join order (`engine/plan`).
 
 **Test.** `limits::a_large_pattern_fails_no_run_unless_it_is_needed` in `conformance/tests/graphs`, in both languages. It fails without the fix.
 
+**Found in review.** A recursive `.srl` rule's search for another reason reads the present closure, but also facts that are about to be retired. It could still fail a night that a rebuild
+passed. It now drops such a row too. `limits::a_large_pattern_fails_no_search_for_another_reason` fails without that.
+
 **Cost.** Those tests no longer narrow a join before its last atom. A `REGEX` or `string:matches` with a constant pattern still does.

@@ -10,5 +10,8 @@ two equal constants, and once more when that ends (`engine/maintain/upper`). Tha
 
 **Test.** `upper::no_rule_reads_a_higher_stratum_through_a_node_that_was_named` in `conformance/tests/graphs`. It fails without the fix.
 
+**Found in review.** `verify` failed such a version though it was right, and `explain` found no proof: both kept to the strata only where two constants were equal. They now learn from the
+header that a node is named. `a_named_node_shows_no_higher_stratum_to_a_proof` in `cli/tests/proofs.rs` fails without that.
+
 **Cost.** Only under such rules: each run reads the labels of the blank aliases, and recomputes the layer while one was made by a rule. The report does not name that node.
 The header marks this state in its list of aliases, so its format is the same.

@@ -8,6 +8,6 @@
 for at most half its limit of open files (`read/versions/owner`). With that, a cluster that 0.2 had left in this state starts, answers, and merges its files: from 5,789 to 144 on a node.
 
 **Tests.** `a_night_under_many_rules_leaves_few_segments` in `engine/tests/upper_costs.rs` has 109 segments in a partition without the fix.
-`upkeep::a_node_with_more_segments_than_it_may_open_still_answers` in `cli/tests/runs` gets no answer from 0.2.
+`upkeep::a_node_with_more_segments_than_it_may_open_still_answers` in `cli/tests/runs` gets no answer without the bound.
 
 **Cost.** A node with more segments than that opens some again for each read.

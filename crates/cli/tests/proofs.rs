@@ -113,6 +113,36 @@ fn verify_prints_the_fingerprint_that_the_reference_does() {
     );
 }
 
+/// The last three rules are of the lowest stratum, though they match what the second concludes once its nodes have names.
+#[test]
+fn a_named_node_shows_no_higher_stratum_to_a_proof() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let (file, rules) = (
+        cluster.directory().join("tickets.srl"),
+        "PREFIX : <x:> RULE { ?x a :Old } WHERE { ?x :age ?n }
+        RULE { [] :of ?x ; :with [] } WHERE { ?x a :Old }
+        RULE { ?x a :Due } WHERE { :ticket :of ?x . ?x :age ?n }
+        RULE { ?x a :Free } WHERE { ?x :age ?n NOT { :ticket :of ?x } }
+        RULE { ?x a :Apart } WHERE { ?x :age ?n NOT { ?y :with ?y } }",
+    );
+    fs::write(&file, rules).unwrap();
+    cluster.tessera(&["admin", "rules", "equality", file.to_str().unwrap()]);
+    publish(&cluster, &[("ages", "<x:a> <x:age> \"9\" .")]);
+    for link in ["?one owl:sameAs ?other", "?one owl:sameAs <x:ticket>"] {
+        let update = format!(
+            "PREFIX owl: <http://www.w3.org/2002/07/owl#> INSERT {{ {link} }} WHERE {{ ?one <x:with> ?other }}"
+        );
+        let answer = retried(|| cluster.send(0, "POST", "/sparql", "application/sparql-update", &*update));
+        assert!(answer.status < 300, "{answer:?}");
+        publish(&cluster, &[]);
+        cluster.tessera(&["verify"]);
+        for class in ["<x:Free>", "<x:Apart>"] {
+            assert!(cluster.tessera(&["explain", "<x:a>", TYPE, class]).contains("# absent"));
+        }
+    }
+    assert!(cluster.tessera(&["explain", "<x:ticket>", "<x:of>", "<x:a>"]).contains("tickets.srl:2"));
+}
+
 #[test]
 fn verify_fails_on_a_fact_missing_or_extra() {
     type Forgery = fn(Entry) -> Vec<Entry>;

@@ -44,6 +44,7 @@ impl Checkpoint {
     /// A reader of the closure so far.
     pub fn closure(&self) -> Closure {
         Closure::local(self.header.layout.clone(), self.partitions.clone())
+            .reading_named_nodes(self.header.upper.reads_named_nodes())
     }
 
     /// The closure so far, exported and sorted.

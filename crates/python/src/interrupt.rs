@@ -81,7 +81,7 @@ impl Stop {
         tessera_engine::StoredClosure { header, partitions }: tessera_engine::StoredClosure,
     ) -> Closure {
         let shards = self.watch(LocalShards { layout: header.layout.clone(), partitions });
-        Closure::new(header.layout, Arc::new(shards))
+        Closure::new(header.layout, Arc::new(shards)).reading_named_nodes(header.upper.reads_named_nodes())
     }
 }
 

@@ -27,11 +27,26 @@ fn a_large_pattern_fails_no_run_unless_it_is_needed() {
         &[(&data, "", false), (&large, "", false), ("", ":odd :name 'abc'", false)],
         &[(&both, "", false), (checked, "", true), (checked, &large, false)],
     ];
+    RULES.iter().for_each(|rule| check_histories(rule, &histories));
+}
+
+/// In one night `:c` loses a reason and gains a link from `:b`, which is about to be retired as well.
+#[test]
+fn a_large_pattern_fails_no_search_for_another_reason() {
+    let rule =
+        "RULE { ?y a <x:On> } WHERE { ?x a <x:On> ; <x:to> ?y ; <x:pattern> ?p FILTER(REGEX('a', ?p)) }";
+    let data = ":a a :On ; :pattern 'a' ; :to :b, :d . :d :pattern 'a' ; :to :c";
+    let link = format!(":b :to :c ; :pattern '{}'", "a".repeat(70_000));
+    check_histories(
+        rule,
+        &[&[(data, "", false), (&link, "", true), (&link, ":a :to :b . :d :to :c", false)]],
+    );
+}
+
+fn check_histories(rule: &str, histories: &[&[(&str, &str, bool)]]) {
     let mut setting = Setting::usual(2);
     setting.tuning.deletion_work_max = f64::INFINITY;
-    for (rule, (number, history)) in
-        RULES.iter().flat_map(|rule| (0..).zip(histories).map(move |it| (rule, it)))
-    {
+    for (number, &history) in histories.iter().enumerate() {
         let rules = Case { seed: 0, rules: vec![rule.to_string()], increments: Vec::new() }.rule_set();
         let mut closure = Checkpoint::empty(4);
         for &(added, deleted, fails) in history {

@@ -72,6 +72,14 @@ pub(crate) enum UpperPhase {
 }
 
 impl UpperProgress {
+    /// Stands among the aliases while a rule may read a named node, so that it is noticed when that ends.
+    pub(crate) const NAMED_NODES: (usize, Id) = (usize::MAX, Id::MIN);
+
+    /// Whether the data equates a node that a rule makes with another term, so that an atom may match a stratum that it must not read.
+    pub fn reads_named_nodes(&self) -> bool {
+        self.aliases.contains(&Self::NAMED_NODES)
+    }
+
     pub(crate) fn is_under_way(&self) -> bool {
         self.next.is_some()
     }

@@ -140,6 +140,8 @@ pub(crate) struct Store<'a> {
     pub deleting_from: Option<u64>,
     pub range_indexes: Vec<u64>,
     pub work_per_triple: u64,
+    /// Whether the upper layer is looking for other reasons, among facts that it may yet retire.
+    pub seeks_reasons: bool,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
@@ -167,6 +169,7 @@ impl<'a> Store<'a> {
             deleting_from: execution.start.deleting_from,
             range_indexes: execution.start.range_indexes.clone(),
             work_per_triple: execution.start.work_per_triple,
+            seeks_reasons: false,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
@@ -192,7 +195,9 @@ impl<'a> Store<'a> {
 
     /// Whether it may have triples that the present changeset takes away.
     pub fn is_outdated(&self) -> bool {
-        self.deleting_from.is_some() || self.partitions.iter().any(|owned| owned.present.is_some())
+        self.deleting_from.is_some()
+            || self.seeks_reasons
+            || self.partitions.iter().any(|owned| owned.present.is_some())
     }
 
     /// Keeps the segments up to generation `from` apart from all later ones, so that [`Store::as_of`] can tell them.

@@ -74,7 +74,7 @@ impl UpperProver<'_> {
     ) -> Result<(), Error> {
         self.reset(u64::MAX);
         // Such a rule may have matched a fact of a higher stratum.
-        let strata = (self.has_equal_constants && written.reads == Reads::OwnStratum).then_some(stratum + 1);
+        let strata = (self.may_read_ahead && written.reads == Reads::OwnStratum).then_some(stratum + 1);
         self.with_join(|join| {
             join.solve(&numbered.body, starts, &mut |mut rows| {
                 self.add_blank_nodes(written, &mut rows)?;

@@ -53,8 +53,9 @@ pub(crate) struct UpperProver<'a> {
     pub lower: Closure,
     pub rules: Vec<RuleInStratum<'a>>,
     pub data: HashSet<Triple>,
-    /// Whether the data equates two constants. Only then can an atom match a fact of a stratum that it must not read.
-    pub has_equal_constants: bool,
+    /// Whether the data equates two constants, or names a node that a rule made. Only then can an atom match a fact of a stratum
+    /// that it must not read.
+    pub may_read_ahead: bool,
     constants: ConstantIds<'a>,
     /// What searches have found: the last step of a goal's proof, or that it has none.
     settled: RefCell<HashMap<UpperGoal, Option<Justification>>>,
@@ -66,9 +67,9 @@ impl<'a> UpperProver<'a> {
         let (lookups, texts) = (Lookups::new(closure), Vec::from_iter(layer.constants().chain([SAME_AS])));
         let constants = ConstantIds::from_iter(texts.iter().copied().zip(lookups.terms.ids(&texts)?));
         let has_equal_constants = HashSet::<_>::from_iter(constants.values()).len() < constants.len();
+        let may_read_ahead = has_equal_constants || closure.reads_named_nodes();
         let rule = |(stratum, written)| {
-            let numbered =
-                NumberedRule::of_upper(written, has_equal_constants.then_some(stratum), &constants);
+            let numbered = NumberedRule::of_upper(written, may_read_ahead.then_some(stratum), &constants);
             RuleInStratum { stratum, written, numbered }
         };
         Ok(Self {
@@ -76,7 +77,7 @@ impl<'a> UpperProver<'a> {
             lower: lower.clone(),
             rules: layer.rules().map(rule).collect(),
             data: layer.data.iter().map(|triple| triple.each_ref().map(|text| constants[&**text])).collect(),
-            has_equal_constants,
+            may_read_ahead,
             constants,
             settled: RefCell::default(),
         })

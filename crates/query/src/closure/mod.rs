@@ -43,6 +43,7 @@ pub struct Closure {
     held_bytes_max: usize,
     /// The most bytes of names that one thread of an export may hold.
     pub(crate) names_bytes_max: usize,
+    reads_named_nodes: bool,
 }
 
 impl Closure {
@@ -60,6 +61,7 @@ impl Closure {
             clique_bytes_max: usize::MAX,
             held_bytes_max: usize::MAX,
             names_bytes_max: NAMES_BYTES_MAX,
+            reads_named_nodes: false,
         }
     }
 
@@ -73,6 +75,18 @@ impl Closure {
     #[must_use]
     pub fn through(&self, shards: Arc<dyn Shards>) -> Self {
         Self { shards, ..self.clone() }
+    }
+
+    /// The same reader, told whether the data equates a node that a rule made with another term, so that an atom of the upper
+    /// layer may match a stratum that it must not read. The version's header says so.
+    #[must_use]
+    pub fn reading_named_nodes(self, reads_named_nodes: bool) -> Self {
+        Self { reads_named_nodes, ..self }
+    }
+
+    /// What it [was told](Self::reading_named_nodes).
+    pub fn reads_named_nodes(&self) -> bool {
+        self.reads_named_nodes
     }
 
     /// What the version would be without its upper layer of rules. That has no lower layer in turn.

@@ -39,7 +39,8 @@ pub(crate) enum SandboxCall<P = ()> {
 #[derive(Serialize)]
 #[serde(untagged)]
 pub(crate) enum SandboxReply<'a> {
-    Layout(&'a Layout),
+    /// With whether the version [reads named nodes](Closure::reads_named_nodes).
+    Layout((&'a Layout, bool)),
     HubSizes(&'a BTreeMap<Id, u64>),
     NamedGraphs(&'a [Id]),
     Estimates(Vec<Estimate>),
@@ -61,7 +62,7 @@ impl<P> SandboxCall<P> {
         take: impl FnOnce(P) -> Result<(), Error>,
     ) -> Result<SandboxReply<'a>, Error> {
         Ok(match self {
-            Self::Layout => SandboxReply::Layout(closure.layout()),
+            Self::Layout => SandboxReply::Layout((closure.layout(), closure.reads_named_nodes())),
             Self::HubSizes => SandboxReply::HubSizes(closure.hub_sizes()?),
             Self::NamedGraphs => SandboxReply::NamedGraphs(closure.named_graphs()?),
             Self::Estimates(view, patterns) => {
@@ -110,8 +111,9 @@ impl ReadGrant {
                 return closure.clone();
             }
             let cliques = CLIQUES.get_or_init(|| CliqueCache::new(self.memory_bytes as u64 / 4));
-            let closure =
-                Closure::sharing(parent.call(&<SandboxCall>::Layout), Arc::new(ParentNode(parent)), cliques);
+            let (layout, reads_named_nodes) = parent.call(&<SandboxCall>::Layout);
+            let closure = Closure::sharing(layout, Arc::new(ParentNode(parent)), cliques)
+                .reading_named_nodes(reads_named_nodes);
             kept.truncate(VERSIONS_KEPT - 1);
             kept.push_front((self.version, closure.clone()));
             closure

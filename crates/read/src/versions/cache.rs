@@ -80,12 +80,10 @@ pub(crate) struct CachedVersion {
 impl CachedVersion {
     fn new(number: u64, files: &ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
-        let layout = match number {
-            0 => Layout::new(1),
-            _ => {
-                postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header").layout
-            }
-        };
+        let header = (number > 0)
+            .then(|| postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header"));
+        let reads_named_nodes = header.as_ref().is_some_and(|header| header.upper.reads_named_nodes());
+        let layout = header.map_or_else(|| Layout::new(1), |header| header.layout);
         let empty = (0..layout.partitions).map(|index| Partition::new(index, Vec::new())).collect();
         let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
         let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
@@ -96,7 +94,8 @@ impl CachedVersion {
                 layout.clone(),
                 Arc::new(LocalShards { layout, partitions: empty }),
                 cliques,
-            ),
+            )
+            .reading_named_nodes(reads_named_nodes),
             routes: Mutex::default(),
             job: Default::default(),
             hub_aliases,

@@ -97,8 +97,9 @@ pub(crate) fn unsupported(
 ) -> Result<Triples, Error> {
     let suspects = Suspects::among(candidates, worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
+    worker.store.seeks_reasons = true;
     let divided = divide(suspects, joins, worker);
-    worker.replicated.broadcast = own;
+    (worker.replicated.broadcast, worker.store.seeks_reasons) = (own, false);
     divided.map(|[_, unsupported]| unsupported)
 }
 

@@ -43,8 +43,6 @@ use crate::{
 };
 
 const FIRST: UpperPosition = UpperPosition { component: 0, phase: UpperPhase::Starting };
-/// Stands among the [aliases](UpperProgress::aliases) while a rule may read a named node, so that it is noticed when that ends.
-const NAMED_NODES: (usize, Id) = (usize::MAX, Id::MIN);
 
 /// One pass through the components.
 pub(crate) struct Upper {
@@ -82,7 +80,7 @@ impl Upper {
             && worker.exchange.complete(Any(worker.store.stored().any(has_named_node)));
         let program = UpperProgram::new(rules, constants, reads_named_nodes);
         let mut aliases = constants.upper_aliases(&rules.upper);
-        aliases.extend(reads_named_nodes.then_some(NAMED_NODES));
+        aliases.extend(reads_named_nodes.then_some(UpperProgress::NAMED_NODES));
         let since =
             progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
         let mut state = State {
