@@ -124,8 +124,11 @@ impl Client {
         let mut url = self.nodes[node].clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
         // An upload or update names its batch, so it may come late, and a node may well keep it waiting.
-        let is_change =
-            method == Method::DELETE || (!method.is_safe() && matches!(path, ["admin" | "runs", ..]));
+        let is_change = match path {
+            ["admin", "restore", "batches", _] => false,
+            ["admin" | "runs", ..] => !method.is_safe(),
+            _ => method == Method::DELETE,
+        };
         let request = if is_change { &self.http_in_time } else { &self.http }.request(method, url);
         match &self.settings.token {
             Some(token) => request.bearer_auth(token.trim()),

@@ -15,6 +15,21 @@ const END_OF_BODY: &[u8] = b"\r\n0\r\n\r\n";
 
 /// Serves each request, once its head has been read, with `script`.
 fn node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> String {
+    node_with_head(move |_, socket| script(socket))
+}
+
+/// Answers probes at once, but leaves the body of any other request unread for so many `seconds`.
+fn behind(seconds: u64, script: fn(&mut BufReader<TcpStream>)) -> String {
+    node_with_head(move |head, socket| {
+        if head[0].starts_with("GET /healthz") {
+            return answer(socket, 200, "");
+        }
+        std::thread::sleep(Duration::from_secs(seconds));
+        script(socket);
+    })
+}
+
+fn node_with_head(script: impl Fn(&[String], &mut BufReader<TcpStream>) + Send + Sync + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let script = &*Box::leak(Box::new(script));
@@ -25,7 +40,7 @@ fn node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> S
                 let head: Vec<_> =
                     (&mut socket).lines().map_while(Result::ok).take_while(|l| !l.is_empty()).collect();
                 assert!(head.contains(&"authorization: Bearer token".into()));
-                script(&mut socket);
+                script(&head, &mut socket);
                 let _ = socket.get_ref().shutdown(std::net::Shutdown::Write);
                 let _ = io::copy(&mut socket, &mut io::sink());
             });
@@ -97,6 +112,31 @@ fn a_request_that_two_nodes_died_of_goes_to_no_third() {
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
     assert!(matches!(outcome, Err(Error::NodesDied(_))), "{outcome:?}");
     assert!(client(&urls, 0).batch("b").is_ok(), "a call that brings nothing is harmless");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_kernel_gives_up_an_operators_request_that_it_cannot_deliver() {
+    // For other requests it goes on for 30 s.
+    let stalling = behind(28, |socket| answer(socket, 400, "{}"));
+    let working = node(|socket| {
+        io::copy(&mut socket.take(32 << 20), &mut io::sink()).unwrap();
+        answer(socket, 200, "7");
+    });
+    let send = |request: reqwest::RequestBuilder| request.body(vec![b'#'; 32 << 20]);
+    let answer = client(&[stalling, working], 600).call(reqwest::Method::PUT, &["admin", "rules"], send);
+    assert!(matches!(answer, Ok(7_u8)), "{answer:?}");
+}
+
+#[test]
+fn a_node_may_keep_the_batch_of_a_restore_waiting() {
+    let url = behind(4, |socket| {
+        if read_body(socket) {
+            answer(socket, 201, BATCH);
+        }
+    });
+    let chunks = || (0..32).map(|_| Ok(vec![b'#'; 1 << 20].into()));
+    client(&[url], 10).restore_batch("b", chunks).unwrap();
 }
 
 #[test]
