@@ -15,7 +15,8 @@ and incarnation, proposals and reads their cluster, and a ping its leader. A hea
 incarnation. Probes only ask who is there.
 
 **Tests.** `a_copy_for_another_node_is_neither_taken_nor_confirmed` (node), `a_call_or_channel_for_another_process_is_declined` (peer),
-`a_node_answers_only_calls_that_name_its_cluster_its_number_and_its_process` (consensus).
+`a_node_answers_only_calls_that_name_its_cluster_its_number_and_its_process` and `a_leader_hands_over_although_another_node_answers_at_its_address` (consensus),
+`only_processes_of_the_same_cluster_and_attempt_are_linked` (run).
 
 **Cost.** Wire format 11, so all nodes are upgraded together. A call has about 17 bytes more. A node that has restarted answers no look-up
 until the caller's catalog shows that it has joined.

@@ -21,7 +21,13 @@ format, and starved under load.
 No node can tell that a request is old if another client's kernel or a proxy delivers it late, on a connection that is still open. A batch id or `If-Match` guards writes against that.
 
 **Tests.** `a_proposal_that_was_given_up_is_not_applied_after_a_later_one` and `a_proposal_that_is_overtaken_while_its_sender_waits_is_applied` (consensus), those in
-`turns.rs`, and `a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left` (storage). The client's socket option needs a firewall to show, and has no test; we saw by hand that the request is gone from the kernel's queue.
+`turns.rs`, and `a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left` (storage). `the_kernel_gives_up_an_operators_request_that_it_cannot_deliver` (client) shows the socket option.
 
-**Cost.** One more call to the leader for each such command, with no disk write. If a sender dies with a reserved turn, clients' changes wait 2 s. The
+**Two bugs of the fix, found in review.**
+- Each reserved turn whose sender had left held the line for 2 s of its own. When 100 clients hung up at once, no write got through for over 40 s. The 2 s now count from
+  when the turn was asked for, so nobody waits longer for one. Test: `the_reserved_turns_of_senders_that_have_left_do_not_add_up`.
+- The socket option also cut off the batches of a restore whenever a node kept one waiting for 5 s. They are uploads, and are now sent as such.
+  Test: `a_node_may_keep_the_batch_of_a_restore_waiting` (client).
+
+**Cost.** One more call to the leader for each such command, with no disk write. If senders leave with reserved turns, clients' changes wait 2 s. The
 wire format changes; nothing stored does.

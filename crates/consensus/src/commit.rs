@@ -35,6 +35,15 @@ fn term_of(instance: &Instance) -> Result<u64, Error> {
     Ok(instance.raft.as_leader().map_err(Error::unavailable)?.leader_id().term)
 }
 
+/// An operator stops a node as soon as it has been removed. By then no quorum may depend on it.
+async fn until_only_members_vote(instance: &Instance) -> Result<(), Error> {
+    let mut applied = instance.applied.clone();
+    match timeout(PATIENCE, applied.wait_for(|it| it.replica.only_members_vote())).await {
+        Ok(Ok(_)) => Ok(()),
+        _ => Err(Error::unavailable("the removed node still has its vote; do not stop it yet")),
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TakeTurn {
     cluster: u64,
@@ -97,8 +106,13 @@ impl Request for Propose {
         let write = instance.raft.write(self.proposal).with_leader(CommittedLeaderId::new(term));
         write.responder(responder).await.map_err(Error::unavailable)?;
         // The next removal must be judged with this one applied.
-        let _admitted = admitted.filter(|_| matches!(*command, Command::Remove { .. }));
+        let is_removal = matches!(*command, Command::Remove { .. });
+        let admitted = admitted.filter(|_| is_removal);
         let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        drop(admitted);
+        if is_removal && matches!(written.data, Some(Ok(_))) {
+            until_only_members_vote(&instance).await?;
+        }
         Ok(Some((Position { epoch, index: written.log_id.index }, written.data)))
     }
 }

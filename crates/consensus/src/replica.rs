@@ -62,14 +62,23 @@ impl LogEnd {
 impl Replica {
     /// The members that vote, with their instances; during a change, the newer ones.
     pub fn voters(&self) -> BTreeMap<NodeId, InstanceId> {
-        let (instances, nodes) = (self.membership.membership(), &self.catalog.nodes);
-        let member = |instance: &InstanceId| {
-            let location = instances.get_node(instance)?;
-            let (node, _) = (nodes.iter().find(|(_, node)| node.profile.disk == location.disk))
-                .or_else(|| nodes.iter().find(|(_, node)| node.profile.address == location.address))?;
-            Some((*node, *instance))
-        };
-        instances.get_joint_config().iter().flatten().filter_map(member).collect()
+        self.voting_instances().filter_map(|instance| Some((self.member_with(instance)?, instance))).collect()
+    }
+
+    /// False from the removal of a voter until the change of voters that follows it is complete.
+    pub fn only_members_vote(&self) -> bool {
+        self.voting_instances().all(|instance| self.member_with(instance).is_some())
+    }
+
+    fn voting_instances(&self) -> impl Iterator<Item = InstanceId> {
+        self.membership.membership().get_joint_config().iter().flatten().copied()
+    }
+
+    fn member_with(&self, instance: InstanceId) -> Option<NodeId> {
+        let (location, nodes) = (self.membership.membership().get_node(&instance)?, &self.catalog.nodes);
+        let (node, _) = (nodes.iter().find(|(_, node)| node.profile.disk == location.disk))
+            .or_else(|| nodes.iter().find(|(_, node)| node.profile.address == location.address))?;
+        Some(*node)
     }
 
     pub fn position(&self) -> Position {

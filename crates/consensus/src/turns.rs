@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Command, NodeId};
 use tokio::sync::{OwnedMutexGuard, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::recovery::Epoch;
 
-/// For so long at most, no turn is given out after a reserved one whose proposal has not arrived.
+/// No turn is given out after a reserved one whose proposal has not arrived, until this long after it was asked for.
+/// So nobody waits longer for a turn, however many senders before it have left.
 const RESERVED_FOR: Duration = Duration::from_secs(2);
 
 tokio::task_local! {
@@ -151,13 +152,13 @@ impl Turns {
 
     /// The number of the next turn.
     pub async fn give_out(&self, line: Line, is_reserved: bool) -> u64 {
-        let line = self.line(line);
+        let (line, deadline) = (self.line(line), Instant::now() + RESERVED_FOR);
         let mut given_out = line.given_out.clone().lock_owned().await;
         *given_out += 1;
         let (number, mut admitted) = (*given_out, line.admitted.subscribe());
         if is_reserved {
             tokio::spawn(async move {
-                _ = timeout(RESERVED_FOR, admitted.wait_for(|admitted| admitted.any >= number)).await;
+                _ = timeout_at(deadline, admitted.wait_for(|admitted| admitted.any >= number)).await;
                 drop(given_out);
             });
         }
@@ -200,6 +201,14 @@ mod tests {
                 earlier_adds && later_adds
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_reserved_turns_of_senders_that_have_left_do_not_add_up() {
+        let (turns, started) = (Turns::default(), Instant::now());
+        futures::future::join_all((0..20).map(|_| turns.give_out(Line::Clients, true))).await;
+        turns.give_out(Line::Clients, false).await;
+        assert!(started.elapsed() < 2 * RESERVED_FOR, "{:?}", started.elapsed());
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -24,6 +25,8 @@ pub struct Cluster {
     saved: Vec<String>,
     /// How often each node has been given another disk.
     replacements: Vec<usize>,
+    /// How often each has been started.
+    starts: Vec<usize>,
     /// The seeds of the nodes that are started from now on.
     pub seeds: Vec<usize>,
     /// Their machine, unless each has its own.
@@ -70,6 +73,7 @@ impl Cluster {
             running: (0..nodes).map(|_| None).collect(),
             saved: Vec::new(),
             replacements: vec![0; nodes],
+            starts: vec![0; nodes],
             seeds: vec![0],
             machine: None,
         }
@@ -110,6 +114,12 @@ impl Cluster {
         self.dir.path().join(format!("{index}-{}", self.replacements[index]))
     }
 
+    /// The link by which a node reaches its disk until it is killed. Its blocking work outlives it, as the process lives on,
+    /// and must not rename files under its successor.
+    fn mount(&self, index: usize) -> PathBuf {
+        self.dir.path().join(format!("mount-{index}-{}", self.starts[index]))
+    }
+
     fn peer_port(&self, index: usize) -> u16 {
         self.ports[index].local_addr().unwrap().port()
     }
@@ -127,9 +137,12 @@ impl Cluster {
 
     /// Starts a node that no other can call.
     pub async fn start_unreachable(&mut self, index: usize) {
+        self.starts[index] += 1;
+        fs::create_dir_all(self.disk(index)).unwrap();
+        symlink(self.disk(index), self.mount(index)).unwrap();
         let config = Config {
-            dir: self.disk(index),
-            history: self.disk(index).join("history"),
+            dir: self.mount(index),
+            history: self.mount(index).join("history"),
             address: self.address(index),
             seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
             machine: self.machine.map_or(format!("machine-{index}"), String::from),
@@ -139,23 +152,17 @@ impl Cluster {
             unknown_chunks: Arc::new(|_| Ok(Vec::new())),
         };
         let network = Network::new(None);
-        // A killed node's last write runs to its end, as the process lives on, and may rename a draft that its successor has just listed.
-        let node = match Consensus::start(config.clone(), network.clone()).await {
-            Err(Error::Storage(why)) if why.contains("No such file") => {
-                Consensus::start(config, network.clone()).await
-            }
-            started => started,
-        };
-        let node = node.unwrap();
+        let node = Consensus::start(config, network.clone()).await.unwrap();
         self.running[index] = Some((node, tokio::spawn(async {}), network));
     }
 
     pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
-        let killed: Vec<_> = nodes.into_iter().map(|index| self.running[index].take().unwrap()).collect();
-        killed.iter().for_each(|(_, server, _)| server.abort());
-        for (node, server, _) in killed {
+        let killed = Vec::from_iter(nodes.into_iter().map(|it| (it, self.running[it].take().unwrap())));
+        killed.iter().for_each(|(_, (_, server, _))| server.abort());
+        for (index, (node, server, _)) in killed {
             server.await.ok();
             node.shutdown().await;
+            fs::remove_file(self.mount(index)).unwrap();
         }
     }
 
@@ -198,6 +205,17 @@ impl Cluster {
             });
         }
         eventually("the calls", || called.load(Relaxed) >= calls).await;
+    }
+
+    /// The node that leads, once one does. All must be running.
+    pub async fn leader(&self) -> usize {
+        let mut leader = None;
+        eventually("a leader", || {
+            leader = (0..self.running.len()).find(|it| self.node(*it).leadership().borrow().is_some());
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
     }
 
     /// The follower with the highest number, which has a relay if any has.

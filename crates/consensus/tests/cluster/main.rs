@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{pending, ready};
-use harness::{Cluster, eventually};
+use harness::{Cluster, eventually, retry};
 use tessera_catalog::{Command, Health, Purpose, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_peer::Call;
@@ -135,11 +135,38 @@ async fn lost_voters_are_replaced() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_cannot_be_called_hands_over() {
     let mut cluster = Cluster::created(3).await;
-    let leader = (0..3).find(|node| cluster.node(*node).leadership().borrow().is_some()).unwrap();
+    let leader = cluster.leader().await;
     cluster.close_port(leader);
     cluster.save((leader + 1) % 3).await;
     cluster.kill([leader]).await;
     cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_hands_over_although_another_node_answers_at_its_address() {
+    let mut cluster = Cluster::created(3).await;
+    let leader = cluster.leader().await;
+    cluster.close_port(leader);
+    cluster.answer_for((leader + 1) % 3, leader);
+    cluster.save((leader + 2) % 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_can_be_stopped_as_soon_as_it_has_been_removed() {
+    for (leaving, staying) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
+        let mut cluster = Cluster::created(2).await;
+        let (asked, node) = (cluster.node(staying), cluster.node(leaving).holder().unwrap().node);
+        retry(async || asked.propose(Command::NameCopies { batch: Some(1), segment: Some(1) }).await).await;
+        retry(async || match asked.propose(Command::Remove { node }).await {
+            // An earlier try has gone through.
+            Err(Error::Refused(Refusal::UnknownNode(_))) => Ok(()),
+            Err(Error::Refused(it @ Refusal::NeededForQuorum(_))) => Err(Error::Unavailable(it.to_string())),
+            removed => removed.map(drop),
+        })
+        .await;
+        cluster.kill([leaving]).await;
+        cluster.save(staying).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -173,3 +173,17 @@ impl tessera_engine::Stream for Link {
         self.0.socket().shutdown(how)
     }
 }
+
+#[test]
+fn only_processes_of_the_same_cluster_and_attempt_are_linked() {
+    let (listener, network) = (TcpListener::bind("127.0.0.1:0").unwrap(), Network::new(None));
+    for (theirs, is_linked) in [((1, 7, 1), true), ((2, 7, 1), false), ((1, 8, 1), false)] {
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        thread::scope(|scope| {
+            let dialled = scope.spawn(|| greet(network.dialled_stream(socket).unwrap(), theirs, Hop::Row));
+            let stream = network.accepted_stream(listener.accept().unwrap().0).unwrap();
+            let ends = [greet(stream, (1, 7, 0), Hop::Column), dialled.join().unwrap()];
+            assert_eq!(ends.map(|end| end.is_ok()), [is_linked; 2], "{theirs:?}");
+        });
+    }
+}
