@@ -18,14 +18,11 @@ fn node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> S
     node_with_head(move |_, socket| script(socket))
 }
 
-/// Answers probes at once, but leaves the body of any other request unread for so many `seconds`.
-fn behind(seconds: u64, script: fn(&mut BufReader<TcpStream>)) -> String {
-    node_with_head(move |head, socket| {
-        if head[0].starts_with("GET /healthz") {
-            return answer(socket, 200, "");
-        }
-        std::thread::sleep(Duration::from_secs(seconds));
-        script(socket);
+/// As `node`, but answers probes itself, like a real one, however long another request takes.
+fn live_node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> String {
+    node_with_head(move |head, socket| match head[0].starts_with("GET /healthz") {
+        true => answer(socket, 200, ""),
+        false => script(socket),
     })
 }
 
@@ -94,7 +91,7 @@ fn a_call_moves_on_from_a_node_that_fails() {
         let reader = client(&[failing.clone(), node(|socket| answer(socket, 200, BATCH))], 0);
         assert_eq!(reader.batch("b").unwrap().unwrap().version, 7, "{case}");
 
-        let saving = node(|socket| {
+        let saving = live_node(|socket| {
             assert!(read_body(socket));
             answer(socket, 201, BATCH);
         });
@@ -118,8 +115,11 @@ fn a_request_that_two_nodes_died_of_goes_to_no_third() {
 #[cfg(target_os = "linux")]
 fn the_kernel_gives_up_an_operators_request_that_it_cannot_deliver() {
     // For other requests it goes on for 30 s.
-    let stalling = behind(28, |socket| answer(socket, 400, "{}"));
-    let working = node(|socket| {
+    let stalling = live_node(|socket| {
+        std::thread::sleep(Duration::from_secs(28));
+        answer(socket, 400, "{}");
+    });
+    let working = live_node(|socket| {
         io::copy(&mut socket.take(32 << 20), &mut io::sink()).unwrap();
         answer(socket, 200, "7");
     });
@@ -130,7 +130,8 @@ fn the_kernel_gives_up_an_operators_request_that_it_cannot_deliver() {
 
 #[test]
 fn a_node_may_keep_the_batch_of_a_restore_waiting() {
-    let url = behind(4, |socket| {
+    let url = live_node(|socket| {
+        std::thread::sleep(Duration::from_secs(4));
         if read_body(socket) {
             answer(socket, 201, BATCH);
         }
@@ -160,7 +161,7 @@ fn a_refusal_ends_an_upload_at_once() {
 #[test]
 fn an_upload_whose_content_fails_never_ends_cleanly() {
     let (ended, has_ended) = mpsc::channel();
-    let url = node(move |socket| ended.send(read_body(socket)).unwrap());
+    let url = live_node(move |socket| ended.send(read_body(socket)).unwrap());
     let failing = |body: &mut dyn Write| large(body).and(Err(io::Error::other("a bad disk")));
     assert!(matches!(client(&[url], 600).upload("b", N_TRIPLES, failing), Err(Error::Local(_))));
     assert!(!has_ended.recv().unwrap());
