@@ -15,3 +15,10 @@ closed. Otherwise the new answer gets 503.
 **Cost.** At most 28 long answers wait for slow clients at 1 GiB, and 85 at 12 GiB. The share is a quarter of the one for upkeep, whose other
 parts were not made smaller: if all are full at once they pass it by three tenths, with that for [imports](imports-in-the-catalog.md).
 The kernel's buffers are not counted.
+
+## Two bugs that this fix brought
+- A backup over a slow link crowded itself out: a few of its eight transfers filled the share, the others got 503 until `--patience` ran out, and the
+  backup failed. Its chunks now have room of their own, and wait for it in turn before they are read. That is another eighth of upkeep's share, so all
+  parts together may pass it by over four tenths. Test: `large::the_chunks_of_a_slow_backup_wait_their_turn`.
+- One answer as large as the share, such as a long list of batches, kept out all others while its client read slowly. Now none counts as more
+  than half, so two such may wait at once. Test: `unread::one_answer_does_not_keep_out_all_others`.

@@ -12,7 +12,6 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
 use futures::stream;
 use tessera_api as api;
 use tessera_catalog::Refusal;
@@ -24,6 +23,7 @@ use tokio::task::spawn_blocking;
 use crate::Problem;
 use crate::admin::check_rules;
 use crate::body::reader;
+use crate::unread::ChunkRoom;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -67,12 +67,16 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
 
 async fn chunk(
     State(node): State<Arc<Node>>,
+    Extension(room): Extension<ChunkRoom>,
     Path((id, number)): Path<(String, usize)>,
-) -> Result<Bytes, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?;
     let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
     let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
-    Ok(node.read_file(file).await?)
+    let bytes = catalog.files[&file].bytes;
+    drop(catalog);
+    let turn = room.turn(bytes).await;
+    Ok(turn.answer(node.read_file(file).await?))
 }
 
 async fn begin_restore(

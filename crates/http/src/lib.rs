@@ -80,6 +80,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
     let routes = open_routes()
         .layer(Extension(uploads))
         .layer(Extension(reads))
+        .layer(Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())))
         .layer(middleware::from_fn_with_state(
             body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,

@@ -2,6 +2,8 @@
 //!
 //! An answer counts while its connection takes no more bytes. Once those fill their share, the next long answer takes the place of
 //! one whose client has stopped reading, or whose token holds more than its own. If there is none, it is refused.
+//!
+//! A backup asks for several long answers at once, for hours, and must not crowd itself out. So its chunks wait their turn instead.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -14,11 +16,12 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hyper::body::{Body as _, Frame, SizeHint};
 use parking_lot::Mutex;
 use tessera_read::Output;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
@@ -67,7 +70,9 @@ impl UnreadAnswers {
     }
 
     /// The number of `new`, unless there is no room for it.
-    fn admit(&mut self, new: UnreadAnswer, now: Instant) -> Option<u64> {
+    fn admit(&mut self, mut new: UnreadAnswer, now: Instant) -> Option<u64> {
+        // One that filled the share alone would keep out all others, for as long as its client read a little.
+        new.bytes = new.bytes.min(self.bytes_max / 2);
         loop {
             let waiting = self
                 .answers
@@ -100,9 +105,9 @@ impl Drop for Place {
 }
 
 /// A body, or some of its bytes.
-struct Counted<T>(T, Arc<Place>);
+struct Counted<T, Room = Arc<Place>>(T, Room);
 
-impl AsRef<[u8]> for Counted<Bytes> {
+impl<Room> AsRef<[u8]> for Counted<Bytes, Room> {
     fn as_ref(&self) -> &[u8] {
         &self.0
     }
@@ -130,6 +135,40 @@ impl hyper::body::Body for Counted<Body> {
     }
 }
 
+/// Room for the chunks on their way to a backup, in KiB. They get it in the order in which they ask.
+#[derive(Clone)]
+pub(crate) struct ChunkRoom {
+    free: Arc<Semaphore>,
+    total: u32,
+}
+
+/// One chunk's part of the [`ChunkRoom`].
+pub(crate) struct ChunkTurn(OwnedSemaphorePermit);
+
+/// Marks an answer that has room of its own.
+#[derive(Clone)]
+struct HasRoom;
+
+impl ChunkRoom {
+    pub fn new(bytes: u64) -> Self {
+        let total = (bytes >> 10).clamp(1, u32::MAX.into()) as u32;
+        Self { free: Arc::new(Semaphore::new(total as usize)), total }
+    }
+
+    /// A chunk of more `bytes` than there is room for goes alone.
+    pub async fn turn(self, bytes: u64) -> ChunkTurn {
+        let wanted = bytes.div_ceil(1024).min(self.total.into()) as u32;
+        ChunkTurn(self.free.acquire_many_owned(wanted).await.expect("nobody closes it"))
+    }
+}
+
+impl ChunkTurn {
+    /// The turn lasts until all of `chunk` is sent, or its connection is closed.
+    pub fn answer(self, chunk: Bytes) -> impl IntoResponse {
+        (Extension(HasRoom), Bytes::from_owner(Counted(chunk, self.0)))
+    }
+}
+
 /// Passes a long answer on only if there is room for it to wait.
 pub(crate) async fn make_room(
     State(unread): State<Arc<Mutex<UnreadAnswers>>>,
@@ -139,7 +178,7 @@ pub(crate) async fn make_room(
 ) -> Result<Response, Problem> {
     let answer = next.run(request).await;
     let bytes = answer.body().size_hint().upper().map_or(Output::STREAMED_BYTES_MAX, |bytes| bytes as usize);
-    if bytes <= SHORT_ANSWER_BYTES {
+    if bytes <= SHORT_ANSWER_BYTES || answer.extensions().get::<HasRoom>().is_some() {
         return Ok(answer);
     }
     let new = UnreadAnswer { holder: client.holder(), bytes, outlet: client.outlet.clone() };
@@ -168,4 +207,15 @@ fn a_long_answer_takes_the_place_only_of_one_that_is_unread_or_unfair() {
         assert_eq!(unread.lock().admit(answer(token, Arc::default()), now).is_some(), is_admitted, "{case}");
         assert_eq!(outlets.iter().filter(|it| it.closed.is_cancelled()).count(), closed, "{case}");
     }
+}
+
+#[test]
+fn one_answer_does_not_keep_out_all_others() {
+    let (unread, outlet) = (UnreadAnswers::new(10), Arc::<Outlet>::default());
+    let answer = |bytes, outlet| UnreadAnswer { holder: "a".to_owned(), bytes, outlet };
+    _ = outlet.note(Poll::<()>::Pending);
+    let now = outlet.full_since.lock().unwrap();
+    assert!(unread.lock().admit(answer(100, outlet.clone()), now).is_some());
+    assert!(unread.lock().admit(answer(1, Arc::default()), now).is_some());
+    assert!(!outlet.closed.is_cancelled());
 }

@@ -13,6 +13,8 @@ const GRAPH_BYTES_MAX: usize = 2048;
 const SENDER_BYTES_MAX: usize = 512;
 /// Release 0.2 recorded any name that fitted the head of a request.
 const RESTORED_SENDER_BYTES_MAX: usize = 96 << 10;
+/// It also recorded any list of imports that fitted there, and then those among the triples. This counts their text.
+const RESTORED_IMPORTS_BYTES_MAX: usize = 128 << 10;
 /// More than a document can declare, with its namespace.
 const PREFIX_BYTES_MAX: usize = 512;
 /// The imports that a request names, as [`imports_bytes`] counts them. A URL has room for fewer real ones.
@@ -65,9 +67,8 @@ pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
     source.graph.as_deref().map_or(Ok(()), check_graph)?;
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let imports = source.imports.iter().filter(|iri| seen.insert(*iri) && is_graph(iri)).take_while(|iri| {
-        bytes += STRING_BYTES + iri.len();
-        // A record also has the imports that were found among its triples, which are fewer.
-        bytes <= 2 * IMPORTS_BYTES_MAX
+        bytes += iri.len() + 1;
+        bytes <= RESTORED_IMPORTS_BYTES_MAX
     });
     let imports = imports.cloned().collect();
     let sender = source.sender[..source.sender.floor_char_boundary(RESTORED_SENDER_BYTES_MAX)].to_owned();
@@ -83,4 +84,11 @@ fn is_graph(iri: &str) -> bool {
 
 fn imports_bytes(imports: &[String]) -> usize {
     imports.iter().map(|iri| STRING_BYTES + iri.len()).sum()
+}
+
+#[test]
+fn a_restore_keeps_all_the_imports_that_a_request_could_name() {
+    let imports = Vec::from_iter((0..10_000).map(|n| format!("x:{n}")));
+    let restored = restored(Source { imports: imports.clone(), ..Source::default() }).unwrap();
+    assert!(restored.imports == imports, "{} are left", restored.imports.len());
 }

@@ -46,6 +46,11 @@ impl MemoryShares {
         self.upkeep / 4
     }
 
+    /// For the chunks that are on their way to a backup.
+    pub fn backup_chunks(self) -> u64 {
+        self.upkeep / 8
+    }
+
     /// For the long lists of imports in the catalog.
     pub fn imports(self) -> u64 {
         self.upkeep / 8

@@ -1,7 +1,9 @@
 //! Reads whose rows are few and whose bytes are many. The node's own process has a part in each, which no sandbox limits.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use socket2::{Domain, Socket, Type};
@@ -38,13 +40,20 @@ fn changes_of(cluster: &Cluster, run: u64) -> Value {
     changes()
 }
 
-/// Sends a `GET` on a connection whose buffers take little. Returns the status, and the rest unread.
-fn begin(cluster: &Cluster, path: &str, accept: &str) -> (u16, TcpStream) {
+/// Sends a `GET` on a connection whose buffers take little.
+fn ask(cluster: &Cluster, path: &str, header: &str) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.set_recv_buffer_size(4096).and_then(|()| socket.set_tcp_mss(1460)).unwrap();
     socket.connect(&cluster.address(0).parse::<SocketAddr>().unwrap().into()).unwrap();
-    let (mut socket, mut start) = (TcpStream::from(socket), [0; 12]);
-    write!(socket, "GET {path} HTTP/1.1\r\nhost: localhost\r\naccept: {accept}\r\n\r\n").unwrap();
+    let head = format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n{header}\r\n\r\n");
+    let mut socket = TcpStream::from(socket);
+    socket.write_all(head.as_bytes()).unwrap();
+    socket
+}
+
+/// The same. Returns the status, and the rest unread.
+fn begin(cluster: &Cluster, path: &str, accept: &str) -> (u16, TcpStream) {
+    let (mut socket, mut start) = (ask(cluster, path, &format!("accept: {accept}")), [0; 12]);
     socket.read_exact(&mut start).unwrap();
     (String::from_utf8_lossy(&start[9..]).parse().unwrap(), socket)
 }
@@ -105,6 +114,35 @@ fn unread_answers_are_held_to_their_share() {
         // It takes the place of one of those.
         let whole = retried(|| cluster.get(0, path)).json();
         assert_eq!(whole["results"]["bindings"].as_array().unwrap().len(), 1000);
+    });
+}
+
+#[test]
+fn the_chunks_of_a_slow_backup_wait_their_turn() {
+    // It hardly compresses, so three such chunks are more than may wait among the answers.
+    let noise = |n| BuildHasherDefault::<DefaultHasher>::new().hash_one(n);
+    let text = |line| numbered(1 << 10, |n| format!("{:016x}", noise((line, n))));
+    let triples = numbered(1 << 10, |line| format!("<x:s> <x:p> \"{}\" .\n", text(line)));
+    withstands(|cluster| {
+        assert_eq!(retried(|| cluster.put_batch(0, "noise", &triples)).status, 201);
+        let slow = [(); 5].map(|()| {
+            let socket = ask(cluster, "/admin/backup/batches/noise/0", "connection: close");
+            // This gives an answer that does not wait its turn the time to come.
+            socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+            _ = socket.peek(&mut [0]);
+            socket.set_read_timeout(None).unwrap();
+            socket
+        });
+        std::thread::scope(|scope| {
+            for mut socket in slow {
+                scope.spawn(move || {
+                    let mut answer = Vec::new();
+                    socket.read_to_end(&mut answer).unwrap();
+                    let start = String::from_utf8_lossy(&answer[..answer.len().min(400)]);
+                    assert!(start.starts_with("HTTP/1.1 200") && answer.len() > 7 << 20, "{start}");
+                });
+            }
+        });
     });
 }
 
