@@ -14,7 +14,8 @@ names of the graphs in the search for a leaf's batch.
 
 **Tests.** In `large`: `a_report_names_long_predicates_a_few_at_a_time`, `a_report_that_cannot_be_made_is_given_up`,
 `a_large_clique_is_reported_and_exported_in_portions` and `graphs_with_long_names_come_in_short_pages`. `predicates_are_compared_across_pages`, `pages_that_end_early_still_list_every_graph` and
-`cliques_that_are_not_held_whole_give_the_same_lines` check the answers.
+`cliques_that_are_not_held_whole_give_the_same_lines` check the answers. Beside busy processes two of the first four did not get their reports in two minutes, so they
+now wait for as long as the node works on them.
 
 **Cost.** The requests for a report's counts have changed between nodes. A report takes some more round trips. A clique of over 21 MiB (at 1 GiB; 64 MiB at 12 GiB)
 is read again for each triple that names it. A proof or a list of mentions with more text than that gets 422.

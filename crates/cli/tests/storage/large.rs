@@ -31,12 +31,17 @@ fn publish_long_iris(cluster: &Cluster, line: impl Fn(&str) -> String) {
     }
 }
 
+/// A report takes many seconds here, and yields the cores to all else. So the wait for it is measured in the node's own CPU time.
 fn changes_of(cluster: &Cluster, run: u64) -> Value {
     let path = format!("/runs/{run}?wait_ms=60000&wait_for=changes");
     let changes = || retried(|| cluster.get(0, &path)).json()["changes"].take();
-    wait_until("the report is made, or given up", || {
-        !changes().is_null() || cluster.log(0).contains(GIVING_UP)
-    });
+    let is_over = || !changes().is_null() || cluster.log(0).contains(GIVING_UP);
+    let cpu_seconds = || cluster.family(0)[0].cpu_ticks / 100;
+    while !is_over() {
+        let before = cpu_seconds();
+        assert!(before < 300, "the report does not end");
+        wait_until("the report is made, given up or worked on", || cpu_seconds() > before || is_over());
+    }
     changes()
 }
 
