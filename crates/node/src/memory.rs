@@ -51,6 +51,11 @@ impl MemoryShares {
         self.upkeep / 8
     }
 
+    /// For the large proofs that are being written.
+    pub fn large_proofs(self) -> u64 {
+        self.upkeep / 8
+    }
+
     /// For the long lists of imports in the catalog.
     pub fn imports(self) -> u64 {
         self.upkeep / 8

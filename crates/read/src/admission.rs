@@ -47,7 +47,9 @@ pub(crate) struct Admission {
     tasks: Arc<Semaphore>,
     exports: Arc<Semaphore>,
     export_threads: Arc<Semaphore>,
+    /// In KiB.
     large_proofs: Arc<Semaphore>,
+    large_proofs_max: usize,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     owner_permits: [Arc<Semaphore>; 5],
@@ -63,6 +65,7 @@ impl Admission {
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
+        let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
         Self {
             look_ups: semaphore((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
             heavy_queries: semaphore(heavy),
@@ -70,7 +73,8 @@ impl Admission {
             tasks: semaphore((share_bytes / TASK_BYTES).min(task_permits(config.workers))),
             exports: semaphore(EXPORTS_MAX),
             export_threads: semaphore(config.memory().export_threads() as usize),
-            large_proofs: semaphore(1),
+            large_proofs: semaphore(large_proofs_max),
+            large_proofs_max,
             audits: audits.clone(),
             owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
                 .map(semaphore),
@@ -106,9 +110,10 @@ impl Admission {
         queue_for(&self.export_threads, threads as u32, "exports").await
     }
 
-    /// A proof may be as large as its sandbox could send, and the node holds it until its client has read it.
-    pub async fn large_proof(&self) -> Result<Permit, Error> {
-        queue_for(&self.large_proofs, 1, "large proofs").await
+    /// A proof may be as large as its sandbox could send, and the node holds it until its client has read it. One of more
+    /// `bytes` than there is room for goes alone.
+    pub async fn large_proof(&self, bytes: usize) -> Result<Permit, Error> {
+        queue_for(&self.large_proofs, (bytes >> 10).min(self.large_proofs_max) as u32, "large proofs").await
     }
 
     pub async fn audit(&self) -> Result<Permit, Error> {

@@ -18,7 +18,7 @@ use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
 use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions};
 
-/// With its origins, a larger proof waits until the node holds no other such.
+/// With its origins, a larger proof waits until there is room for it.
 const SMALL_PROOF_BYTES: usize = 1 << 20;
 
 /// How a proof is written.
@@ -53,13 +53,15 @@ impl Queries {
             Verdict::Proved(proof) => {
                 let admission = &self.versions.admission;
                 let mut room = match proof.bytes() > SMALL_PROOF_BYTES {
-                    true => Some(admission.large_proof().await?),
+                    true => Some(admission.large_proof(proof.bytes()).await?),
                     false => None,
                 };
                 let origins = origins(&self.versions, version, proof.leaves().cloned().collect()).await?;
                 let graphs = origins.values().flat_map(|origin| &origin.graphs).flatten();
-                if room.is_none() && graphs.map(String::len).sum::<usize>() > SMALL_PROOF_BYTES {
-                    room = Some(admission.large_proof().await?);
+                let graph_bytes = graphs.map(String::len).sum::<usize>();
+                if graph_bytes > SMALL_PROOF_BYTES {
+                    drop(room);
+                    room = Some(admission.large_proof(proof.bytes() + graph_bytes).await?);
                 }
                 let written = output(self.versions.node.stopped.child_token(), move |out| {
                     let _until_done = (turn, room);

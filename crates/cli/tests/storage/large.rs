@@ -214,6 +214,18 @@ fn a_deep_proof_is_written_as_it_is_read() {
 }
 
 #[test]
+fn an_unread_proof_leaves_room_for_the_next() {
+    let long = format!("<x:{}>", "a".repeat(2 << 20));
+    let below = "<http://www.w3.org/2000/01/rdf-schema#subPropertyOf>";
+    let path = "/explain?s=%3Cx:x%3E&p=%3Cx:q%3E&o=%3Cx:y%3E";
+    withstands(|cluster| {
+        publish(cluster, "data", &format!("<x:x> {long} <x:y> .\n{long} {below} <x:q> .\n"));
+        let (status, _unread) = begin(cluster, path, "application/json");
+        assert_eq!([status, cluster.get(0, path).status], [200; 2]);
+    });
+}
+
+#[test]
 fn a_proof_does_not_repeat_long_lemmas() {
     let name = |kind: &str, level: usize| format!("<x:{kind}{level}{}>", "x".repeat(10_000));
     // That x is a D follows from its being a C in two ways, so each level doubles the proof.
