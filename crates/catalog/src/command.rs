@@ -123,6 +123,8 @@ pub enum Command {
     RaiseCopies { answering: Vec<Holder> },
     /// As [`Self::SaveBatch`], but it is refused if a batch has been saved after the one with this `sequence`.
     SaveBatchAfter { job: JobId, batch: String, upload: Box<Upload>, sequence: u64 },
+    /// [`Release`](Self::Release), where each file comes with the other holders that have just read theirs. Only those count.
+    ReleaseChecked { node: NodeId, files: Vec<(FileId, Vec<NodeId>)> },
 }
 
 impl Command {

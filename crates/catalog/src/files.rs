@@ -237,6 +237,17 @@ impl Catalog {
         }
     }
 
+    /// Those that were read may have given up their own copies since, and one that was down then may have a bad one.
+    pub(crate) fn release_checked(&mut self, node: NodeId, files: &[(FileId, Vec<NodeId>)]) {
+        for (id, read) in files {
+            let Some(file) = self.files.get(id) else { continue };
+            let sound = file.holders.iter().copied().filter(|it| *it != node && read.contains(it));
+            if self.machines_up(sound) >= self.copies_needed(file) {
+                self.release(node, &[*id]);
+            }
+        }
+    }
+
     pub(crate) fn forget_copies_on(&mut self, node: NodeId) {
         for id in self.files_on(node).map(|(id, _)| id).collect::<Vec<_>>() {
             self.forget_copy(id, node);

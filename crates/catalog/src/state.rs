@@ -154,6 +154,7 @@ impl Catalog {
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),
+            C::ReleaseChecked { node, files } => self.release_checked(*node, files),
             C::Place { layout, placement } => self.place(*layout, placement)?,
             C::Merge { job, merges } => {
                 self.finish(*job)?;

@@ -216,6 +216,18 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 }
 
 #[test]
+fn two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other() {
+    let mut catalog = running();
+    catalog.apply(&NameCopies { batch: Some(1), segment: None }).unwrap();
+    // Node 2 was down at the time, so nobody has read its copy.
+    for (node, read) in [(0, 1), (1, 0)] {
+        let files = vec![(file(0), vec![NodeId(read)])];
+        catalog.apply(&ReleaseChecked { node: NodeId(node), files }).unwrap();
+    }
+    assert_eq!(catalog.files[&file(0)].holders, [NodeId(1), NodeId(2)]);
+}
+
+#[test]
 fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
     let batches = vec![("a".into(), Batch { version: 1, ..Batch::default() })];
     let versions = vec![Version { rules: RulesId::of(&Rules::default()), ..Version::default() }];

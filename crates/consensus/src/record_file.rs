@@ -62,7 +62,7 @@ impl RecordFile {
         let check = || {
             let (named, open) = (disk::watched(|| fs::metadata(&self.path))?, self.file.metadata()?);
             let (mut hash, mut buffer) = (Xxh3::new(), vec![0; READ_BYTES]);
-            forget_cached(&self.file);
+            disk::forget_cached(&self.file);
             for offset in (0..self.bytes).step_by(READ_BYTES) {
                 let part = &mut buffer[..READ_BYTES.min((self.bytes - offset) as usize)];
                 disk::watched(|| self.file.read_exact_at(part, offset))?;
@@ -79,7 +79,7 @@ impl RecordFile {
 /// A file's content as the disk has it.
 pub fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
     let file = disk::open(path)?;
-    forget_cached(&file);
+    disk::forget_cached(&file);
     disk::read(&file, 0, file.metadata()?.len() as usize)
 }
 
@@ -90,11 +90,6 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<Option<T>>> {
         decoded => Ok(decoded.ok().and_then(Result::ok)),
     };
     read_uncached(path)?.split(|byte| *byte == 0).filter(|frame| !frame.is_empty()).map(decode).collect()
-}
-
-/// Without this a scrub would check the page cache. It is only advice, so a failure is no error.
-fn forget_cached(file: &File) {
-    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl Ordering {
             | C::Drain { .. }
             | C::Remove { .. } => (Line::Clients, false),
             C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),
-            C::Release { node, .. } => (Line::Copies(*node), false),
+            C::Release { node, .. } | C::ReleaseChecked { node, .. } => (Line::Copies(*node), false),
             C::Join { profile } => (Line::Joins(profile.address.clone()), false),
             // These are written by a founder or by the leader itself, and never sent.
             C::Create { .. }

@@ -77,6 +77,11 @@ pub fn open(path: &Path) -> io::Result<File> {
     })
 }
 
+/// Without this a check would read the page cache, and not the disk. It is only advice, so a failure is no error.
+pub fn forget_cached(file: &File) {
+    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 /// Reads exactly `bytes` from `offset` on.
 pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
     let mut buffer = vec![0; bytes];

@@ -41,8 +41,8 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         let (known, delay) = (node.consensus.local(), node.config.collect_after);
         let due = condemned.iter().filter(|(id, since)| since.elapsed() >= delay && is_chunk(&known, **id));
         let check = node.sound_elsewhere(me, due.map(|(id, _)| *id).collect());
-        let checked =
-            HashSet::from_iter(tokio::time::timeout(CHECK_TIME_MAX, check).await.unwrap_or_default());
+        let checked = tokio::time::timeout(CHECK_TIME_MAX, check).await.unwrap_or_default();
+        let checked = HashSet::from_iter(checked.into_iter().map(|(id, _)| id));
         let _collecting = node.files.collecting.lock().await;
         let Some(catalog) = node.consensus.compared() else { continue };
         if tessera_failpoints::planted("unerased-old-disk") && catalog.last_purge.version > 0 {

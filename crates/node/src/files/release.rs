@@ -1,7 +1,7 @@
 //! Gives up copies that are not needed.
 //!
 //! Invariant: a copy is given up only once all the other holders that are up have read theirs and found them sound. The catalog's
-//! word is as old as the last scrub. To ask just enough of them would not do: two holders could each go on the word of the other.
+//! word is as old as the last scrub. It is told who they were, or two holders could each go on the word of the other.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +21,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The copies that repair found to be spare at its last look, by their holder.
 pub(super) type Spare = Vec<(NodeId, Vec<FileId>)>;
 
+/// A file, and the holders that have read their copies.
+type Checked = (FileId, Vec<NodeId>);
+
 /// Apart from repair, which must not wait for other nodes' disks.
 pub(super) async fn keep_releasing(node: Arc<Node>, mut spare: watch::Receiver<Spare>) {
     while spare.changed().await.is_ok() {
@@ -31,7 +34,7 @@ pub(super) async fn keep_releasing(node: Arc<Node>, mut spare: watch::Receiver<S
             let files = node.sound_elsewhere(holder, files).await;
             if files.is_empty() {
                 tokio::time::sleep(RETRY_AFTER).await;
-            } else if let Err(error) = node.propose(Command::Release { node: holder, files }).await {
+            } else if let Err(error) = node.propose(Command::ReleaseChecked { node: holder, files }).await {
                 tracing::warn!(%error, "cannot give up spare copies");
             }
         }
@@ -40,7 +43,7 @@ pub(super) async fn keep_releasing(node: Arc<Node>, mut spare: watch::Receiver<S
 
 impl Node {
     /// Some of the files whose copies on other nodes than `holder` have just been read, and are sound. A bad one is set aside.
-    pub(super) async fn sound_elsewhere(&self, holder: NodeId, mut files: Vec<FileId>) -> Vec<FileId> {
+    pub(super) async fn sound_elsewhere(&self, holder: NodeId, mut files: Vec<FileId>) -> Vec<Checked> {
         // Or a few that are slow to fail could hold up the rest for ever.
         fastrand::shuffle(&mut files);
         let (catalog, started) = (&self.consensus.local(), Instant::now());
@@ -49,7 +52,7 @@ impl Node {
         checks.buffer_unordered(FILES_AT_ONCE).filter_map(std::future::ready).collect().await
     }
 
-    async fn check_others(&self, catalog: &Catalog, holder: NodeId, id: FileId) -> Option<FileId> {
+    async fn check_others(&self, catalog: &Catalog, holder: NodeId, id: FileId) -> Option<Checked> {
         let file = catalog.files.get(&id).filter(|file| catalog.can_spare(file, holder))?;
         let others =
             Vec::from_iter(file.holders.iter().copied().filter(|it| *it != holder && catalog.is_up(*it)));
@@ -57,6 +60,7 @@ impl Node {
             let to = self.consensus.latest_addressee(catalog, other);
             self.while_up(other, self.files.verify(&to, id)).await?
         };
-        try_join_all(others.into_iter().map(verify)).await.ok().map(|_| id)
+        try_join_all(others.iter().copied().map(verify)).await.ok()?;
+        Some((id, others))
     }
 }

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -24,6 +25,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
 use tessera_rdf::Chunk;
+use tessera_store::disk;
 use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;
@@ -101,6 +103,8 @@ pub struct StoredChunk {
 /// Every method blocks, and any number of threads may call them.
 pub struct Archive {
     store: Box<dyn ObjectStore>,
+    /// Unless it is a bucket.
+    folder: Option<PathBuf>,
     runtime: Runtime,
 }
 
@@ -114,7 +118,7 @@ impl Archive {
         };
         let store = store.map_err(|error| bad_input(format!("cannot use {location}: {error:#}")))?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        Ok(Self { store, runtime })
+        Ok(Self { store, folder: (!location.contains("://")).then(|| location.into()), runtime })
     }
 
     /// The names of the backups, oldest first.
@@ -247,6 +251,9 @@ impl Archive {
     }
 
     fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
+        if let Some(Ok(file)) = self.folder.as_ref().map(|folder| disk::open(&folder.join(path))) {
+            disk::forget_cached(&file);
+        }
         let read = self.runtime.block_on(async { self.store.get(&path.into()).await?.bytes().await });
         let bytes = read.with_context(|| format!("cannot read {path} of the backup"))?;
         ensure!(checksum(&bytes) == expected_checksum, Damaged(path.to_owned()));
