@@ -15,3 +15,8 @@ backup fails, before it prunes, if one that is not of its cluster was completed 
 
 **Cost.** The first backup after an upgrade, a restore or a salvage reads every chunk from the cluster, though it writes only the new ones.
 Manifests have two more fields, both with defaults, so their format is still 2.
+
+**Found in review.** A salvage of old disks buried a later backup in the same place, and so did a cluster that lacked only a withdrawal or a purge.
+A restore then lost batches, or brought back what was erased. Both commands now refuse that place
+(`neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup`). In the first test above, the second cluster lacked a withdrawal of the
+first. It now has that, and a deletion besides; the test still fails on 0.2.

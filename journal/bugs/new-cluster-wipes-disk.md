@@ -17,3 +17,6 @@ another cluster is never collected or overwritten. It moves to `foreign/` if its
 **Tests that were changed.** `another_clusters_files_pass_for_none_of_this_ones` and the fault scenario `foreign-files` started a node on
 another cluster's whole disk, less its catalog, and expected it to join. That is this bug. They now require that the node waits and says why,
 then take its history file away, and go on with all their earlier checks.
+
+**Found in review.** A member that found another cluster's history file on its disk overwrote it, so that those chunks could not be salvaged. It now
+moves the records to `foreign-history-*` first (`another_clusters_history_file_on_a_members_disk_is_set_aside`).

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tessera_testkit::cluster::Cluster;
+use tessera_testkit::cluster::{Cluster, retried};
 
 use crate::{
     FACTS, MISTAKE, TESSERA, back_up, exported, files, refused, restored, resume, save, stopped_at,
@@ -104,12 +104,14 @@ fn pruning_deletes_only_what_a_backup_wrote() {
 fn the_chunks_of_another_cluster_with_a_purge_of_the_same_number_are_not_taken() {
     let ((old, _, place), new) = (with_a_batch(), Cluster::start(TESSERA, 1));
     save(&old, "other", MISTAKE);
+    save(&old, "pair", "<a:z> <a:p> <a:1> .\n<a:z> <a:p> <a:2> .\n");
     old.tessera(&["run"]);
     back_up(&old, &[&place]);
     new.tessera(&["restore", &place, "--last-seen", "1"]);
     old.tessera(&["run", "--rebuild"]);
-    for (cluster, batch) in [(&old, "other"), (&new, "facts")] {
-        cluster.tessera(&["withdraw", batch]);
+    retried(|| new.send(0, "PUT", "/batches/patch", "application/rdf-patch", "D <a:z> <a:p> <a:1> .\n"));
+    for cluster in [&old, &new] {
+        cluster.tessera(&["withdraw", "other"]);
         cluster.tessera(&["admin", "purge"]);
         assert_eq!(cluster.status(0)["version"], 3);
         back_up(cluster, &[&place, "--keep", "1"]);
@@ -131,5 +133,30 @@ fn another_clusters_backup_neither_stands_for_one_that_it_overlaps_nor_is_buried
             "{output:?}"
         );
         assert_eq!(files(format!("{place}/manifests")).len(), 1);
+    }
+}
+
+#[test]
+fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
+    let ((cluster, _, place), disk) = (with_a_batch(), tempfile::tempdir().unwrap());
+    let disk = disk.path().to_str().unwrap();
+    let changes: [(&dyn Fn(), _); 3] = [
+        (&|| drop(save(&cluster, "more", MISTAKE)), "a batch more"),
+        (&|| drop(cluster.tessera(&["withdraw", "more"])), "the withdrawal of batch more"),
+        (&|| drop(cluster.tessera(&["admin", "purge"])), "a purge of batch more"),
+    ];
+    for (number, (change, complaint)) in changes.into_iter().enumerate() {
+        let (old_disk, salvaged) = (format!("{disk}/{number}"), format!("{disk}/{number}-salvaged"));
+        fs::create_dir_all(format!("{old_disk}/files")).unwrap();
+        fs::copy(cluster.data(0).join("history"), format!("{old_disk}/history")).unwrap();
+        for path in cluster.files(0) {
+            fs::copy(&path, Path::new(&old_disk).join("files").join(path.file_name().unwrap())).unwrap();
+        }
+        cluster.tessera(&["salvage", &old_disk, "--to", &salvaged]);
+        change();
+        back_up(&cluster, &[&place]);
+        refused(&cluster, &["salvage", &old_disk, "--to", &place], 2, complaint);
+        refused(&restored(&salvaged), &["backup", &place, "--keep", "1"], 2, complaint);
+        assert_eq!(files(format!("{place}/manifests")).len(), number + 1);
     }
 }

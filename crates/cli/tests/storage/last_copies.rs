@@ -135,3 +135,22 @@ fn such_a_disk_in_the_place_of_a_voters_takes_no_part_in_a_restart() {
     cluster.start_all();
     assert_eq!(cluster.status(0)["batches"], 1);
 }
+
+#[test]
+fn another_clusters_history_file_on_a_members_disk_is_set_aside() {
+    let (mut earlier, mut cluster) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
+    for (cluster, count) in [(&mut earlier, 3), (&mut cluster, 1)] {
+        save_batches(cluster, "batch", count);
+        stop_all(cluster);
+    }
+    fs::copy(earlier.data(0).join("history"), cluster.data(0).join("history")).unwrap();
+    cluster.start_all();
+    save_batches(&cluster, "later", 1);
+    assert_eq!(cluster.status(0)["batches"], 2);
+
+    let mut entries = fs::read_dir(cluster.data(0)).unwrap().map(Result::unwrap);
+    let kept = entries.find(|it| it.file_name().to_string_lossy().starts_with("foreign-history-"));
+    fs::copy(kept.expect("the records are kept").path(), earlier.data(0).join("history")).unwrap();
+    fs::remove_dir_all(earlier.data(0).join("catalog")).unwrap();
+    assert_says(salvage(&earlier, &[0], &[]), true, "salvaged 3 of 3");
+}

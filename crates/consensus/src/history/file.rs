@@ -14,6 +14,7 @@ use crate::checked;
 use crate::record_file::{self, RecordFile};
 use crate::recovery::Rank;
 use crate::replica::Replica;
+use crate::system::random;
 
 /// A part of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct HistoryFile {
     is_in_doubt: bool,
     /// Records from before a restart or a recovery, which stay until the cluster is known to lack none of them.
     earlier: Vec<Record>,
+    /// Another cluster's records, until they are in a file of their own.
+    foreign: Vec<Record>,
     catalog: Arc<Catalog>,
     /// When an item last changed.
     pub at: Option<Rank>,
@@ -83,7 +86,8 @@ impl HistoryFile {
         if is_in_doubt && (cluster.is_some() || at.is_some()) {
             tracing::warn!("a copy of the history file is missing, damaged or behind the other");
         }
-        Ok(Self { paths, file: None, is_damaged: false, is_in_doubt, earlier, catalog: Arc::default(), at })
+        let (foreign, catalog) = Default::default();
+        Ok(Self { paths, file: None, is_damaged: false, is_in_doubt, earlier, foreign, catalog, at })
     }
 
     /// If records may be missing, the jobs whose chunks are named by those that the catalog did not have.
@@ -98,7 +102,7 @@ impl HistoryFile {
     /// The same records, to be compared with a group that the node does not follow. It must never be written.
     pub fn detached(&self) -> Self {
         let (paths, earlier, catalog) = (Default::default(), self.earlier.clone(), self.catalog.clone());
-        Self { paths, file: None, earlier, catalog, ..*self }
+        Self { paths, file: None, earlier, foreign: Vec::new(), catalog, ..*self }
     }
 
     pub fn has_batches(&self) -> bool {
@@ -115,8 +119,10 @@ impl HistoryFile {
     pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
         let mut earlier = self.records();
         // Another cluster's records say nothing of this one's chunks.
-        self.is_in_doubt |= !earlier.iter().all(|it| it.at.0.cluster == replica.epoch.cluster);
-        earlier.retain(|it| it.at.0.cluster == replica.epoch.cluster && !it.item.is_in(&replica.catalog));
+        let is_foreign = |it: &Record| it.at.0.cluster != replica.epoch.cluster;
+        self.is_in_doubt |= earlier.iter().any(is_foreign);
+        self.foreign.extend(earlier.extract_if(.., |it| is_foreign(it)));
+        earlier.retain(|it| !it.item.is_in(&replica.catalog));
         let events = earlier.iter().flat_map(|record| record.item.events());
         let mut lacking = Vec::from_iter(events.filter(|event| replica.catalog.lacks(event)));
         if let Some(forked_at) = lacking.iter().filter_map(Event::version).min() {
@@ -159,6 +165,13 @@ impl HistoryFile {
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
+        // Without them, that cluster's chunks could not be salvaged.
+        if self.foreign.iter().any(|record| matches!(record.item, Item::Batch(..))) {
+            let path = self.paths[0].with_file_name(format!("foreign-history-{:016x}", random()));
+            RecordFile::create(&path, &self.foreign)?;
+            tracing::error!(to = %path.display(), "moved the records of another cluster out of the way");
+        }
+        self.foreign.clear();
         let records = self.records();
         let [first, second] = self.paths.each_ref().map(|path| RecordFile::create(path, &records));
         (self.file, self.is_damaged) = (Some([first?, second?]), false);

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
-use tessera_api::History;
+use tessera_api::{History, PastBatch};
 use tessera_client::Client;
 
 use self::archive::{Archive, Manifest, Place, StoredChunk};
@@ -45,11 +45,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let history = client.history()?;
     let (place, progress) = (Place::after(earlier.last().map(String::as_str), &history)?, Progress::start());
 
-    let passed_over =
-        |name: &str| progress.line(format!("the manifest of backup {name} is damaged; passing over it"));
-    let advice = "the last backup is unusable; remove its manifest, or back up to another place";
     let (mut last_chunks, mut unchanged) = (Chunks::new(), HashSet::new());
-    if let Some((_, last)) = archive.last_sound(&earlier, passed_over).context(advice)? {
+    if let Some(last) = last_sound(&archive, &earlier, &progress)? {
         check_not_buried(&last.history, &history)?;
         unchanged = unchanged_batches(&last, &history);
         last_chunks = last.chunks;
@@ -126,16 +123,32 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
     Ok(last)
 }
 
-/// A cluster that lacks any batch of the last backup must not bury it under a newer one.
+/// A history that lacks a batch, a withdrawal or a purge of the last backup must not bury it under a newer one.
 fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
-    let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it.content_hash)).collect();
-    match last.batches.iter().find(|it| saved.get(&it.batch) != Some(&it.content_hash)) {
-        Some(foreign) => Err(bad_input(format!(
-            "the last backup there has a batch {} that this cluster has not; back up to another place",
-            foreign.batch
-        ))),
-        None => Ok(()),
+    let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it)).collect();
+    for earlier in &last.batches {
+        let erased = earlier.purged.filter(|it| it.version.is_some() && it.triples_left < it.triples_sent);
+        let has_more_than = |now: &PastBatch, left| now.purged.is_none_or(|it| it.triples_left > left);
+        let lacking = match saved.get(&earlier.batch).filter(|now| now.content_hash == earlier.content_hash) {
+            None => "a batch",
+            Some(now) if earlier.withdrawn.is_some() && now.withdrawn.is_none() => "the withdrawal of batch",
+            Some(now) if erased.is_some_and(|it| has_more_than(now, it.triples_left)) => "a purge of batch",
+            Some(_) => continue,
+        };
+        return Err(bad_input(format!(
+            "the last backup there has {lacking} {} that this cluster has not; back up to another place",
+            earlier.batch
+        )));
     }
+    Ok(())
+}
+
+/// The last of these backups whose manifest is sound.
+fn last_sound(archive: &Archive, names: &[String], progress: &Progress) -> anyhow::Result<Option<Manifest>> {
+    let passed_over =
+        |name: &str| progress.line(format!("the manifest of backup {name} is damaged; passing over it"));
+    let advice = "the last backup is unusable; remove its manifest, or back up to another place";
+    Ok(archive.last_sound(names, passed_over).context(advice)?.map(|(_, manifest)| manifest))
 }
 
 /// The batches of which the last backup has the very chunks that the cluster has. Their ids and hashes do not show that,

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use tessera_ingest::salvage::Disks;
 
 use super::archive::{Archive, Manifest, Place};
-use super::{TRANSFERS_AT_ONCE, check_chunks};
+use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -68,7 +68,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (history, count) = (disks.history(&copied)?, copied.len());
     let chunks = copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)).collect();
     check_chunks(&chunks, &archive, &progress)?;
-    let place = Place::after(archive.backups()?.pop().as_deref(), &history)?;
+    let earlier = archive.backups()?;
+    if let Some(last) = last_sound(&archive, &earlier, &progress)? {
+        check_not_buried(&last.history, &history)?;
+    }
+    let place = Place::after(earlier.last().map(String::as_str), &history)?;
     let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
     progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));
