@@ -20,3 +20,6 @@ backup.
 
 **Cost.** An erasure reads every chunk once more, or twice if the version lacks a term. Repeating one that has ended fails with status 2.
 The answer has four more fields, and nodes a new call, `read.find_terms`.
+
+**Found in review.** A prefix in an XML comment, or in a `#` comment after a statement, still counted for queries. It no longer does
+(`declarations_are_found_in_each_syntax`).

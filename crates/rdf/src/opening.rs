@@ -26,6 +26,11 @@ static DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("(?i-u){}", syntaxes.join("|"))).expect("a regular expression")
 });
 
+/// That of XML, or one that begins with a `#` where no IRI has one. The group is what comes before that.
+static COMMENT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?s-u)<!--.*?(?:-->|$)|(^|\s|>[.)]?)#[^\r\n]*").expect("a regular expression")
+});
+
 /// The start of a text that is being read elsewhere.
 #[derive(Clone, Debug, Default)]
 pub struct Opening(Arc<Mutex<Vec<u8>>>);
@@ -44,9 +49,7 @@ impl Opening {
     /// Each prefix that has been read so far, with its namespace.
     pub fn prefixes(&self) -> Vec<(String, String)> {
         let text = self.0.lock().expect("no reader panicked");
-        let lines =
-            text.split(|byte| *byte == b'\n').filter(|line| !line.trim_ascii_start().starts_with(b"#"));
-        let text = Vec::from_iter(lines).join(&b'\n');
+        let text = COMMENT.replace_all(&text, b"$1");
         let pairs = DECLARATION.captures_iter(&text).map(|found| found.extract::<2>().1);
         pairs.map(|pair| pair.map(|it| String::from_utf8_lossy(it).into_owned()).into()).collect()
     }
@@ -77,6 +80,9 @@ fn declarations_are_found_in_each_syntax() {
     let text = r#"@prefix : <e:0/> . PREFIX a:<e:1#> <rdf:RDF xmlns="e:no" xmlns:b='e:2' xmlns:no="&e;x">
         Prefix(c:=<e:3>) <Prefix name="d-1" IRI="e:4"/> @prefix no: <relative/> .
         # @prefix : <e:no/> .
+        <e:s> <e:p> <e:o>.# @prefix : <e:no/> .
+        <!-- xmlns:no="e:no"
+        xmlns:nor="e:no" --> # PREFIX no: <e:no>
 idspace: E e:5 "text""#;
     let opening = Opening::default();
     io::copy(&mut opening.of(text.as_bytes()), &mut io::sink()).unwrap();
