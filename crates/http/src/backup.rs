@@ -88,7 +88,9 @@ async fn begin_restore(
     let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
     let api::Restore { backup, last_seen, history, accept_data_loss } = read?;
     let history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
-    check_rules(node, history.rules.clone()).await?;
+    let advice =
+        "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
+    check_rules(node, history.rules.clone()).await.map_err(|problem| problem.advising(advice))?;
     Ok(Json(backup::begin_restore(node, backup, last_seen, history, accept_data_loss).await?))
 }
 

@@ -38,6 +38,14 @@ impl Problem {
         Self::new(StatusCode::BAD_REQUEST, detail)
     }
 
+    /// Says what to do about a 400. Any other problem stays as it is.
+    pub fn advising(self, advice: &str) -> Self {
+        match self.status {
+            StatusCode::BAD_REQUEST => Self { detail: format!("{}\n{advice}", self.detail), ..self },
+            _ => self,
+        }
+    }
+
     /// 404.
     pub fn not_found(detail: impl Display) -> Self {
         Self::new(StatusCode::NOT_FOUND, detail)

@@ -36,7 +36,11 @@ impl AvoidedNodes {
                     self.broken.insert(member, now + FAULT_REMEMBERED);
                 }
             }
-            Fault::Lacks(_) | Fault::NeedsRebuild | Fault::Stopped(_) | Fault::OverLimit(_) => {}
+            Fault::Lacks(_)
+            | Fault::NeedsRebuild
+            | Fault::Stopped(_)
+            | Fault::OverLimit(_)
+            | Fault::BadRules(_) => {}
         }
     }
 

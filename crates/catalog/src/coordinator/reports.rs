@@ -63,9 +63,24 @@ pub enum Fault {
     Stopped(String),
     /// A rule has met a literal that is too costly to compute with, as it would on any node.
     OverLimit(String),
+    /// The rules cannot be read. An earlier release may have accepted them.
+    BadRules(String),
 }
 
 impl Fault {
+    /// Why the run fails, if every other attempt would end in the same way.
+    pub(super) fn as_end_of_run(&self) -> Option<String> {
+        match self {
+            Self::OverLimit(why) => {
+                Some(format!("{why}. Delete the triple that is the cause, or change the rules"))
+            }
+            Self::BadRules(why) => {
+                Some(format!("{why}\nMend the rules, and give them to `tessera admin rules`"))
+            }
+            _ => None,
+        }
+    }
+
     /// A sentence about the `member` that has reported it.
     pub fn describe(&self, member: NodeId, catalog: &Catalog) -> String {
         let what = match self {
@@ -77,7 +92,7 @@ impl Fault {
             Self::NeedsRebuild => {
                 "found that a rebuild is cheaper than the deletion, or is due after an upgrade".to_owned()
             }
-            Self::Stopped(why) | Self::OverLimit(why) => format!("stopped: {why}"),
+            Self::Stopped(why) | Self::OverLimit(why) | Self::BadRules(why) => format!("stopped: {why}"),
         };
         format!("{} {what}", catalog.name(member))
     }

@@ -145,11 +145,8 @@ impl AttemptTracker {
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(Command::TurnToRebuild { attempt }));
         }
-        if let Some((_, Fault::OverLimit(why))) =
-            self.faults.iter().find(|it| matches!(it.1, Fault::OverLimit(_)))
-        {
+        if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
             let run = catalog.run.as_ref().expect("an attempt has a run").id;
-            let reason = format!("{why}. Delete the triple that is the cause, or change the rules");
             return Ok(Step::Propose(Command::FailRun { run, reason, at_ms: observed.at_ms }));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {

@@ -1,6 +1,7 @@
 //! Backups of real clusters, restored into others.
 
 mod places;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -57,7 +57,7 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
     let network = Network::new(config.secret().map_err(local)?.as_ref());
     let execution = Execution {
-        rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::Stopped(error.to_string()))?,
+        rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::BadRules(error.to_string()))?,
         start: spec.start.clone(),
         first_round: spec.first_round,
         workers: spec.workers,

@@ -10,6 +10,7 @@ use tessera_api::Restore;
 
 use super::TRANSFERS_AT_ONCE;
 use super::archive::{Archive, Manifest};
+use crate::commands::init::rule_sets;
 use crate::commands::run::publish;
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -28,6 +29,9 @@ pub struct Args {
     /// The name that `tessera backup` printed [default: the last backup]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
+    /// Other rules than the backup's, as for `tessera init`, if this release refuses those; may be repeated
+    #[arg(long, value_name = "RULES")]
+    rules: Vec<String>,
     /// In a cluster that has lost history: go on without whatever this backup does not bring back
     #[arg(long)]
     accept_data_loss: bool,
@@ -58,7 +62,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ))
     })?;
 
-    let Manifest { history, chunks } = manifest;
+    let Manifest { mut history, chunks } = manifest;
+    if !args.rules.is_empty() {
+        history.rules = rule_sets(&args.rules)?;
+    }
     let restore =
         Restore { backup: backup.clone(), last_seen, history, accept_data_loss: args.accept_data_loss };
     let awaited = client.begin_restore(&restore)?;

@@ -1,0 +1,57 @@
+//! What release 0.2 has left behind, with rules that only it accepted.
+
+use std::fs;
+use std::process::Command;
+
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::{FACTS, TESSERA, back_up, exported, files, get, refused, save};
+
+fn rule(pattern: &str) -> String {
+    format!("RULE {{ ?s <a:q> ?o }} WHERE {{ ?s <a:p> ?o FILTER(REGEX(STR(?o), '{pattern}')) }}")
+}
+
+/// The node was killed after a patch and a purge, while a batch and a withdrawal waited for a run.
+#[test]
+fn a_data_directory_of_the_second_release_opens_and_runs_once_its_rules_are_mended() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let written = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data-0.2");
+    assert!(Command::new("cp").args(["-rT", written]).arg(cluster.data(0)).status().unwrap().success());
+    cluster.start_all();
+    cluster.wait_ready();
+    assert_eq!(exported(&cluster), ["<a:x> <a:p> <a:y> ."]);
+
+    let run = retried(|| cluster.send(0, "POST", "/runs", "text/plain", "")).json()["run"].clone();
+    let report = || get(&cluster, &format!("/runs/{run}"));
+    wait_until("the run fails", || report()["state"] == "failed");
+    assert!(report().to_string().contains("tessera admin rules"));
+    let mended = cluster.directory().join("mended.srl");
+    fs::write(&mended, rule("y")).unwrap();
+    cluster.tessera(&["admin", "rules", mended.to_str().unwrap()]);
+    cluster.tessera(&["run"]);
+    assert_eq!(exported(&cluster), ["<a:x> <a:p> <a:y> .", "<a:x> <a:q> <a:y> .", "<a:z> <a:p> <a:z> ."]);
+}
+
+#[test]
+fn a_backup_whose_rules_are_no_longer_accepted_restores_with_mended_ones() {
+    let [cluster, new] = [1, 1].map(|nodes| Cluster::start(TESSERA, nodes));
+    let folder = cluster.directory().join("backup");
+    let place = folder.display().to_string();
+    save(&cluster, "facts", FACTS);
+    cluster.tessera(&["run"]);
+    back_up(&cluster, &[&place]);
+    // Release 0.2 took a back-reference.
+    let rules = serde_json::json!([{"name": "old.srl", "text": rule(r"(y)\\1")}]);
+    let path = files(folder.join("manifests")).remove(0);
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["history"]["rules"] = rules.clone();
+    manifest["history"]["versions"][0]["rules"] = rules;
+    let (text, mended) = (manifest.to_string(), folder.join("mended.srl"));
+    let name = format!("000002.0-version-1-{:032x}.json", xxhash_rust::xxh3::xxh3_128(text.as_bytes()));
+    fs::write(path.with_file_name(name), text).unwrap();
+    fs::write(&mended, rule("y")).unwrap();
+
+    refused(&new, &["restore", &place, "--last-seen", "1"], 2, "restore --rules");
+    new.tessera(&["restore", &place, "--last-seen", "1", "--rules", mended.to_str().unwrap()]);
+    assert_eq!(exported(&new).len(), 3);
+}

@@ -1,0 +1,12 @@
+# Rules that only 0.2 accepted blocked an upgrade
+
+**How it showed.** With a back-reference in a `REGEX` of an `.srl` rule, a backup made by 0.2 could not be restored at all. On the data directories
+of 0.2, a run tried again and again for a minute, and did not say what to do.
+
+**Cause.** Such a pattern is now refused, and both assumed that rules which were once accepted always are.
+
+**Fix.** `restore` says what is wrong, and takes mended rules with `--rules`. A run fails at once, and names `tessera admin rules`.
+
+**Tests.** Both in `cli/tests/backup/upgrade.rs`. One opens a data directory that 0.2 wrote.
+
+**Cost.** `explain` and `verify` fail for the versions that have such rules. Queries and exports of them work.
