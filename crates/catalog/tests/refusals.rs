@@ -328,6 +328,19 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
 }
 
 #[test]
+fn a_batch_that_is_to_follow_a_sequence_is_refused_after_another_but_may_be_repeated() {
+    let after = |job, batch, sequence| {
+        let SaveBatch { job, batch, upload } = save(job, batch, &[0, 1, 2]) else { unreachable!() };
+        SaveBatchAfter { job, batch, upload: upload.into(), sequence }
+    };
+    let mut catalog = running();
+    assert_eq!(catalog.apply(&after(1, "b", 0)), Err(Refusal::Changed(0)));
+    assert!(matches!(catalog.apply(&after(1, "b", 1)), Ok(Outcome::Saved { created: true, .. })));
+    assert!(matches!(catalog.apply(&after(1, "b", 1)), Ok(Outcome::Saved { created: false, .. })));
+    assert_eq!(catalog.apply(&after(2, "c", 1)), Err(Refusal::Changed(0)));
+}
+
+#[test]
 fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_are_too_few() {
     let set_rules =
         |name: &str| SetRules { rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]) };

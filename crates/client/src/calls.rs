@@ -112,6 +112,13 @@ impl Client {
         })
     }
 
+    /// The same, but the last of each graph is read for the imports that its record lacks.
+    pub fn replacements_with_all_imports(&self) -> Result<Vec<ListedBatch>, Error> {
+        self.call(Method::GET, &["batches"], |request| {
+            request.query(&[("kind", "replace"), ("read-imports", "true")]).query(&[("limit", u32::MAX)])
+        })
+    }
+
     /// Up to `limit` later batches that undo some of what the batch `id` did, the replacements first.
     pub fn undone_by(&self, id: &str, limit: usize) -> Result<Vec<ListedBatch>, Error> {
         self.call(Method::GET, &["batches", id, "undone-by"], |request| request.query(&[("limit", limit)]))

@@ -1,7 +1,7 @@
 //! Saving, listing and withdrawing batches, and starting a purge.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -123,13 +123,15 @@ struct ListOptions {
     /// A sequence.
     #[serde(default)]
     since: u64,
+    #[serde(default, rename = "read-imports")]
+    read_imports: bool,
 }
 
 /// The batches that were saved or withdrawn most recently.
 async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(ListOptions { limit, kind, adds_to, since }): Query<ListOptions>,
+    Query(ListOptions { limit, kind, adds_to, since, read_imports }): Query<ListOptions>,
 ) -> Result<Json<Vec<ListedBatch>>, Problem> {
     let catalog = node.catalog().await?;
     let mut batches = Vec::from_iter(
@@ -142,10 +144,15 @@ async fn list(
         batches.retain(|(id, _)| adding.contains(*id));
     }
     batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
-    let listed = batches
-        .into_iter()
-        .take(limit.unwrap_or(LISTED_BY_DEFAULT))
-        .map(|(id, batch)| catalog.listed(id, batch));
+    let mut imported =
+        if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
+    let listed = batches.into_iter().take(limit.unwrap_or(LISTED_BY_DEFAULT)).map(|(id, batch)| {
+        let (mut listed, mut unrecorded) =
+            (catalog.listed(id, batch), imported.remove(id).unwrap_or_default());
+        unrecorded.retain(|iri| !listed.source.imports.contains(iri));
+        listed.source.imports.extend(unrecorded);
+        listed
+    });
     Ok(Json(listed.collect()))
 }
 

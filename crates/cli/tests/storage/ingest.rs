@@ -184,9 +184,13 @@ fn an_import_stays_however_the_other_ontology_that_has_it_was_sent() {
     let (scene, text) = (Scene::new(), imports("e:upper.nt"));
     scene.write("upper.nt", &(here("upper") + &imports("e:deep.nt")));
     scene.write("deep.nt", &here("deep"));
-    let senders: [&dyn Fn(); 2] = [&|| assert_eq!(scene.release("a", &text, " --no-imports"), 0), &|| {
-        scene.put("/store?graph=e:a.nt", "text/turtle", &text)
-    }];
+    // More than a record has room for.
+    let many = String::from_iter((0..1000).map(|number| imports(&format!("e:{number:08}")))) + &text;
+    let senders: [&dyn Fn(); 3] = [
+        &|| assert_eq!(scene.release("a", &text, " --no-imports"), 0),
+        &|| scene.put("/store?graph=e:a.nt", "text/turtle", &text),
+        &|| assert_eq!(scene.release("a", &many, " --no-imports"), 0),
+    ];
     for send in senders {
         assert_eq!(scene.release("b", &text, ""), 0);
         send();

@@ -1,9 +1,11 @@
-//! Which batches have added to a graph. A quad or an update may name any graph, so only the chunks tell.
+//! Which batches have added to a graph, or import it. A quad or an update may name any graph, so only the chunks tell.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_api::BatchKind;
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk};
+use tessera_rdf::{Action, Chunk, imports_in};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
@@ -21,6 +23,30 @@ impl Batches {
         for (id, batch) in later(catalog, sequence) {
             if self.adds_to(batch, graphs).await? {
                 found.push(id.clone());
+            }
+        }
+        Ok(found)
+    }
+
+    /// For the last replacement of each graph, the replaced graphs that its triples import. Its record may lack some: that has
+    /// room for only so many, and 0.2 noted none but those that the request named.
+    pub async fn imported_graphs(
+        &self,
+        catalog: &Catalog,
+    ) -> Result<BTreeMap<String, BTreeSet<String>>, Error> {
+        let _permit = self.versions.admission.export().await?;
+        let mut replacements = later(catalog, 0);
+        replacements.retain(|(_, it)| it.source.kind == BatchKind::Replace);
+        replacements.sort_by_key(|(_, it)| it.sequence);
+        let mut latest = BTreeMap::new();
+        latest.extend(replacements.into_iter().map(|(id, it)| (it.source.graph.as_deref(), (id, it))));
+        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+        for &(id, batch) in latest.values() {
+            for chunk in &batch.chunks {
+                let read = |chunk: Chunk| Vec::from_iter(imports_in(&chunk));
+                let mut imports = with_chunk(&self.versions.node, chunk.file, read).await?;
+                imports.retain(|iri| latest.contains_key(&Some(iri.as_str())));
+                found.entry(id.clone()).or_default().extend(imports);
             }
         }
         Ok(found)

@@ -74,7 +74,11 @@ impl Ingest {
     }
 
     fn empty_dropped_imports(&self, file: &Upload, saved: &Batch) -> anyhow::Result<()> {
-        let replacements = self.client.replacements()?;
+        if dropped_imports(&self.client.replacements()?, file, saved).is_empty() {
+            return Ok(());
+        }
+        // A record may lack imports, so the records alone can only tell that nothing is to be emptied.
+        let replacements = self.client.replacements_with_all_imports()?;
         let since = replacements.iter().map(|it| it.batch.sequence).max();
         for (graph, import) in dropped_imports(&replacements, file, saved) {
             if let Some(Batch { batch, .. }) = self.added_by_hand(&[graph], import.sequence)? {
