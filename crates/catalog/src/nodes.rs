@@ -75,7 +75,7 @@ pub struct Members {
 }
 
 impl Members {
-    /// Whether a member is at this address, or was until it was removed.
+    /// Whether a member is at this address, or was until it moved or was removed.
     pub fn lists(&self, address: &str) -> bool {
         self.disks.contains_key(address) || self.removed.contains(&hash_of(address))
     }
@@ -179,6 +179,9 @@ impl Catalog {
         let Some((id, before)) = known else { return Ok(self.admit(profile)) };
         if before.health == Health::Up && before.profile.address != profile.address {
             return Err(Refusal::DiskInUse(id));
+        }
+        if before.profile.address != profile.address {
+            self.removed_disks.insert(hash_of(&before.profile.address));
         }
         if before.profile != *profile {
             self.abandon_work_of(id, "restarted");

@@ -86,7 +86,9 @@ pub enum Refusal {
     Unfinished,
     #[error("the command makes no sense: {0}")]
     Invalid(String),
-    #[error("{0} is its own only seed, so it is a cluster of one; to grow, restart it with more --seeds")]
+    #[error(
+        "{0} is a cluster of one, and the first to join it must be one of its seeds; start one, or restart it with more --seeds"
+    )]
     ClusterOfOne(String),
     #[error(
         "without node {0}, only half of the voters or fewer would be up; start or remove those that are down first"

@@ -68,7 +68,7 @@ pub struct Catalog {
     pub lost: Arc<LostHistory>,
     /// What `copies` grows to with the machines: the numbers that an operator has named, or else the defaults.
     pub(crate) copies_wanted: Copies,
-    /// The ids of the removed nodes' disks, which are random, and the hashes of their addresses.
+    /// The ids of the removed nodes' disks, which are random, and the hashes of the addresses that members have left.
     pub(crate) removed_disks: OrdSet<u64>,
     /// Chunks that a node came back without, until they have been copied again.
     pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,

@@ -137,13 +137,24 @@ impl Consensus {
         true
     }
 
-    /// A node that is its own only seed starts without asking anybody. If it had let others in, it would do so from an old disk too.
+    /// The first to join a cluster of one must be a seed. A disk from before then asks only its seeds, so one of them has to know better.
     pub(crate) async fn check_may_grow(&self, members: &Members, joining: &Profile) -> Result<(), Refusal> {
         let is_new = joining.incarnation != self.0.profile.incarnation;
-        if is_new && members.disks.len() == 1 && self.is_own_only_seed().await {
+        if is_new && members.disks.len() == 1 && !self.is_seed(joining).await {
             return Err(Refusal::ClusterOfOne(self.0.profile.address.clone()));
         }
         Ok(())
+    }
+
+    /// Whether this process answers at the address of a seed.
+    async fn is_seed(&self, node: &Profile) -> bool {
+        let mut answers = FuturesUnordered::from_iter(self.0.config.seeds.iter().map(|it| self.identify(it)));
+        while let Some(answer) = answers.next().await {
+            if answer.is_ok_and(|it| it.profile == *node) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Sends requests to this leader from now on, if the seeds allow that and no later one is known.

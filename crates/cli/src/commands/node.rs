@@ -33,7 +33,7 @@ pub struct Args {
     /// Clients use PORT; PORT+1 to PORT+9 are the node's own
     #[arg(long, env = "TESSERA_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = parse_address)]
     listen: String,
-    /// Some of the cluster's nodes, the same on all of them. A node that is its own only seed lets no second one join [default: this node]
+    /// Some of the cluster's nodes, the same on all of them. The first to join a cluster of one must be among them [default: this node]
     #[arg(long, env = "TESSERA_SEEDS", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     seeds: Vec<String>,
     /// Where others reach this node [default: --listen, with the host name for 0.0.0.0]

@@ -1,8 +1,9 @@
 //! Whom a cluster without a quorum waits for, and what an operator's override may do.
 
 use tessera_catalog::{Command, Refusal};
+use tessera_consensus::Error;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, retry};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_and_an_empty_one_do_not_stand_in_for_the_last_voter() {
@@ -104,5 +105,82 @@ async fn an_override_is_refused_beside_a_leader_that_the_node_cannot_hear() {
     let refusal = cluster.node(far).force_recovery().await.unwrap_err();
     assert!(refusal.to_string().contains("leads the cluster"), "{refusal}");
     cluster.reopen_port(far);
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_to_join_is_a_seed_so_that_one_old_disk_cannot_go_on_beside_empty_seeds() {
+    let mut cluster = Cluster::new(3);
+    cluster.seeds = vec![0, 1];
+    cluster.create([0]).await;
+    cluster.back_up(0);
+    cluster.start([2]).await;
+    cluster.check_refuses(2, "the first to join it must be one of its seeds").await;
+    cluster.start([1]).await;
+    cluster.ready().await;
+    cluster.save(1).await;
+    cluster.node(1).until_recorded().await.unwrap();
+    cluster.kill(0..3).await;
+    cluster.restore(0);
+    cluster.start(0..2).await;
+    cluster.check_refuses(0, "override").await;
+    cluster.start([2]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_address_that_a_seed_has_moved_from_is_not_waited_for() {
+    let mut cluster = Cluster::new(4);
+    cluster.seeds = vec![0, 1, 2];
+    cluster.create(0..3).await;
+    cluster.kill([2]).await;
+    cluster.replace_disk(3, &cluster.disk(2));
+    cluster.start([3]).await;
+    cluster.ready().await;
+    cluster.save(3).await;
+    cluster.kill([0, 1, 3]).await;
+    cluster.start([0, 1, 3]).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_voters_go_on_from_the_log_of_a_leader_that_had_given_up_its_vote() {
+    let mut cluster = Cluster::created(6).await;
+    cluster.save(0).await;
+    let leader = || (0..6).find(|node| cluster.node(*node).leadership().borrow().is_some());
+    let leader = retry(async || leader().ok_or(Error::Unavailable("a leader".into()))).await;
+    let (node, others) = (cluster.node(leader).holder().unwrap().node, (0..6).filter(|it| *it != leader));
+    let voters = Vec::from_iter(cluster.voters().into_iter().filter(|it| *it != leader));
+    voters.iter().for_each(|node| cluster.back_up(*node));
+    retry(async || cluster.node(leader).propose(Command::Drain { node, draining: true }).await).await;
+    eventually("its vote gone", || !cluster.node(leader).status().voters.contains(&node)).await;
+    let spare = others.into_iter().find(|it| !voters.contains(it)).unwrap();
+    cluster.kill(0..6).await;
+    // Only its log has the change.
+    voters.iter().for_each(|node| cluster.restore(*node));
+    cluster.replace_disk(spare, tempfile::tempdir().unwrap().path());
+    cluster.start(0..6).await;
+    cluster.check_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_only_voter_goes_on_although_it_has_heard_of_the_leader_that_it_replaced() {
+    let mut cluster = Cluster::new(2);
+    cluster.seeds = vec![0, 1];
+    cluster.create([0]).await;
+    cluster.save(0).await;
+    cluster.start([1]).await;
+    cluster.ready().await;
+    eventually("two voters", || cluster.voters().len() == 2).await;
+    let node = cluster.node(0).holder().unwrap().node;
+    for command in [Command::NameCopies { batch: Some(1), segment: Some(1) }, Command::Remove { node }] {
+        cluster.node(1).propose(command).await.unwrap();
+    }
+    // The old node soon has no vote, but names itself as the leader for a second.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    cluster.kill([1]).await;
+    cluster.start([1]).await;
+    eventually("the new node ready", || cluster.node(1).is_ready()).await;
+    cluster.kill([0]).await;
     cluster.check_nothing_lost().await;
 }
