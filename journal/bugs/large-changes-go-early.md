@@ -10,4 +10,8 @@ A step's rows were an option and are now an enum with the same encoding. The lar
 **Test.** `large_steps_are_kept_by_their_age`. The older test of large steps now covers those of 0.2. `old_versions_are_collected_but_not_from_under_a_reader`
 and the fault `slow_reader` relied on the early loss to have a version dropped, and now keep no changes.
 
+**Found in review.** Once a week of steps took more than was free, all of them went at once, and with them every version that was being read: an export broke
+with eight times its version's size still free. Now only as many of the oldest steps go as must (the new command `FreeLargeSteps`), and readers only if that
+is not enough. `a_short_disk_gives_up_the_oldest_large_steps_before_any_reader` shows it.
+
 **Cost.** Disk: a week of nights, and a whole closure for each rebuild in that week. 0.2 cannot read a catalog that has such a step.

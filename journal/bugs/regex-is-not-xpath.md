@@ -5,8 +5,11 @@
 **Fix.** `expression/xpath` translates subtractions, blocks, `\i`, `\c`, `\w`, `\s`, `.`, the library's operators in classes, and the flag `x`. What cannot be translated fails the query or the run:
 back-references, blocks other than 24 common ones, and a category of case in a class under `i`. `string:matches` is Notation3's and is unchanged.
 
-**Left.** Under the flag `m`, `^` also matches after a newline that ends the text. `REPLACE` takes a pattern that matches the empty string, which XPath makes an error.
+**Found in review.**
+- Under the flag `m`, `^` and `$` matched after a newline that ends the text. `[:alpha:]` became a class of POSIX.
+- `REPLACE` took a pattern that matches the empty string, and a stray `$` or `\` in the replacement. XPath makes errors of both.
 
-**Test.** `patterns_are_those_of_xpath`.
+**Tests.** `patterns_are_those_of_xpath`, and rows in `results_are_these_very_terms`.
+`every_function_agrees_with_oxigraph` has Oxigraph make the same error of the empty pattern.
 
-**Cost.** Rules with a constant back-reference, which never matched, are now refused.
+**Cost.** A rule with a constant back-reference, which never matched, or with `\p{IsLatin}`, is now refused (see [upgrade-with-refused-rules.md](upgrade-with-refused-rules.md)). `^` under the flag `m` is slower on text beyond ASCII.

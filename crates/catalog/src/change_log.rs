@@ -4,12 +4,13 @@
 //! instead, to be compared when somebody asks, for as long as the disks have room. None of this is needed for a right answer: where
 //! a step is missing, the changes across it are gone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Purpose, Refusal, read_map};
+use crate::{Catalog, Command, FileId, NodeId, Purpose, Refusal, read_map};
 
 /// How long a new cluster keeps changes: seven days.
 pub(crate) const CHANGES_KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -192,7 +193,37 @@ impl Catalog {
         let is_of_old = |purpose: &Purpose| matches!(purpose, Purpose::Read(version) if *version < oldest);
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_old(&job.purpose)).collect();
         self.change_log.head = self.change_log.head.max(oldest);
-        self.change_log.large.retain(|step| step.since >= oldest);
+        self.free_large_steps(oldest);
+    }
+
+    pub(crate) fn free_large_steps(&mut self, before: u64) {
+        self.change_log.large.retain(|step| step.since >= before);
         self.drop_old_versions();
+    }
+
+    /// What must go so that old versions take no more of a node's disk than the `room_bytes` that are left there: as few of the
+    /// oldest large steps as will do, and only if none will, the versions that are being read as well.
+    pub fn way_to_keep_room(&self, node: NodeId, room_bytes: u64) -> Option<Command> {
+        if self.old_version_bytes(node) <= room_bytes {
+            return None;
+        }
+        let mut trial = self.clone();
+        let enough = self.change_log.large.iter().map(|step| step.since + 1).find(|&before| {
+            trial.free_large_steps(before);
+            trial.old_version_bytes(node) <= room_bytes
+        });
+        Some(enough.map_or(Command::FreeOldVersions, |before| Command::FreeLargeSteps { before }))
+    }
+
+    /// The size of the segments on a node that only readers and steps keep.
+    pub fn old_version_bytes(&self, node: NodeId) -> u64 {
+        let segments =
+            |versions| self.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
+        let mut old = BTreeSet::<&FileId>::from_iter(segments(0..self.oldest_kept()));
+        if !old.is_empty() {
+            segments(self.oldest_kept()..u64::MAX).for_each(|id| _ = old.remove(id));
+        }
+        let files = old.into_iter().filter_map(|id| self.files.get(id));
+        files.filter(|file| file.holders.contains(&node)).map(|file| file.bytes).sum()
     }
 }

@@ -125,6 +125,8 @@ pub enum Command {
     SaveBatchAfter { job: JobId, batch: String, upload: Box<Upload>, sequence: u64 },
     /// [`Release`](Self::Release), where each file comes with the other holders that have just read theirs. Only those count.
     ReleaseChecked { node: NodeId, files: Vec<(FileId, Vec<NodeId>)> },
+    /// A disk needs the room of the large steps that start before this version.
+    FreeLargeSteps { before: u64 },
 }
 
 impl Command {

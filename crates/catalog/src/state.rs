@@ -131,6 +131,7 @@ impl Catalog {
             C::KeepVersions { count } => self.keep_versions(*count)?,
             C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
             C::RecordStep { step } => self.record_step(step)?,
+            C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {

@@ -474,6 +474,34 @@ fn large_steps_are_kept_by_their_age() {
 }
 
 #[test]
+fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
+    use tessera_catalog::{ChangeStep, StepRows};
+    let mut catalog = running();
+    for version in 1..=10 {
+        publish_another(&mut catalog);
+        let step = ChangeStep { since: version - 1, version, at_ms: 0, rows: StepRows::Large };
+        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+        if version == 2 {
+            catalog.apply(&Open { owner: holder(0), purpose: Purpose::Read(2) }).unwrap();
+        }
+    }
+    // Each closure has one byte, and seven are old. (the room that is left, and the closures that stay)
+    let cases: [(u64, &[u64]); 4] = [
+        (7, &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]),
+        (4, &[2, 5, 6, 7, 8, 9, 10]),
+        (1, &[2, 8, 9, 10]),
+        (0, &[8, 9, 10]),
+    ];
+    for (room_bytes, kept) in cases {
+        if let Some(command) = catalog.way_to_keep_room(NodeId(0), room_bytes) {
+            catalog.apply(&command).unwrap();
+        }
+        assert_eq!(Vec::from_iter(catalog.closures.keys().copied()), kept, "{room_bytes}");
+        assert_eq!(catalog.is_readable(2), room_bytes > 0);
+    }
+}
+
+#[test]
 fn only_the_last_large_steps_of_release_0_2_and_those_not_yet_recorded_keep_closures() {
     use tessera_catalog::{ChangeStep, PackedRows, StepRows};
     let mut catalog = running();

@@ -113,6 +113,7 @@ impl Ordering {
             | C::Open { .. }
             | C::NoteSpeeds { .. }
             | C::Place { .. }
+            | C::FreeLargeSteps { .. }
             | C::FreeOldVersions => return None,
         };
         Some(Self { line, only_adds })

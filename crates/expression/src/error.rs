@@ -13,16 +13,24 @@ pub enum OverLimit {
     /// A text is too long, or a `REPLACE` could make it so.
     #[error("an expression gives a text of over {} MiB", VALUE_BYTES_MAX >> 20)]
     Text,
-    /// A valid regular expression has something that cannot be evaluated.
-    #[error("a regular expression in the data has {0}, which is not supported")]
-    Unsupported(&'static str),
+    /// A valid regular expression has something that cannot be evaluated. This is what, and how it begins.
+    #[error("a regular expression in the data has {0}, which is not supported: \"{1}\"")]
+    Unsupported(&'static str, String),
 }
 
 impl OverLimit {
     /// For a regular expression.
     pub fn pattern(text: &str) -> Self {
-        Self::Pattern(text.chars().take(100).collect())
+        Self::Pattern(start_of(text))
     }
+
+    pub(crate) fn unsupported(what: &'static str, pattern: &str) -> Self {
+        Self::Unsupported(what, start_of(pattern))
+    }
+}
+
+fn start_of(pattern: &str) -> String {
+    pattern.chars().take(100).collect()
 }
 
 /// Why a part of a formula has no value.

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use regex::{NoExpand, Regex, RegexBuilder};
+use regex::bytes::{NoExpand, Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -70,7 +70,9 @@ impl RegexCache {
     /// `REGEX(text, pattern, flags)`
     pub fn test(&self, arguments: &[Value]) -> Evaluated<Value<'static>> {
         let text = arguments[0].as_text().ok_or(NoValue::Error)?;
-        self.with(&arguments[1], arguments.get(2), |regex, _| Value::Boolean(regex.is_match(text)))
+        self.with(&arguments[1], arguments.get(2), |regex, flags| {
+            Value::Boolean(regex.is_match(&xpath::haystack(text, flags)))
+        })
     }
 
     /// `REPLACE(text, pattern, replacement, flags)`
@@ -78,16 +80,25 @@ impl RegexCache {
         let (text, replacement) =
             arguments[0].as_text().zip(arguments[2].as_simple()).ok_or(NoValue::Error)?;
         self.with(&arguments[1], arguments.get(3), |regex, flags| {
+            if regex.is_match(b"") {
+                return Err(NoValue::Error);
+            }
+            let text = &*xpath::haystack(text, flags);
             if self.is_limited && may_insert_too_much(regex, text, replacement) {
                 return Err(NoValue::OverLimit(OverLimit::Text.into()));
             }
             let replaced = if flags.contains('q') || !replacement.contains(['$', '\\']) {
-                regex.replace_all(text, NoExpand(replacement))
+                regex.replace_all(text, NoExpand(replacement.as_bytes()))
             } else {
-                regex.replace_all(text, translate(replacement, regex.captures_len()))
+                regex.replace_all(
+                    text,
+                    translate(replacement, regex.captures_len()).ok_or(NoValue::Error)?.as_bytes(),
+                )
             };
             Ok(match replaced {
-                Cow::Owned(replaced) => arguments[0].with_text(replaced),
+                Cow::Owned(replaced) => {
+                    arguments[0].with_text(xpath::text_of(replaced).ok_or(NoValue::Error)?)
+                }
                 Cow::Borrowed(_) => arguments[0].clone(),
             })
         })?
@@ -124,7 +135,9 @@ impl CompiledRegex {
         self.regex.as_ref().map_err(|error| match error {
             RegexError::Invalid => NoValue::Error,
             RegexError::TooLarge => NoValue::OverLimit(OverLimit::pattern(&self.text).into()),
-            RegexError::Unsupported(what) => NoValue::OverLimit(OverLimit::Unsupported(what).into()),
+            RegexError::Unsupported(what) => {
+                NoValue::OverLimit(OverLimit::unsupported(what, &self.text).into())
+            }
         })
     }
 
@@ -150,7 +163,7 @@ impl CompiledRegex {
 }
 
 /// Whether a `REPLACE` could make too long a text. It counts each `$` as a copy of the whole match.
-fn may_insert_too_much(regex: &Regex, text: &str, replacement: &str) -> bool {
+fn may_insert_too_much(regex: &Regex, text: &[u8], replacement: &str) -> bool {
     if (text.len() + 1).saturating_mul(replacement.len()) <= VALUE_BYTES_MAX / 2 {
         return false;
     }
@@ -159,8 +172,8 @@ fn may_insert_too_much(regex: &Regex, text: &str, replacement: &str) -> bool {
         > VALUE_BYTES_MAX
 }
 
-/// Turns XPath's replacement into the library's, to which `$1a` would be the group named `1a`.
-fn translate(replacement: &str, groups: usize) -> String {
+/// Turns XPath's replacement into the library's, to which `$1a` would be the group named `1a`. `None` if it is invalid.
+fn translate(replacement: &str, groups: usize) -> Option<String> {
     let (mut translated, mut rest) = (String::new(), replacement.chars().peekable());
     while let Some(character) = rest.next() {
         match (character, rest.peek()) {
@@ -178,9 +191,9 @@ fn translate(replacement: &str, groups: usize) -> String {
             }
             ('\\', Some('\\')) => translated.extend(rest.next()),
             ('\\', Some('$')) => translated.extend(rest.next().into_iter().chain(['$'])),
-            ('$', _) => translated += "$$",
+            ('$' | '\\', _) => return None,
             _ => translated.push(character),
         }
     }
-    translated
+    Some(translated)
 }

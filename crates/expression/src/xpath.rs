@@ -2,7 +2,7 @@
 //!
 //! What XPath does not have, such as `\b` or `(?i)`, is passed on as it is.
 
-use std::{iter::Peekable, str::Chars};
+use std::{borrow::Cow, iter::Peekable, str::Chars};
 
 const NAME_START: &str = concat!(
     r":A-Z_a-z\xC0-\xD6\xD8-\xF6\xF8-\u02FF\u0370-\u037D\u037F-\u1FFF\u200C\u200D\u2070-\u218F\u2C00-\u2FEF",
@@ -38,6 +38,26 @@ const BLOCKS: [(&str, u32, u32); 24] = [
     ("HangulSyllables", 0xAC00, 0xD7AF),
 ];
 
+/// In XPath no line follows a newline that ends the text. So under the flag `m` this byte is put after it, which is no UTF-8.
+/// Nothing matches it, and neither `$` nor [`LINE_START`] matches before it.
+const NO_LINE: u8 = 0xFF;
+/// One of `\b` and `\B` holds after any newline, unless what follows is no UTF-8.
+const LINE_START: &str = r"(?:^(?:\b|\B))";
+
+/// What a translated pattern must be matched against.
+pub(crate) fn haystack<'a>(text: &'a str, flags: &str) -> Cow<'a, [u8]> {
+    match flags.contains('m') && text.ends_with('\n') {
+        true => [text.as_bytes(), &[NO_LINE]].concat().into(),
+        false => text.as_bytes().into(),
+    }
+}
+
+/// The text of a [`haystack`] in which parts have been replaced.
+pub(crate) fn text_of(mut haystack: Vec<u8>) -> Option<String> {
+    haystack.pop_if(|last| *last == NO_LINE);
+    String::from_utf8(haystack).ok()
+}
+
 /// Fails with what `pattern` has that the library cannot do. The flags `i`, `m` and `s` must still be given to that.
 pub(crate) fn translate(pattern: &str, flags: &str) -> Result<String, &'static str> {
     if flags.contains('q') {
@@ -55,6 +75,7 @@ pub(crate) fn translate(pattern: &str, flags: &str) -> Result<String, &'static s
                 out += &escape(&mut rest, flags.contains('i'), class.is_some())?;
             }
             ('.', None) if !has_dot_flag => out += r"[^\n\r]",
+            ('^', None) if flags.contains('m') => out += LINE_START,
             ('(', None) if rest.peek() == Some(&'?') => {
                 has_dot_flag |= rest.clone().skip(1).take_while(char::is_ascii_lowercase).any(|it| it == 's');
                 out.push('(');
@@ -67,7 +88,8 @@ pub(crate) fn translate(pattern: &str, flags: &str) -> Result<String, &'static s
                 // The library would negate the difference, and not just its first part.
                 out += "[[";
                 out.extend(rest.next_if_eq(&'^'));
-                out.extend(rest.next_if_eq(&']'));
+                // With the second bracket, `[:alpha:]` would be a class of POSIX.
+                out.extend(rest.next_if(|it| "]:".contains(*it)).into_iter().flat_map(|it| ['\\', it]));
                 classes.push("]]");
             }
             ('-', Some(end @ &mut "]]")) if rest.peek() == Some(&'[') => {

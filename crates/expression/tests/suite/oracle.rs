@@ -53,6 +53,8 @@ fn with_stand_ins(expression: &str) -> String {
         "!(?a)" | "IF(?a, ?b, 3)" => expression.replace("?a", &truth("?a")),
         "?a && ?b" | "?a || ?b" => expression.replace("?a", &truth("?a")).replace("?b", &truth("?b")),
         "?a - ?b" => format!("COALESCE(?a - ?b, {} - {})", zoned("?a"), zoned("?b")),
+        // XPath makes an error of a pattern that matches the empty string.
+        _ if expression.starts_with("REPLACE") => format!(r#"IF(REGEX("", ?b), 1/0, {expression})"#),
         "xsd:decimal(?a)" => {
             r#"IF(sameTerm(?a, "0.1"^^xsd:float), 0.100000001490116119, xsd:decimal(?a))"#.into()
         }

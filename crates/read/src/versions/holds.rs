@@ -4,11 +4,10 @@
 //! at least one publication before its own would be dropped, or once it has lasted a second. A node's reads of one version
 //! share their job. A purge closes all such jobs, and so does a node whose disk needs the room.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command, FileId, NodeId, Purpose};
+use tessera_catalog::{Catalog, Command, Purpose};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, Node};
 use tokio::time::{sleep, timeout};
@@ -49,37 +48,27 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
     }))
 }
 
-/// Has old versions dropped, whatever keeps them, if they take more of this node's disk than is left.
+/// Has old versions dropped if they take more of this node's disk than is left. Those that are being read go last.
 pub(super) async fn keep_room(node: Arc<Node>) {
     loop {
         sleep(LOOK_AT_DISK_EVERY).await;
         let (me, catalog) = (node.consensus.ready().await.node, node.consensus.local());
-        let held_bytes = bytes_only_before(&catalog, catalog.oldest_kept(), me);
+        let held_bytes = catalog.old_version_bytes(me);
         if held_bytes == 0 {
             continue;
         }
-        if node.files.on_disk(|store| Ok(store.room_bytes()?)).await.is_ok_and(|room| room < held_bytes) {
-            tracing::warn!(
-                held_bytes,
-                "giving up old versions, their readers and their changes, as the disk is nearly full"
-            );
-            drop(node.propose(Command::FreeOldVersions).await);
+        let room = node.files.on_disk(|store| Ok(store.room_bytes()?)).await;
+        if let Some(command) = room.ok().and_then(|room| catalog.way_to_keep_room(me, room)) {
+            let what = match command {
+                Command::FreeOldVersions => "old versions, their readers and their changes",
+                _ => "the oldest large changes",
+            };
+            tracing::warn!(held_bytes, "giving up {what}, as the disk is nearly full");
+            drop(node.propose(command).await);
         }
     }
 }
 
 pub(super) fn latest(catalog: &Catalog) -> u64 {
     catalog.closures.keys().next_back().copied().unwrap_or(0)
-}
-
-/// The size of the segments on a node that only the versions before `version` have.
-fn bytes_only_before(catalog: &Catalog, version: u64, holder: NodeId) -> u64 {
-    let segments =
-        |versions| catalog.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
-    let mut old = BTreeSet::<&FileId>::from_iter(segments(0..version));
-    if !old.is_empty() {
-        segments(version..u64::MAX).for_each(|id| _ = old.remove(id));
-    }
-    let files = old.into_iter().filter_map(|id| catalog.files.get(id));
-    files.filter(|file| file.holders.contains(&holder)).map(|file| file.bytes).sum()
 }
