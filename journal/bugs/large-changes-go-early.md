@@ -14,4 +14,7 @@ and the fault `slow_reader` relied on the early loss to have a version dropped, 
 with eight times its version's size still free. Now only as many of the oldest steps go as must (the new command `FreeLargeSteps`), and readers only if that
 is not enough. `a_short_disk_gives_up_the_oldest_large_steps_before_any_reader` shows it.
 
+A run that grew quickly was also stopped as a runaway, where it published if no changes were kept. The coordinator now gives up the large steps first, and lets
+one more attempt show whether the run fits: `a_run_is_no_runaway_while_large_steps_take_its_room`. So a true runaway is stopped one attempt later.
+
 **Cost.** Disk: a week of nights, and a whole closure for each rebuild in that week. 0.2 cannot read a catalog that has such a step.

@@ -196,6 +196,11 @@ impl Catalog {
         self.free_large_steps(oldest);
     }
 
+    /// Whether some large step keeps the closure of an old version.
+    pub(crate) fn has_old_large_steps(&self) -> bool {
+        self.change_log.large.first().is_some_and(|step| step.since < self.oldest_kept())
+    }
+
     pub(crate) fn free_large_steps(&mut self, before: u64) {
         self.change_log.large.retain(|step| step.since >= before);
         self.drop_old_versions();

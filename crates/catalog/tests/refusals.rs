@@ -473,8 +473,8 @@ fn large_steps_are_kept_by_their_age() {
     assert_eq!(catalog.closures.len(), 3);
 }
 
-#[test]
-fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
+/// Ten rebuilds, each a large step. Version 2 is being read.
+fn with_large_steps() -> Catalog {
     use tessera_catalog::{ChangeStep, StepRows};
     let mut catalog = running();
     for version in 1..=10 {
@@ -485,6 +485,40 @@ fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
             catalog.apply(&Open { owner: holder(0), purpose: Purpose::Read(2) }).unwrap();
         }
     }
+    catalog
+}
+
+#[test]
+fn a_run_is_no_runaway_while_large_steps_take_its_room() {
+    let (mut catalog, start) = (with_large_steps(), Instant::now());
+    let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
+    let mut coordinator = Coordinator::new(0, None, &catalog, start);
+    let (mut proposed, at) = (Vec::new(), |seconds| start + Duration::from_secs(seconds));
+    for now in (0..60).map(at) {
+        if catalog.run.is_some() && catalog.attempt().is_none() {
+            let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+            catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+        }
+        if let Some(tracker) = coordinator.tracker() {
+            let full = tessera_catalog::coordinator::DiskUse { run_bytes: 1 << 30, room_bytes: 0 };
+            [0, 1].into_iter().for_each(|member| tracker.measured(NodeId(member), full));
+        }
+        let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
+        if let Step::Propose(command) = coordinator.next(&catalog, &observed) {
+            catalog.apply(&command).unwrap();
+            proposed.push(command);
+        }
+    }
+    assert!(
+        matches!(proposed[..], [FreeLargeSteps { .. }, EndAttempt { .. }, StopRunaway { .. }]),
+        "{proposed:?}"
+    );
+    assert!(catalog.closures.keys().eq(&[2, 8, 9, 10]));
+}
+
+#[test]
+fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
+    let mut catalog = with_large_steps();
     // Each closure has one byte, and seven are old. (the room that is left, and the closures that stay)
     let cases: [(u64, &[u64]); 4] = [
         (7, &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]),

@@ -22,6 +22,9 @@ const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
 /// If a finished closure still lacks copies after this long, a new attempt finds out whose fault it is.
 const COPIES_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// The nodes get this long to delete the files of large steps that were given up.
+const FREEING_TIME: Duration = Duration::from_secs(5);
+
 /// The coordinator's side of one attempt.
 pub struct AttemptTracker {
     attempt: JobId,
@@ -34,6 +37,9 @@ pub struct AttemptTracker {
     changesets: BTreeMap<u32, (ChunkShares, Vec<(u32, u64)>)>,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
+    /// Whether large steps took room on the disks when it began.
+    had_old_steps: bool,
+    freeing_since: Option<Instant>,
     failing_since: Option<Instant>,
     finished_since: Option<Instant>,
     ending: Option<Ending>,
@@ -56,6 +62,8 @@ impl AttemptTracker {
             changesets: BTreeMap::new(),
             faults: Vec::new(),
             disks: BTreeMap::new(),
+            had_old_steps: catalog.has_old_large_steps(),
+            freeing_since: None,
             failing_since: None,
             finished_since: None,
             ending: None,
@@ -165,6 +173,9 @@ impl AttemptTracker {
             return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: observed.at_ms }));
         }
         if !is_finished && let Some(reason) = self.runaway(catalog) {
+            if self.had_old_steps {
+                return self.make_room(catalog, observed.now);
+            }
             return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: observed.at_ms }));
         }
         if !self.faults.is_empty() {
@@ -214,6 +225,17 @@ impl AttemptTracker {
             catalog.name(member),
             disk.room_bytes >> 20
         ))
+    }
+
+    /// A run matters more than old changes. If their room does not save this attempt, the next one shows whether it is a runaway.
+    fn make_room(&mut self, catalog: &Catalog, now: Instant) -> Result<Step, Ending> {
+        if catalog.has_old_large_steps() {
+            return Ok(Step::Propose(Command::FreeLargeSteps { before: catalog.oldest_kept() }));
+        }
+        if now - *self.freeing_since.get_or_insert(now) < FREEING_TIME {
+            return Ok(Step::Wait(now + LOOK_EVERY));
+        }
+        Err(Ending { reason: "it needed the room of old changes".to_owned(), is_explained: true })
     }
 
     /// A member that holds the others up, if they can do without it.
