@@ -11,6 +11,10 @@ The transitive rule stays unsettled while it waits, so a checkpoint needs nothin
 Looking for a path of subproperties to `owl:sameAs` would have missed derived schema, keys and users' rules.
 
 **Tests.** `a_clique_is_merged_before_the_equivalence_that_makes_it_is_closed` in `engine/tests/costs` counts the work. `Case::random_cliques` checks closures through nights,
-deletions and resumed runs, with the limit at zero in some.
+deletions and resumed runs, with the limit at zero in some. `a_postponed_equivalence_gets_its_pairs_whoever_takes_over` in `conformance/tests/engine` resumes from every
+round of the wait, with and without tables, and renames the predicate meanwhile. It fails if the transitive rule is settled while it waits.
+
+**Left open.** Only equivalences wait. Links in both directions still cost their square if the property is transitive but not said to be symmetric, or if the table of
+either kind of property is lost.
 
 **Cost.** One more exchange in a round that closes such a predicate. If a large component is not merged after all, the run takes more rounds: those before its pairs, and those after.

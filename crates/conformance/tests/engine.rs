@@ -135,6 +135,39 @@ fn a_job_with_more_memory_applies_the_schema_in_the_delta() {
     }
 }
 
+/// Other rules go on for some rounds after its links are in, and may rename it. An execution without tables cannot close it.
+#[test]
+fn a_postponed_equivalence_gets_its_pairs_whoever_takes_over() {
+    let rules = [
+        "{ ?p <c:is> <c:symmetric> . ?x ?p ?y } => { ?y ?p ?x } .",
+        "{ ?p <c:is> <c:transitive> . ?x ?p ?y . ?y ?p ?z } => { ?x ?p ?z } .",
+        "{ <c:now> <c:at> ?x . ?x <c:next> ?y } => { <c:now> <c:at> ?y } .",
+        "{ <c:now> <c:at> <c:3> . ?p <c:becomes> ?q } => { ?p = ?q } .",
+        "equality",
+    ];
+    let triple = |terms: [&str; 3]| terms.map(|term| format!("<c:{term}>"));
+    let mut triples = vec![triple(["now", "at", "0"])];
+    triples.extend(["symmetric", "transitive"].map(|kind| triple(["p", "is", kind])));
+    // With links in both directions, the symmetric rule adds nothing that could set the transitive one off.
+    for [a, b] in (0..6).map(|n| [n, n + 1].map(|n| n.to_string())) {
+        triples.extend([triple([&a, "next", &b]), triple([&a, "p", &b]), triple([&b, "p", &a])]);
+    }
+    let (mut large, mut small) = (Setting::usual(1), Setting::usual(1));
+    (large.tuning.pairs_per_triple_max, small.tuning.memory_bytes) = (0, Some(1));
+    for name in ["p", "a", "z"] {
+        let more = vec![triple(["p", "becomes", name]), triple(["7", name, "8"])];
+        let increments = vec![[triples.clone(), more].concat()];
+        let case = Case { seed: 0, rules: rules.map(String::from).into(), increments };
+        let checkpoints = large.run(&case.rule_set(), &Checkpoint::empty(1), &changesets(&case)).unwrap();
+        assert!(checkpoints[..6].iter().all(|it| it.header.equivalences.is_empty()), "it waits");
+        for checkpoint in &checkpoints[1..] {
+            for setting in [&large, &small] {
+                check(&case, setting, &setting.finish(&case.rule_set(), checkpoint, &[]).unwrap()).unwrap();
+            }
+        }
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn thousands_more() {
