@@ -489,11 +489,11 @@ paths:
   /admin/nodes/{node}:
     parameters: [$ref: "#/components/parameters/Node"]
     delete:
-      summary: Forget a node; a 503 until its data has moved, and while the other voters would have no quorum
+      summary: Forget a node; a 503 until its data has moved and its vote is gone, and while the other voters would have no quorum
       security: [token: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Status" }
-        "404": { $ref: "#/components/responses/Problem", description: There is no such node. }
+        "404": { $ref: "#/components/responses/Problem", description: There is no such node. If an earlier try has removed it then it may be stopped now. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/nodes/{node}/drain:
     parameters: [$ref: "#/components/parameters/Node"]

@@ -22,3 +22,6 @@ The kernel's buffers are not counted.
   parts together may pass it by over four tenths. Test: `large::the_chunks_of_a_slow_backup_wait_their_turn`.
 - One answer as large as the share, such as a long list of batches, kept out all others while its client read slowly. Now none counts as more
   than half, so two such may wait at once. Test: `unread::one_answer_does_not_keep_out_all_others`.
+
+The chunks' room has a cost. At 1 GiB it holds one large chunk at a time. A backup that is paused or cut off keeps each of its turns for two minutes, so another
+backup from the same node may wait a quarter of an hour.

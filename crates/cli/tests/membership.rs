@@ -1,6 +1,8 @@
 //! Voters that are paused, lost, rolled back or slow, against real processes.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
 use tessera_testkit::cluster::{Cluster, Signal, SmallDisk, retried, wait_until};
@@ -240,6 +242,26 @@ fn a_live_voter_is_not_removed_if_the_rest_would_have_no_quorum() {
         cluster.tessera(&["admin", "remove", &cluster.address(node)]);
     }
     save(&cluster, 0, "after");
+}
+
+#[test]
+fn a_removal_succeeds_although_its_answer_was_lost() {
+    let cluster = Cluster::start(TESSERA, 4);
+    let (proxy, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.url(0, ""));
+    let url = proxy.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut socket in proxy.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join(" ");
+            let [method, path, ..] = Vec::from_iter(head.split(' '))[..] else { continue };
+            let answer = tessera_testkit::cluster::request(method, &format!("{node}{path}"), &[], &[]);
+            if (method, answer.status) != ("DELETE", 200) {
+                _ = write!(socket, "HTTP/1.1 {} \r\nconnection: close\r\n\r\n{}", answer.status, answer.text);
+            }
+        }
+    });
+    cluster.tessera(&["admin", "remove", &cluster.address(3), "--url", &url]);
+    assert_eq!(cluster.status(0)["nodes"].as_array().unwrap().len(), 3);
 }
 
 #[test]

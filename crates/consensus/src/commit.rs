@@ -110,7 +110,8 @@ impl Request for Propose {
         let admitted = admitted.filter(|_| is_removal);
         let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         drop(admitted);
-        if is_removal && matches!(written.data, Some(Ok(_))) {
+        // One that finds no such node may be the retry of one that was told to wait.
+        if is_removal && matches!(written.data, Some(Ok(_) | Err(Refusal::UnknownNode(_)))) {
             until_only_members_vote(&instance).await?;
         }
         Ok(Some((Position { epoch, index: written.log_id.index }, written.data)))

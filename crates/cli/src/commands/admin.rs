@@ -83,10 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let (client, method) = (connection.client()?, if cancel { Method::DELETE } else { Method::PUT });
             client.call(method, &["admin", "nodes", &number(&client, &node)?, "drain"], |it| it)?
         }
-        Args::Remove { node, connection } => {
-            let client = connection.client()?;
-            client.call(Method::DELETE, &["admin", "nodes", &number(&client, &node)?], |it| it)?
-        }
+        Args::Remove { node, connection } => remove(&connection.client()?, &node)?,
         Args::Rules { rules, connection } => {
             let sets = super::init::rule_sets(&rules)?;
             connection.client()?.call(Method::PUT, &["admin", "rules"], |it| it.json(&sets))?
@@ -115,6 +112,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     print(super::status::describe(&status))
+}
+
+fn remove(client: &Client, name: &str) -> anyhow::Result<Status> {
+    let number = number(client, name)?;
+    match client.call(Method::DELETE, &["admin", "nodes", &number], |it| it) {
+        // A try that got no answer, or a 503, may have removed it.
+        Err(error) if error.status() == Some(404) => {
+            let status = client.status()?;
+            let is_member = status.nodes.iter().any(|node| node.id.to_string() == number);
+            if is_member { Err(error.into()) } else { Ok(status) }
+        }
+        answer => Ok(answer?),
+    }
 }
 
 fn number(client: &Client, name: &str) -> anyhow::Result<String> {

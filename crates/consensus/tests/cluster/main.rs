@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{pending, ready};
 use harness::{Cluster, eventually, retry};
-use tessera_catalog::{Command, Health, Purpose, Refusal, Rules};
+use tessera_catalog::{Command, Health, NodeId, Purpose, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_peer::Call;
 use tokio::time::sleep;
@@ -151,20 +151,42 @@ async fn a_leader_hands_over_although_another_node_answers_at_its_address() {
     cluster.save((leader + 2) % 3).await;
 }
 
+/// Has `asked` remove `node`, and tries again as a client would.
+async fn remove(cluster: &Cluster, asked: usize, node: NodeId) {
+    let asked = cluster.node(asked);
+    retry(async || match asked.propose(Command::Remove { node }).await {
+        // An earlier try has gone through.
+        Err(Error::Refused(Refusal::UnknownNode(_))) => Ok(()),
+        Err(Error::Refused(it @ Refusal::NeededForQuorum(_))) => Err(Error::Unavailable(it.to_string())),
+        removed => removed.map(drop),
+    })
+    .await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_can_be_stopped_as_soon_as_it_has_been_removed() {
     for (leaving, staying) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
         let mut cluster = Cluster::created(2).await;
         let (asked, node) = (cluster.node(staying), cluster.node(leaving).holder().unwrap().node);
         retry(async || asked.propose(Command::NameCopies { batch: Some(1), segment: Some(1) }).await).await;
-        retry(async || match asked.propose(Command::Remove { node }).await {
-            // An earlier try has gone through.
-            Err(Error::Refused(Refusal::UnknownNode(_))) => Ok(()),
-            Err(Error::Refused(it @ Refusal::NeededForQuorum(_))) => Err(Error::Unavailable(it.to_string())),
-            removed => removed.map(drop),
-        })
-        .await;
+        remove(&cluster, staying, node).await;
         cluster.kill([leaving]).await;
+        cluster.save(staying).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_removal_finds_no_such_node_only_once_it_has_lost_its_vote() {
+    for _ in 0..4 {
+        let mut cluster = Cluster::created(2).await;
+        let staying = cluster.leader().await;
+        let (asked, node) = (cluster.node(staying), cluster.node(1 - staying).holder().unwrap().node);
+        retry(async || asked.propose(Command::NameCopies { batch: Some(1), segment: Some(1) }).await).await;
+        tokio::select! {
+            () = remove(&cluster, staying, node) => {}
+            () = remove(&cluster, staying, node) => {}
+        }
+        cluster.kill([1 - staying]).await;
         cluster.save(staying).await;
     }
 }
