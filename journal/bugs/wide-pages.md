@@ -18,3 +18,6 @@ Trying to break this found two other requests that took a node with 1 GiB past 1
   The request between nodes has changed. Test: `the_graphs_of_one_triple_come_in_pages`.
 - Forty queries for three literals of 15 MB. One row's terms were fetched without a bound, by a query that still counted as a look-up. Now such a fetch makes
   the query heavy first, and costs one more round trip. Test: `large::queries_for_long_terms_wait_their_turn`.
+
+That test failed about one run in five on a busy machine. It counted the node's memory twice whenever it looked at a sandbox that had not yet started its program, and so
+still shared that memory. Such a child now counts as nothing. The limit is the same.

@@ -2,12 +2,15 @@
 
 use std::fs;
 
+/// The kernel's flag for a child that has not yet started its own program.
+const PF_FORKNOEXEC: u64 = 0x40;
+
 /// One of them.
 #[derive(Debug)]
 pub struct Process {
     /// Its id.
     pub id: u32,
-    /// Resident, less the pages of files.
+    /// Resident, less the pages of files. 0 until it has started its program, as it shows its parent's till then.
     pub memory_bytes: u64,
     /// In hundredths of a second.
     pub cpu_ticks: u64,
@@ -27,14 +30,16 @@ pub(super) fn of(id: u32) -> Vec<Process> {
 
 fn describe(id: u32) -> Option<Process> {
     let read = |name| fs::read_to_string(format!("/proc/{id}/{name}")).ok();
-    let (status, stat) = (read("status")?, read("stat")?);
+    // In this order, the memory is the process's own if the flags say so.
+    let (stat, status) = (read("stat")?, read("status")?);
+    let flags: u64 = stat.rsplit(')').next()?.split_whitespace().nth(6)?.parse().ok()?;
     let memory = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
     let times = stat.rsplit(')').next()?.split_whitespace().skip(11).take(2);
     let threads = of_each_thread(id, "stat");
     let niceness = |stat: &String| stat.rsplit(')').next()?.split_whitespace().nth(16)?.parse().ok();
     Some(Process {
         id,
-        memory_bytes: memory.trim().parse::<u64>().ok()? << 10,
+        memory_bytes: if flags & PF_FORKNOEXEC == 0 { memory.trim().parse::<u64>().ok()? << 10 } else { 0 },
         cpu_ticks: times.flat_map(str::parse::<u64>).sum(),
         is_asleep: threads.iter().all(|stat| stat.contains(") S ")),
         is_stopped: threads.iter().all(|stat| stat.contains(") T ")),
