@@ -365,7 +365,7 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/Proof" } }
             text/plain: {}
-        "400": { $ref: "#/components/responses/Problem", description: A term is not written as N-Triples does. }
+        "400": { $ref: "#/components/responses/Problem", description: "A term is not written as N-Triples does, or only an earlier release accepted the version's rules." }
         "404": { $ref: "#/components/responses/Problem", description: The fact does not hold. }
         "410": { $ref: "#/components/responses/Dropped" }
         "422": { $ref: "#/components/responses/Problem", description: "It holds, but the search for a proof was given up, or the proof is too large." }

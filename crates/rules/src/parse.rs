@@ -1,6 +1,6 @@
 //! Makes one rule set of several files.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use crate::helpers::Helpers;
 use crate::{Rule, RuleError, RuleFile, RuleSet, n3, owl_el, srl};
@@ -59,7 +59,21 @@ impl RuleFile {
         self.rules_after(&mut Helpers::default())
     }
 
-    /// The same, numbering its helper relations after those of earlier files.
+    /// Whether it has one of `terms`, which are in canonical text, however it writes them.
+    ///
+    /// This also works for SPARQL-RL with an expression that only an earlier release accepted.
+    pub fn has_any(&self, terms: &BTreeSet<String>) -> Result<bool, RuleError> {
+        if terms.iter().any(|term| self.text.contains(term)) {
+            return Ok(true);
+        }
+        if self.is_upper() {
+            return Ok(srl::terms_in(self)?.iter().any(|term| terms.contains(term)));
+        }
+        let parsed = format!("{:?}", self.rules()?);
+        Ok(terms.iter().any(|term| parsed.contains(&format!("{term:?}"))))
+    }
+
+    /// Like [`rules`](Self::rules), numbering its helper relations after those of earlier files.
     fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
         helpers.begin_file();
         n3::rules(self, helpers).map_err(|(line, cause)| RuleError::N3 {

@@ -20,6 +20,8 @@ fn a_data_directory_of_the_second_release_opens_and_runs_once_its_rules_are_mend
     cluster.start_all();
     cluster.wait_ready();
     assert_eq!(exported(&cluster), ["<a:x> <a:p> <a:y> ."]);
+    let proof = retried(|| cluster.get(0, "/explain?s=%3Ca:x%3E&p=%3Ca:p%3E&o=%3Ca:y%3E"));
+    assert!(proof.status == 400 && proof.text.contains("tessera admin rules"), "{proof:?}");
 
     let run = retried(|| cluster.send(0, "POST", "/runs", "text/plain", "")).json()["run"].clone();
     let report = || get(&cluster, &format!("/runs/{run}"));
@@ -41,7 +43,10 @@ fn a_backup_whose_rules_are_no_longer_accepted_restores_with_mended_ones() {
     cluster.tessera(&["run"]);
     back_up(&cluster, &[&place]);
     // Release 0.2 took a back-reference.
-    let rules = serde_json::json!([{"name": "old.srl", "text": rule(r"(y)\\1")}]);
+    let rules = serde_json::json!([
+        {"name": "old.srl", "text": rule(r"(y)\\1") + " PREFIX e: <e:> DATA { e:one e:name 'Ada' }"},
+        {"name": "old.n3", "text": "@prefix : <e:> . { :two :p ?o } => { ?o :p ?o } ."},
+    ]);
     let path = files(folder.join("manifests")).remove(0);
     let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     manifest["history"]["rules"] = rules.clone();
@@ -54,4 +59,11 @@ fn a_backup_whose_rules_are_no_longer_accepted_restores_with_mended_ones() {
     refused(&new, &["restore", &place, "--last-seen", "1"], 2, "restore --rules");
     new.tessera(&["restore", &place, "--last-seen", "1", "--rules", mended.to_str().unwrap()]);
     assert_eq!(exported(&new).len(), 3);
+
+    // The refused rules are still on record, with all that they name.
+    for (term, records) in [("<e:one>", 1), ("<e:two>", 1), ("\"Ada\"", 1), ("<e:three>", 0)] {
+        let asked = serde_json::json!([term]).to_string();
+        let found = retried(|| new.send(0, "POST", "/admin/mentions", "application/json", &asked)).json();
+        assert_eq!(found["records"].as_array().unwrap().len(), records, "{term}: {found}");
+    }
 }

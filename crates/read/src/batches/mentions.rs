@@ -12,7 +12,6 @@ use tessera_node::{Error, Node};
 use tessera_peer::Call;
 use tessera_query::Closure;
 use tessera_rdf::Chunk;
-use tessera_rules::RuleSet;
 
 use super::chunks::with_chunk;
 use super::origins::{Batches, TIME_MAX, all_batches, finder};
@@ -110,13 +109,9 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
     });
     let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
     for files in catalog.rule_sets.values().chain([&catalog.rules]) {
-        // The parsed rules have in full what their text writes with a prefix.
-        let parsed = format!("{:?}", RuleSet::parse(files).unwrap_or_default());
-        let has = |term: &String| {
-            parsed.contains(&format!("{term:?}")) || files.iter().any(|file| file.text.contains(term))
-        };
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
-        if terms.iter().any(has) && !records.contains(&record) {
+        // A file that cannot be read may have any term.
+        if files.iter().any(|file| file.has_any(terms).unwrap_or(true)) && !records.contains(&record) {
             records.push(record);
         }
     }

@@ -17,7 +17,8 @@ use std::collections::{HashMap, HashSet};
 
 pub(crate) use imports::with_imports;
 
-use self::tokens::LocatedError;
+use self::terms::TokenReader;
+use self::tokens::{LocatedError, Parsed, TokenKind};
 use crate::{RuleError, RuleFile, SrlError, UpperLayer};
 
 /// What `files` say together.
@@ -43,4 +44,23 @@ pub(crate) fn upper_layer(files: &[RuleFile]) -> Result<UpperLayer, RuleError> {
         *repeat += 1;
     }
     Ok(UpperLayer { data, strata: strata::stratify(rules)? })
+}
+
+/// The IRIs and literals that `file` writes, in full. It need not be valid beyond its tokens and declarations.
+pub(crate) fn terms_in(file: &RuleFile) -> Result<Vec<String>, RuleError> {
+    let (mut reader, mut terms) = (TokenReader::new(&file.text), Vec::new());
+    let mut read = || -> Parsed<()> {
+        while reader.next.kind != TokenKind::End {
+            if reader.next.is_iri() {
+                terms.push(reader.iri()?.to_string());
+            } else if let Some(literal) = reader.accept_literal()? {
+                terms.push(literal.to_string());
+            } else if !reader.accept_declaration()? {
+                reader.take();
+            }
+        }
+        Ok(())
+    };
+    read().map_err(|error| error.in_file(file))?;
+    Ok(terms)
 }
