@@ -78,8 +78,8 @@ impl Request for Propose {
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let instance = instance_in(self.cluster, &node)?;
         if let Command::Join { profile } = &*self.proposal.command {
-            let members = instance.applied.borrow().replica.catalog.members();
-            if let Err(refusal) = node.check_may_grow(&members, profile).await {
+            let replica = instance.applied.borrow().replica.clone();
+            if let Err(refusal) = node.check_may_grow(&replica, profile).await {
                 return Ok(Some((Position::default(), Some(Err(refusal)))));
             }
         }

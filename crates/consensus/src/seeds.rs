@@ -16,6 +16,7 @@ use tessera_catalog::{Members, Profile, Refusal};
 
 use crate::calls::Request;
 use crate::heartbeat::Leader;
+use crate::replica::Replica;
 use crate::{Consensus, Error};
 
 /// Of the seeds that the catalog lists. The others are all asked.
@@ -137,10 +138,15 @@ impl Consensus {
         true
     }
 
-    /// The first to join a cluster of one must be a seed. A disk from before then asks only its seeds, so one of them has to know better.
-    pub(crate) async fn check_may_grow(&self, members: &Members, joining: &Profile) -> Result<(), Refusal> {
-        let is_new = joining.incarnation != self.0.profile.incarnation;
-        if is_new && members.disks.len() == 1 && !self.is_seed(joining).await {
+    /// While there is only one voter, a new node that could become the second must be a seed. A disk from before then asks only its seeds
+    /// and members, so one of them has to know better. One that has joined but never voted may have written nothing.
+    pub(crate) async fn check_may_grow(&self, replica: &Replica, joining: &Profile) -> Result<(), Refusal> {
+        let (own, disks) = (&self.0.profile, replica.catalog.members().disks);
+        let is_member =
+            disks.iter().any(|(address, disk)| *address == joining.address || *disk == joining.disk);
+        let is_first = disks.len() == 1 && joining.incarnation != own.incarnation;
+        let may_vote_second = replica.voters().len() <= 1 && !is_member && joining.machine != own.machine;
+        if (is_first || may_vote_second) && !self.is_seed(joining).await {
             return Err(Refusal::ClusterOfOne(self.0.profile.address.clone()));
         }
         Ok(())

@@ -129,6 +129,19 @@ async fn the_first_to_join_is_a_seed_so_that_one_old_disk_cannot_go_on_beside_em
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_seed_that_has_joined_without_a_vote_does_not_open_the_cluster_to_other_machines() {
+    let mut cluster = Cluster::new(4);
+    (cluster.seeds, cluster.machine) = (vec![0, 1], Some("first"));
+    cluster.create(0..2).await;
+    cluster.start([2]).await;
+    cluster.ready().await;
+    // If node 3 came to vote while the other seed is down, an old disk of the only voter would ask nobody who knows of that.
+    cluster.machine = None;
+    cluster.start([3]).await;
+    cluster.check_refuses(3, "must be one of its seeds").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_address_that_a_seed_has_moved_from_is_not_waited_for() {
     let mut cluster = Cluster::new(4);
     cluster.seeds = vec![0, 1, 2];
