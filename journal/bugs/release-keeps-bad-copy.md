@@ -17,5 +17,5 @@ node.
 
 **Found in review.** Two holders could each go on the word of the other, if a third came up in between with a copy that nobody had read. The new
 command `ReleaseChecked` names those that were read, and the catalog counts only them
-(`two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other`). And the check read the page cache. A chunk is now read from the disk, by the
-scrub too (`a_chunk_is_checked_on_the_disk_and_not_in_the_cache`), and so is a backup in a directory. The run after a scrub reads its chunks from the disk.
+(`two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other`). And the check read the page cache. It now
+[reads the disk](scrub-reads-the-cache.md).

@@ -20,9 +20,7 @@ use tokio::sync::watch;
 
 use super::FileError;
 use super::foreign::FOREIGN;
-use super::stored::{
-    Labelling, PART_BYTES_MAX, Part, has_content, label_of, may_be_chunk, read_label, write_trailer,
-};
+use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
 /// Transfers under way.
@@ -136,10 +134,7 @@ impl FileStore {
     /// Checks a whole file. A corrupt or foreign one is discarded.
     pub fn verify(&self, label: Label) -> Result<(), FileError> {
         let file = self.open_file(label)?;
-        // Segments stay in the cache: queries need them there, and they can be made again.
-        if may_be_chunk(&self.path(FILES, label.id)) {
-            disk::forget_cached(&file);
-        }
+        disk::forget_cached(&file);
         match has_content(&file, label) {
             Ok(true) => Ok(()),
             Ok(false) => Err(self.discard_corrupt(label.id)),

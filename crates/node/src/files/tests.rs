@@ -237,20 +237,23 @@ async fn a_copy_for_another_node_is_neither_taken_nor_confirmed() {
 }
 
 #[tokio::test]
-async fn a_chunk_is_checked_on_the_disk_and_not_in_the_cache() {
-    let ((node, directory), id) = (node(0).await, FileId { job: JobId(1), number: 0 });
-    let content = Bytes::from([&tessera_rdf::Chunk::MAGIC[..], &[7; 4 << 20]].concat());
-    let labels = stage(&node.store, &[(label_of(id, &content), content)]);
-    node.store.adopt(&labels).unwrap();
+async fn chunks_and_segments_are_checked_on_the_disk_and_not_in_the_cache() {
+    let (node, directory) = node(0).await;
     let read_from_disk = || -> Option<u64> {
         let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
         counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
     };
-    let (path, at_first) = (directory.path().join(format!("files/{id}")), read_from_disk());
-    tessera_store::disk::forget_cached(&fs::File::open(&path).unwrap());
-    fs::read(&path).unwrap();
-    let when_cached = read_from_disk();
-    node.store.verify(labels[0]).unwrap();
-    // Not every file system has a disk, or counts what it reads.
-    assert!(when_cached == at_first || read_from_disk() > when_cached);
+    for (number, start) in [(0, &tessera_rdf::Chunk::MAGIC[..]), (1, b"a segment")] {
+        let id = FileId { job: JobId(1), number };
+        let content = Bytes::from([start, &[7; 4 << 20]].concat());
+        let labels = stage(&node.store, &[(label_of(id, &content), content)]);
+        node.store.adopt(&labels).unwrap();
+        let (path, at_first) = (directory.path().join(format!("files/{id}")), read_from_disk());
+        tessera_store::disk::forget_cached(&fs::File::open(&path).unwrap());
+        fs::read(&path).unwrap();
+        let when_cached = read_from_disk();
+        node.store.verify(labels[0]).unwrap();
+        // Not every file system has a disk, or counts what it reads.
+        assert!(when_cached == at_first || read_from_disk() > when_cached, "file {id}");
+    }
 }
