@@ -20,3 +20,6 @@ Manifests have two more fields, both with defaults, so their format is still 2.
 A restore then lost batches, or brought back what was erased. Both commands now refuse that place
 (`neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup`). In the first test above, the second cluster lacked a withdrawal of the
 first. It now has that, and a deletion besides; the test still fails on 0.2.
+
+A salvage that was refused had already written its chunks, erased triples included, beside the purged backup. If that place has a purge, it now
+reads the disks once without writing, and is refused before it writes (the same test).

@@ -116,6 +116,7 @@ fn the_chunks_of_another_cluster_with_a_purge_of_the_same_number_are_not_taken()
         assert_eq!(cluster.status(0)["version"], 3);
         back_up(cluster, &[&place, "--keep", "1"]);
     }
+    assert_ne!(exported(&old), exported(&new));
     assert_eq!(exported(&restored(&place)), exported(&new));
 }
 
@@ -159,4 +160,10 @@ fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
         refused(&restored(&salvaged), &["backup", &place, "--keep", "1"], 2, complaint);
         assert_eq!(files(format!("{place}/manifests")).len(), number + 1);
     }
+
+    // Nor does a salvage that is refused leave there what the purge has erased.
+    back_up(&cluster, &[&place, "--keep", "1"]);
+    let chunks = files(format!("{place}/chunks"));
+    refused(&cluster, &["salvage", &format!("{disk}/2"), "--to", &place], 2, "a purge of batch more");
+    assert_eq!(files(format!("{place}/chunks")), chunks);
 }

@@ -32,6 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
+    check_not_purged_there(&disks, &archive, &progress)?;
+
     let (batches, copied) = (disks.batches(), Mutex::new(BTreeMap::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
         let chunks = disks.copy_batch(batch, |bytes| archive.add_chunk(bytes))?;
@@ -78,4 +80,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));
     progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
     print(name)
+}
+
+/// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
+fn check_not_purged_there(disks: &Disks, archive: &Archive, progress: &Progress) -> anyhow::Result<()> {
+    let last = last_sound(archive, &archive.backups()?, progress)?;
+    let Some(last) = last.filter(|it| it.history.last_purge().is_some()) else { return Ok(()) };
+    let mut whole = BTreeMap::new();
+    for batch in disks.batches() {
+        progress.show("comparing with the last backup", None);
+        whole.extend(disks.copy_batch(&batch, |_| Ok(()))?.map(|copied| (batch, copied)));
+    }
+    check_not_buried(&last.history, &disks.history(&whole)?)
 }
