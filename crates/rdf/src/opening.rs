@@ -28,7 +28,7 @@ static DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
 
 /// That of XML, or one that begins with a `#` where no IRI has one. The group is what comes before that.
 static COMMENT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?s-u)<!--.*?(?:-->|$)|(^|\s|>[.)]?)#[^\r\n]*").expect("a regular expression")
+    Regex::new(r"(?s-u)<!--.*?(?:-->|$)|(^|\s[.;,]?|>[.)]?)#[^\r\n]*").expect("a regular expression")
 });
 
 /// The start of a text that is being read elsewhere.
@@ -81,6 +81,7 @@ fn declarations_are_found_in_each_syntax() {
         Prefix(c:=<e:3>) <Prefix name="d-1" IRI="e:4"/> @prefix no: <relative/> .
         # @prefix : <e:no/> .
         <e:s> <e:p> <e:o>.# @prefix : <e:no/> .
+        <e:s> <e:p> 1 .# @prefix : <e:no/> .
         <!-- xmlns:no="e:no"
         xmlns:nor="e:no" --> # PREFIX no: <e:no>
 idspace: E e:5 "text""#;
