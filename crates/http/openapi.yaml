@@ -529,7 +529,7 @@ paths:
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
-                  only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version." }
+                  only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has." }
                   records: { $ref: "#/components/schemas/Names", description: "The records of batches and the rules that have any of them. No purge erases those." }
                   cluster: { type: integer, description: The cluster that answers. }

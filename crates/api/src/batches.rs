@@ -134,12 +134,12 @@ pub struct Mentions {
     pub version: u64,
     /// Those of the terms that its files have, even if no triple does any more, and their aliases.
     pub terms: Vec<String>,
-    /// The triples that name any of those, and those of the blank nodes that hang from them. Each is three terms, and a
-    /// fourth for its graph unless that is the unnamed one.
+    /// The triples that name any of those, or have a term as a datatype, and those of the blank nodes that hang from them. Each is
+    /// three terms, and a fourth for its graph unless that is the unnamed one.
     pub quads: Vec<Vec<String>>,
     /// The version's batches that added any of these triples, in order.
     pub batches: Vec<ListedBatch>,
-    /// Those of the terms that only batches have, such as withdrawn ones, and not the version.
+    /// Those of the terms that only batches have, such as withdrawn ones, and not the version, unless as a datatype.
     pub only_in_batches: Vec<String>,
     /// Those that neither the version nor any batch has.
     pub unknown: Vec<String>,

@@ -59,7 +59,7 @@ impl RuleFile {
         self.rules_after(&mut Helpers::default())
     }
 
-    /// Whether it has one of `terms`, which are in canonical text, however it writes them.
+    /// Whether it has one of `terms`, which are in canonical text, however it writes them, or a literal of such a datatype.
     ///
     /// This also works for SPARQL-RL with an expression that only an earlier release accepted.
     pub fn has_any(&self, terms: &BTreeSet<String>) -> Result<bool, RuleError> {
@@ -67,10 +67,16 @@ impl RuleFile {
             return Ok(true);
         }
         if self.is_upper() {
-            return Ok(srl::terms_in(self)?.iter().any(|term| terms.contains(term)));
+            let is_wanted = |it: &String| {
+                terms.contains(it)
+                    || it.rsplit_once("\"^^").is_some_and(|(_, datatype)| terms.contains(datatype))
+            };
+            return Ok(srl::terms_in(self)?.iter().any(is_wanted));
         }
         let parsed = format!("{:?}", self.rules()?);
-        Ok(terms.iter().any(|term| parsed.contains(&format!("{term:?}"))))
+        Ok(terms
+            .iter()
+            .any(|term| parsed.contains(&format!("{term:?}")) || parsed.contains(&format!("^^{term}"))))
     }
 
     /// Like [`rules`](Self::rules), numbering its helper relations after those of earlier files.

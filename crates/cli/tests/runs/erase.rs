@@ -89,6 +89,30 @@ fn a_name_that_stays_in_a_record_is_not_called_erased() {
 }
 
 #[test]
+fn a_term_is_erased_where_it_is_a_datatype_too() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = "<x:donor-7> <http://www.w3.org/2002/07/owl#sameAs> <x:donor-alias> .
+        <x:s> <x:p> '1'^^<x:donor-7>, '2'^^<x:donor-alias>, '3'^^<x:donor-8>, '4'^^<x:n3>, '4'^^<x:srl>,
+        'kept'^^<x:kept> .";
+    save(&cluster, "donors", text);
+    for term in ["<x:donor-7>", "<x:donor-8>"] {
+        assert_ends(&cluster, &[term], 0, "erased");
+    }
+    assert_eq!(files_with(&cluster.data(0), "x:donor"), [] as [PathBuf; 0]);
+
+    for (name, text) in [
+        ("n3", r#"@prefix : <x:> . { ?s :q "5"^^:n3 } => { ?s :r ?s } ."#),
+        ("srl", r#"PREFIX : <x:> RULE { ?s :r ?s } WHERE { ?s :q "5"^^:srl }"#),
+    ] {
+        let rules = cluster.directory().join(format!("typed.{name}"));
+        std::fs::write(&rules, text).unwrap();
+        cluster.tessera(&["admin", "rules", rules.to_str().unwrap()]);
+        assert_ends(&cluster, &[&format!("<x:{name}>")], 1, "the name stays in the rules");
+    }
+    assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "kept"^^<x:kept> ."#);
+}
+
+#[test]
 fn a_purge_erases_the_chunks_of_an_upload_whose_node_has_died() {
     let mut cluster = Cluster::stopped(TESSERA, 4);
     cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));

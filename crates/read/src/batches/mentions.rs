@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::versions::Versions;
 
+/// A node names no further literal of a datatype after this much. The check after an erasure then still finds the rest.
+const LITERALS_BYTES_MAX: usize = 4 << 20;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindTerms {
     terms: Arc<BTreeSet<String>>,
@@ -27,20 +31,32 @@ pub(super) struct FindTerms {
 
 impl Call for FindTerms {
     const NAME: &'static str = "read.find_terms";
-    /// For each file, those of the terms that it has.
+    /// For each file, those of the terms that it has, also as a datatype, and the literals of such a datatype.
     type Reply = Result<Vec<Vec<String>>, FileError>;
 }
 
 impl Batches {
     /// What the latest version asserts about the terms `asked` for, which are in canonical text.
     pub async fn mentions(&self, asked: Vec<String>) -> Result<Mentions, Error> {
-        let (node, reader) = (&self.versions.node, self.versions.open(None).await?);
-        let (version, _permit) = (reader.version, self.versions.admission.export().await?);
-        reader.mark_heavy();
+        let (node, _permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut absent = BTreeSet::from_iter(asked.clone());
+        let names = move |closure: &Closure| {
+            closure.with_aliases(&Vec::from_iter(asked.iter().map(String::as_bytes)))
+        };
+
+        // No version can list the literals of a datatype, so those come from the chunks.
+        let mut wanted = absent.clone();
+        wanted.extend(self.versions.open(None).await?.run(names.clone()).await?);
+        let (catalog, wanted) = (node.consensus.local(), Arc::new(wanted));
+        let in_batches = in_any_batch(node, &catalog, wanted.clone()).await?;
+        let literals = Vec::from_iter(in_batches.difference(&wanted).cloned());
+
+        let reader = self.versions.open(None).await?;
+        let version = reader.version;
+        reader.mark_heavy();
         let find = move |closure: &Closure| {
-            let terms = closure.with_aliases(&Vec::from_iter(asked.iter().map(String::as_bytes)))?;
-            Ok((closure.mentions(&terms)?, terms))
+            let terms = names(closure)?;
+            Ok((closure.mentions(&[terms.clone(), literals].concat())?, terms))
         };
         let (quads, terms) = reader.run(find).await?;
         terms.iter().for_each(|term| _ = absent.remove(term));
@@ -53,7 +69,6 @@ impl Batches {
         let batches = batches.collect::<Result<_, Error>>()?;
 
         let (cluster, all) = (catalog.cluster, terms.iter().chain(&absent).cloned().collect());
-        let in_batches = in_any_batch(node, &catalog, Arc::new(absent.clone())).await?;
         let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
         let records = tokio::task::spawn_blocking(move || records_with(&catalog, &all));
         let records = records.await.map_err(Error::internal)?;
@@ -61,7 +76,7 @@ impl Batches {
     }
 }
 
-/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting.
+/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and the literals of which they are the datatype.
 async fn in_any_batch(
     node: &Node,
     catalog: &Catalog,
@@ -90,15 +105,31 @@ pub(super) async fn find_terms(
     FindTerms { terms, files }: FindTerms,
 ) -> <FindTerms as Call>::Reply {
     let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
+    let literal_bytes = &Arc::new(AtomicUsize::new(0));
     let search = |file| async move {
         let _permit = admission.owner_permit(Weight::Wide).await;
-        let wanted = terms.clone();
+        let (wanted, literal_bytes) = (terms.clone(), literal_bytes.clone());
         let within = move |chunk: Chunk| {
-            chunk.terms.iter().filter_map(|term| wanted.get(str::from_utf8(term).ok()?).cloned()).collect()
+            let mut found = BTreeSet::new();
+            for term in chunk.terms.iter().filter_map(|term| str::from_utf8(term).ok()) {
+                found.extend(wanted.get(term).map(String::as_str));
+                if let Some(datatype) = datatype_of(term).and_then(|it| wanted.get(it)) {
+                    found.insert(datatype);
+                    if literal_bytes.fetch_add(term.len(), Ordering::Relaxed) < LITERALS_BYTES_MAX {
+                        found.insert(term);
+                    }
+                }
+            }
+            found.into_iter().map(str::to_owned).collect()
         };
         with_chunk(node, file, within).await
     };
     stream::iter(files).map(search).buffered(node.config.workers).try_collect().await
+}
+
+/// No IRI has a quote, so the last one ends a literal's text.
+fn datatype_of(term: &str) -> Option<&str> {
+    term.strip_prefix('"')?.rsplit_once('"')?.1.strip_prefix("^^")
 }
 
 /// The records of batches, and the rules of any version, that have one of `terms`.
