@@ -87,7 +87,7 @@ pub enum Refusal {
     #[error("the command makes no sense: {0}")]
     Invalid(String),
     #[error(
-        "{0} is its cluster's only voter, and the first to join it must be one of its seeds; start one, or restart it with more --seeds"
+        "{0} is its cluster's only voter, and a node that joins it must be one of its seeds; start one, or restart it with more --seeds"
     )]
     ClusterOfOne(String),
     #[error(

@@ -138,15 +138,15 @@ impl Consensus {
         true
     }
 
-    /// While there is only one voter, a new node that could become the second must be a seed. A disk from before then asks only its seeds
+    /// While there is only one voter, a new node must be a seed, since it may come to vote. A disk from before then asks only its seeds
     /// and members, so one of them has to know better. One that has joined but never voted may have written nothing.
     pub(crate) async fn check_may_grow(&self, replica: &Replica, joining: &Profile) -> Result<(), Refusal> {
         let (own, disks) = (&self.0.profile, replica.catalog.members().disks);
         let is_member =
             disks.iter().any(|(address, disk)| *address == joining.address || *disk == joining.disk);
         let is_first = disks.len() == 1 && joining.incarnation != own.incarnation;
-        let may_vote_second = replica.voters().len() <= 1 && !is_member && joining.machine != own.machine;
-        if (is_first || may_vote_second) && !self.is_seed(joining).await {
+        let is_new_to_one_voter = replica.voters().len() <= 1 && !is_member;
+        if (is_first || is_new_to_one_voter) && !self.is_seed(joining).await {
             return Err(Refusal::ClusterOfOne(self.0.profile.address.clone()));
         }
         Ok(())

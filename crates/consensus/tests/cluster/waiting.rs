@@ -115,7 +115,7 @@ async fn the_first_to_join_is_a_seed_so_that_one_old_disk_cannot_go_on_beside_em
     cluster.create([0]).await;
     cluster.back_up(0);
     cluster.start([2]).await;
-    cluster.check_refuses(2, "the first to join it must be one of its seeds").await;
+    cluster.check_refuses(2, "a node that joins it must be one of its seeds").await;
     cluster.start([1]).await;
     cluster.ready().await;
     cluster.save(1).await;
@@ -129,13 +129,13 @@ async fn the_first_to_join_is_a_seed_so_that_one_old_disk_cannot_go_on_beside_em
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_seed_that_has_joined_without_a_vote_does_not_open_the_cluster_to_other_machines() {
+async fn a_seed_that_has_joined_without_a_vote_does_not_open_the_cluster_to_others() {
     let mut cluster = Cluster::new(4);
     (cluster.seeds, cluster.machine) = (vec![0, 1], Some("first"));
     cluster.create(0..2).await;
+    // If either came to vote while the other seed is down, an old disk of the only voter would ask nobody who knows of that.
     cluster.start([2]).await;
-    cluster.ready().await;
-    // If node 3 came to vote while the other seed is down, an old disk of the only voter would ask nobody who knows of that.
+    cluster.check_refuses(2, "must be one of its seeds").await;
     cluster.machine = None;
     cluster.start([3]).await;
     cluster.check_refuses(3, "must be one of its seeds").await;
