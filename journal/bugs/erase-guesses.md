@@ -16,7 +16,7 @@ backup.
 
 **Tests.** `a_name_means_only_what_the_command_is_told`, `a_term_that_no_batch_has_starts_no_purge`,
 `an_erasure_that_is_interrupted_after_its_purge_can_be_repeated` and `a_name_that_stays_in_a_record_is_not_called_erased` in
-`cli/tests/runs/erase.rs`.
+`cli/tests/runs/erase.rs`. Python's test expected a warning for a misspelt name, and now demands the error.
 
 **Cost.** An erasure reads every chunk once more, or twice if the version lacks a term. Repeating one that has ended fails with status 2.
 The answer has four more fields, and nodes a new call, `read.find_terms`.

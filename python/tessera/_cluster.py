@@ -88,7 +88,7 @@ class Cluster(Closure):
     def erase(self, *terms: str) -> None:
         """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone.
 
-        It warns if nothing is asserted about them, since they may be misspelt.
+        Each term is written in full. If no batch has one of them, it may be misspelt, so that is an `InputError` and nothing is erased.
         """
         self._change(["erase", "--yes", "--", *map(to_text, terms)])
 

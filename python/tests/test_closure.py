@@ -125,8 +125,8 @@ def test_an_import_from_another_folder_needs_that_to_be_named(closure: tessera.C
     assert closure.ask("ASK { <e:A> rdfs:subClassOf <e:B> }")
 
 
-def test_erasing_what_is_not_there_warns(url: str) -> None:
-    with pytest.warns(UserWarning, match="nothing about <e:misspelt>"):
+def test_erasing_what_is_not_there_fails(url: str) -> None:
+    with pytest.raises(tessera.InputError, match="nothing was erased, as no batch has a triple with <e:misspelt>"):
         tessera.connect(url).erase("<e:misspelt>")
 
 
