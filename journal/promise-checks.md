@@ -9,8 +9,9 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 948f3c0 | 39 | 2,256 | 554,425 | 15,806 | 2,698 (2,597) | 275 | 198 | 76 | P30, P37, P53, P59, P63, P64, P66, P71, P81 | P13, P14, P88, P89, P90 |
 | 30a47d1 | 16 | 1,001 | 221,347 | 9,958 | 1,740 (1,681) | 121 | 81 | 82 | P30, P37, P53, P59, P63, P71, P73 | P89 |
 | 59dbe3e | 10 | 531 | 116,195 | 5,331 | 958 (914) | 68 | 51 | 85 | P53, P59, P63, P71 | P89 |
+| e9fbf9b | 5 | 357 | 78,641 | 3,392 | 720 (697) | 41 | 26 | 84 | P53, P63, P71 | P6, P34, P89 |
 
-The last two rows each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
+The row of e9fbf9b is a shorter selection, with all the scenes; the abort behind P59 is still there, but did not strike. The two before it each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
 
