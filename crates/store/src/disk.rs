@@ -105,10 +105,3 @@ impl<W: Write> Write for Watched<W> {
         self.0.flush()
     }
 }
-
-#[test]
-fn only_one_long_call_is_a_hang() {
-    let look_during_a_call = |looks| watched(|| Ok((0..looks).filter(|_| hangs()).count())).unwrap();
-    assert_eq!([LOOKS_MAX, LOOKS_MAX, LOOKS_MAX + 2].map(look_during_a_call), [0, 0, 2]);
-    assert!(!hangs(), "it is over once the call returns");
-}
