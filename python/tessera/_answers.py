@@ -1,12 +1,16 @@
 """Turns the text of an answer into Python's values."""
 
 import json
+import re
 from functools import cache, lru_cache
 
 import pandas
 import rdflib
 
 XSD = "http://www.w3.org/2001/XMLSchema#"
+# Python has no date with a time zone, and no time finer than a microsecond.
+_ZONED_DATE = re.compile(rf'(Z|[+-]\d\d:\d\d)"\^\^<{XSD}(date|gYear|gYearMonth)>$')
+_FINE_TIME = re.compile(rf'\.\d{{6}}0*[1-9][^"]*"\^\^<{XSD}(dateTime|dateTimeStamp|time|duration|dayTimeDuration)>$')
 
 
 def to_frame(answer: str, raw: bool) -> pandas.DataFrame:
@@ -37,7 +41,22 @@ def to_rdflib_term(term: str) -> rdflib.term.Identifier:
     text = json.loads(quoted + '"', strict=False)
     if suffix.startswith("@"):
         return rdflib.Literal(text, lang=suffix[1:])
-    return rdflib.Literal(text, datatype=suffix[3:-1] or None, normalize=False)
+    literal = rdflib.Literal(text, datatype=suffix[3:-1] or None, normalize=False)
+    if str(literal) != text:
+        # rdflib tidies the spaces of tokens even so, and has no public way to keep them.
+        datatype, literal = literal.datatype, rdflib.Literal(text)
+        literal._datatype = datatype
+    return literal
+
+
+def spelling_of(value: object, answer: str) -> str | None:
+    """A term for which a frame has `value`, among those in the one column of `answer`."""
+    for term in answer.split("\n")[1:-1]:
+        found = _to_value(term)
+        is_alike = isinstance(value, type(found)) and isinstance(value, bool) == isinstance(found, bool)
+        if is_alike and (found == value or (found != found and value != value)):
+            return _in_full(term)
+    return None
 
 
 def _in_full(term: str) -> str | None:
@@ -57,8 +76,8 @@ def _to_value(term: str) -> object:
     if text.startswith("<"):
         return text[1:-1]
     literal = to_rdflib_term(text)
-    if getattr(literal, "ill_typed", False):
-        # rdflib would take a boolean "yes" for False.
+    # rdflib would take a boolean "yes" for False.
+    if getattr(literal, "ill_typed", False) or _ZONED_DATE.search(text) or _FINE_TIME.search(text):
         return str(literal)
     value = literal.toPython()  # type: ignore[attr-defined]
     return str(value) if isinstance(value, rdflib.Literal) else value

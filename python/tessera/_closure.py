@@ -1,6 +1,7 @@
 """What a closure offers, wherever it is."""
 
 import os
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ from typing import TypeAlias
 import pandas
 import rdflib
 
-from ._answers import to_frame, to_rdflib_term
+from ._answers import spelling_of, to_frame, to_rdflib_term
 from ._native import InputError
 from ._proof import Proof
 
@@ -25,9 +26,9 @@ class Closure(ABC):
     def query(self, sparql: str, *, infer: bool = True, canonical: bool = False, raw: bool = False) -> pandas.DataFrame:
         """The answer, with a column for each variable; for a graph, `subject`, `predicate` and `object`.
 
-        IRIs and text are strings; numbers, booleans, dates and times are Python's. With `raw`, each term is a string as
-        in N-Triples, which loses nothing. Without `infer`, only asserted triples are seen. With `canonical`, equal terms
-        are seen as one, so that a count counts things and not their names.
+        IRIs and text are strings; numbers, booleans, dates and times are Python's, where it has one that is exact.
+        With `raw`, each term is a string as in N-Triples, which loses nothing. Without `infer`, only asserted triples are
+        seen. With `canonical`, equal terms are seen as one, so that a count counts things and not their names.
         """
         return to_frame(self._query(sparql, infer, canonical), raw)
 
@@ -42,9 +43,22 @@ class Closure(ABC):
         """Why a fact holds. Raises `InputError` if it does not.
 
         Each term is an IRI, a name whose prefix is well known or was in a file, a term as in N-Triples,
-        or one of rdflib's. The object may also be a number, a boolean or a date.
+        or one of rdflib's. The object may also be a number, a boolean or a date, however the data spells it.
         """
-        return Proof.from_json(self._explain([to_text(term) for term in (subject, predicate, object)]))
+        terms = [to_text(term) for term in (subject, predicate, object)]
+        try:
+            return Proof.from_json(self._explain(terms))
+        except InputError as error:
+            # The message has the terms in full, whichever prefixes they were given with.
+            absent = re.search(r'(<\S*>|_:\S+) (<\S*>) ".* does not hold', str(error))
+            if not absent or isinstance(object, str):
+                raise
+            about = re.sub("^_:(.*)", r"<urn:tessera:blank:\1>", absent[1])
+            literals = f"SELECT ?o {{ VALUES ?s {{ {about} }} ?s {absent[2]} ?o FILTER isLiteral(?o) }}"
+            stored = spelling_of(_plain(object), self._query(literals, True, False))
+            if stored is None:
+                raise
+        return Proof.from_json(self._explain([*terms[:2], stored]))
 
     def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True) -> None:
         """Adds `data`, and derives only what is new.
@@ -109,15 +123,24 @@ def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
     syntax, path = ("nquads", f"{stem}.nq") if item.context_aware else ("nt", f"{stem}.nt")
     # In order, so that a cluster knows the same graph when it is sent again.
     lines = sorted(item.serialize(format=syntax, encoding="utf-8").splitlines(keepends=True))
+    if isinstance(item, rdflib.ConjunctiveGraph) and not isinstance(item, rdflib.Dataset):
+        # It makes up a name for the graph of the triples that were given none.
+        if isinstance(name := item.default_context.identifier, rdflib.BNode):
+            ending = f" {name.n3()} .\n".encode()
+            lines = [line.removesuffix(ending) + b" .\n" if line.endswith(ending) else line for line in lines]
     with open(path, "wb") as file:
         file.writelines(lines)
     return path
 
 
+def _plain(value: object) -> object:
+    """A frame gives its numbers as numpy's."""
+    return value.item() if hasattr(value, "item") else value
+
+
 def to_text(term: object) -> str:
     if not isinstance(term, str):
-        # A frame gives its numbers as numpy's.
-        term = rdflib.Literal(term.item() if hasattr(term, "item") else term)
+        term = rdflib.Literal(_plain(term))
     if isinstance(term, rdflib.Literal):
         # Its own n3() may write Turtle's long strings.
         graph = rdflib.Graph().add((rdflib.RDF.nil, rdflib.RDF.value, term))

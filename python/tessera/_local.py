@@ -1,5 +1,6 @@
 """A closure in the memory of this process."""
 
+import hashlib
 import os
 import threading
 import warnings
@@ -34,6 +35,7 @@ class _Local(Closure):
     def __init__(self, native: _native.Closure) -> None:
         self._native = native
         self._extending = threading.Lock()
+        self._read: set[tuple[object, str | None]] = set()
 
     def __repr__(self) -> str:
         return "<tessera.Closure in this process>"
@@ -50,7 +52,21 @@ class _Local(Closure):
         for complaint in complaints:
             warnings.warn(complaint, stacklevel=3)
         with self._extending:
-            self._native = self._native.extended([*files, *map(str, imported)], graph)
+            # To read a file again would double its blank nodes.
+            given = [(file, (_identity(file), graph)) for file in [*files, *map(str, imported)]]
+            self._native = self._native.extended([file for file, key in given if key not in self._read], graph)
+            self._read.update(key for _, key in given)
 
     def _export(self, path: str, canonical: bool) -> None:
         self._native.export(path, canonical)
+
+
+def _identity(file: str) -> object:
+    """A file is known by its name and its content, as on a cluster. A pipe is always new."""
+    if not os.path.isfile(file) or not os.access(file, os.R_OK):
+        return object()
+    content = hashlib.sha256()
+    with open(file, "rb") as stream:
+        while block := stream.read(1 << 20):
+            content.update(block)
+    return os.path.basename(file), content.digest()

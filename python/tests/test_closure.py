@@ -4,6 +4,7 @@ import datetime
 import gzip
 import json
 import subprocess
+import warnings
 from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
@@ -79,6 +80,27 @@ def test_terms_come_back_as_they_went_in(closure: tessera.Closure) -> None:
         assert closure.explain(*triple).rule is None
 
 
+def test_what_python_has_no_value_for_is_not_altered(closure: tessera.Closure, tmp_path: Path) -> None:
+    typed = [("2020-01-01+05:00", "date"), ("2020-01-01T10:00:00.0000001Z", "dateTime"), ("a  b", "token"), ("a b", "token")]
+    lines = [f'<e:s> <e:p> "{text}"^^<{rdflib.XSD[datatype]}> .\n' for text, datatype in typed]
+    (tmp_path / "values.nt").write_text("".join(lines))
+    closure.extend(tmp_path / "values.nt")
+    assert sorted(closure.query("SELECT ?o { ?s ?p ?o }").o) == [text for text, _ in typed]
+    assert sorted(closure.to_rdflib().serialize(format="nt").splitlines(keepends=True)) == lines
+
+
+def test_a_value_from_a_frame_is_explained_however_it_was_written(closure: tessera.Closure, tmp_path: Path) -> None:
+    values = '"2020-01-01T10:00:00Z"^^xsd:dateTime, "7"^^xsd:int, 1.5e0, "NaN"^^xsd:float, "1"^^xsd:boolean'
+    (tmp_path / "values.ttl").write_text(f"@prefix xsd: <{rdflib.XSD}> . @prefix : <{EX}> . :s :p {values} . [] :q 007 .")
+    closure.extend(tmp_path / "values.ttl")
+    for triple in closure.query("SELECT ?s ?p ?o { ?s ?p ?o }").itertuples(index=False):
+        assert closure.explain(*triple).rule is None
+    assert closure.explain(":s", ":p", 7).rule is None
+    for absent in (8, 1, rdflib.Literal(7)):
+        with pytest.raises(tessera.InputError, match="does not hold"):
+            closure.explain(EX.s, EX.p, absent)
+
+
 def test_rules_negate_count_and_compute() -> None:
     closure = tessera.reason(EXAMPLES / "biobank.ttl", rules=["owl-horst", str(EXAMPLES / "biobank.srl")])
     proof = closure.explain(EX.ada, EX.usableSamples, rdflib.Literal(2))
@@ -101,6 +123,30 @@ def test_graphs_are_kept(closure: tessera.Closure) -> None:
     assert named.values.tolist() == [["e:g", 2], ["e:h", 3]] and len(closure) == 3
     assert closure.explain("<e:a>", "<e:p>", rdflib.Literal(1)).graphs == [None]
     assert closure.explain("<e:b>", "<e:p>", named["o"][0]).graphs == ["e:g"]
+
+
+def test_a_conjunctive_graph_has_an_unnamed_one(closure: tessera.Closure) -> None:
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", DeprecationWarning)
+        data = rdflib.ConjunctiveGraph()
+    data.add((EX.a, EX.p, EX.b))
+    data.get_context(EX.own).add((EX.a, EX.p, EX.c))
+    closure.extend(data, graph=EX.wanted)
+    found = closure.query("SELECT ?g { GRAPH ?g { ?s ?p ?o } } ORDER BY ?o")
+    assert found.g.tolist() == [str(EX.wanted), str(EX.own)]
+
+
+def test_a_file_is_read_once_unless_it_has_changed(closure: tessera.Closure, tmp_path: Path) -> None:
+    (tmp_path / "catalog-v001.xml").write_text('<catalog><uri name="e:core" uri="core.nt"/></catalog>')
+    (tmp_path / "core.nt").write_text("_:x <e:p> <e:o> .\n")
+    for name in ("a", "b"):
+        (tmp_path / f"{name}.owl").write_text(f"Ontology(<e:{name}> Import(<e:core>))")
+    for name in ("a.owl", "b.owl", "core.nt"):
+        closure.extend(tmp_path / name)
+        assert len(closure.query("SELECT * { ?s <e:p> ?o }")) == 1
+    (tmp_path / "core.nt").write_text("_:x <e:p> <e:other> .\n")
+    closure.extend(tmp_path / "a.owl")
+    assert len(closure.query("SELECT * { ?s <e:p> ?o }")) == 2
 
 
 def test_imports_are_followed_or_warned_of(closure: tessera.Closure, tmp_path: Path) -> None:

@@ -1,7 +1,6 @@
 //! The arguments of every command that is a client of a cluster.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -9,7 +8,7 @@ use std::time::{Duration, Instant};
 use tessera_client::{Client, Settings};
 
 use crate::exit::bad_input;
-use crate::progress::above_the_bar;
+use crate::output::tell;
 
 /// Where `tessera up` listens unless it is told otherwise.
 const DEFAULT_URL: &str = "http://127.0.0.1:7400";
@@ -62,7 +61,7 @@ fn retry_printer() -> impl Fn(&str) + Send + Sync {
         printed.retain(|_, at| at.elapsed() < REMINDER_INTERVAL);
         if !printed.contains_key(cause) {
             printed.insert(cause.to_owned(), Instant::now());
-            let _ = above_the_bar(|| writeln!(std::io::stderr(), "retrying: {cause}"));
+            tell(format!("retrying: {cause}"));
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Turns a command's outcome into a message and an exit status: 0 done, 1 failed, 2 bad usage or bad input.
 
 use std::fmt::Display;
-use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -19,7 +18,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     if STDOUT_CLOSED.load(Relaxed) {
         return ExitCode::SUCCESS;
     }
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    crate::output::tell(format_args!("error: {error:#}"));
     ExitCode::from(if is_bad_input(&error) { 2 } else { 1 })
 }
 

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use tessera_rdf::Imports;
 
+use crate::output::tell;
+
 #[derive(clap::Args)]
 pub(crate) struct Options {
     /// Do not follow owl:imports to the files that a catalog-v001.xml beside the input names
@@ -25,10 +27,10 @@ impl Options {
         let Imports { found, missing } =
             if self.no_imports { Imports::default() } else { Imports::of(inputs, &self.imports_from)? };
         for (iri, file) in &found {
-            eprintln!("importing <{iri}> from {}", file.display());
+            tell(format!("importing <{iri}> from {}", file.display()));
         }
         for (iri, importer) in &missing {
-            eprintln!("not found, and left out: <{iri}>, which {} imports", importer.display());
+            tell(format!("not found, and left out: <{iri}>, which {} imports", importer.display()));
         }
         if !missing.is_empty() {
             eprintln!(

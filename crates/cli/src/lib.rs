@@ -12,4 +12,5 @@ pub mod output;
 pub mod parallel;
 pub mod progress;
 pub mod table;
+mod terminal;
 pub mod units;

@@ -1,26 +1,54 @@
 //! Where a command's data goes: stdout, or a file that appears only once it is whole.
 
-use std::fs::{File, Permissions};
-use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use flate2::write::GzEncoder;
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use tempfile::TempPath;
 
 use crate::exit::{STDOUT_CLOSED, bad_input};
 use crate::progress::above_the_bar;
+use crate::terminal::Harmless;
 
 const BUFFER_BYTES: usize = 256 << 10;
+/// The system follows no more in one path.
+const LINKS_MAX: usize = 40;
+const ACCESS_LIST: &str = "system.posix_acl_access";
+const ACCESS_LIST_BYTES_MAX: usize = 64 << 10;
 
 /// Tells on stdout what has been done. If nobody reads it, the work still goes on.
 pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    match above_the_bar(|| writeln!(io::stdout(), "{text}")) {
+    match above_the_bar(|| writeln!(Harmless::new(io::stdout().lock()), "{text}")) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         outcome => Ok(outcome?),
     }
+}
+
+/// Says something on stderr, whether or not anybody reads it.
+pub fn tell(text: impl std::fmt::Display) {
+    let line = format!("{text}\n");
+    let _ = above_the_bar(|| Harmless::new(io::stderr().lock()).write_all(line.as_bytes()));
+}
+
+/// For a command that has more to do after it has written: a reader of stdout that has gone away does not end it.
+pub fn even_if_unread(written: anyhow::Result<()>) -> anyhow::Result<()> {
+    if STDOUT_CLOSED.swap(false, Relaxed) { Ok(()) } else { written }
+}
+
+/// Whether an [`Output`] to `path` that is not finished leaves no trace. If not, it adds to a device, to a pipe, or to a
+/// file that the shell has opened for us.
+pub fn can_be_taken_back(path: &Path) -> bool {
+    let behind = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let mut names = std::iter::successors(std::path::absolute(path).ok(), behind).take(LINKS_MAX);
+    let has_descriptors = |folder: PathBuf| folder.starts_with("/proc") || folder == Path::new("/dev/fd");
+    let is_open =
+        names.any(|name| name.parent().and_then(|it| it.canonicalize().ok()).is_some_and(has_descriptors));
+    path != Path::new("-") && !is_open && path.metadata().ok().is_none_or(|found| found.is_file())
 }
 
 /// A buffered writer. Dropped without [`Output::finish`], it leaves no file and keeps any older one.
@@ -33,7 +61,10 @@ pub struct Output {
 impl Output {
     /// Writes to stdout. If its reader goes away, the error ends the command quietly.
     pub fn stdout() -> Self {
-        Self::new(Sink::Stdout(io::stdout()), None)
+        let stdout = io::stdout();
+        let sink: Box<dyn Write + Send> =
+            if stdout.is_terminal() { Box::new(Harmless::new(stdout)) } else { Box::new(stdout) };
+        Self::new(Sink::Stdout(sink), None)
     }
 
     /// Writes to `path`, compressed if it ends in `.gz` or `.zst`. `-` is stdout.
@@ -53,13 +84,14 @@ impl Output {
 
     /// Writes what is still buffered, and gives the file its name.
     pub fn finish(self) -> anyhow::Result<()> {
-        match self.sink.into_inner().map_err(io::IntoInnerError::into_error)? {
-            Sink::Gzip(encoder) => drop(encoder.finish()?),
-            Sink::Zstd(encoder) => drop(encoder.finish()?),
-            mut other => other.flush()?,
-        }
+        let file = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)? {
+            Sink::Plain(file) => file,
+            Sink::Gzip(encoder) => encoder.finish()?,
+            Sink::Zstd(encoder) => encoder.finish()?,
+            mut stdout @ Sink::Stdout(_) => return Ok(stdout.flush()?),
+        };
         let Some((partial, path)) = self.rename else { return Ok(()) };
-        partial.persist(&path).with_context(|| format!("cannot write {}", path.display()))
+        put_in_place(&file, partial, &path).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn new(sink: Sink, rename: Option<(TempPath, PathBuf)>) -> Self {
@@ -84,24 +116,56 @@ impl Write for Output {
 }
 
 fn open(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
-    // A device, a pipe, or a file that the shell has opened for us, must be added to and not replaced.
-    let is_open = ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name));
-    if is_open || path.metadata().is_ok_and(|found| !found.is_file()) {
+    if !can_be_taken_back(path) {
         return Ok((File::options().append(true).open(path)?, None));
     }
-    // Likewise a link: it is the file behind it that is replaced.
+    // A link stays: it is the file behind it that is replaced.
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let old = path.metadata().ok();
     let (file, partial) = tempfile::Builder::new()
         .prefix(".tessera-")
         .suffix(".partial")
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(Permissions::from_mode(if old.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(path.parent().unwrap_or(&path))?
         .into_parts();
+    if let Some(old) = old {
+        copy_access(&path, &old, &file);
+    }
     Ok((file, Some((partial, path))))
 }
 
+/// Lets nobody read `new` who cannot read the file at `path`. Where a step is not allowed, it stays private.
+fn copy_access(path: &Path, old: &Metadata, new: &File) {
+    let _ = fremovexattr(new, ACCESS_LIST);
+    let mut list = vec![0; ACCESS_LIST_BYTES_MAX];
+    let is_shared = fchown(new, None, Some(old.gid())).is_ok()
+        && getxattr(path, ACCESS_LIST, &mut list)
+            .ok()
+            .is_none_or(|bytes| fsetxattr(new, ACCESS_LIST, &list[..bytes], XattrFlags::empty()).is_ok());
+    let _ = new.set_permissions(Permissions::from_mode(old.mode() & if is_shared { 0o777 } else { 0o700 }));
+    let _ = fchown(new, Some(old.uid()), None);
+}
+
+/// After a loss of power the name has the old content or the new, and once this has returned, the new.
+fn put_in_place(file: &File, partial: TempPath, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    partial.persist(path)?;
+    // A folder can be writable without being readable, and some file systems sync none.
+    match File::open(path.parent().unwrap_or(path)).and_then(|folder| folder.sync_all()) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported
+            ) =>
+        {
+            Ok(())
+        }
+        synced => synced,
+    }
+}
+
 enum Sink {
-    Stdout(io::Stdout),
+    Stdout(Box<dyn Write + Send>),
     Plain(File),
     Gzip(Box<GzEncoder<File>>),
     Zstd(zstd::Encoder<'static, File>),

@@ -1,6 +1,6 @@
 //! Tells a person what is going on, on stderr: a bar on a terminal, plain lines otherwise.
 
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ impl Progress {
 
     /// Prints a line that stays, such as the figures of a finished round.
     pub fn line(&self, line: impl AsRef<str>) {
-        let _ = above_the_bar(|| writeln!(std::io::stderr(), "{}", line.as_ref()));
+        crate::output::tell(line.as_ref());
     }
 
     /// Shows a passing state, with the fraction of the work done if that is known.

@@ -1,6 +1,7 @@
 //! Bad input gives exit status 2 and a message with the file, the line and what to do, and no output file.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -78,14 +79,45 @@ fn a_reader_that_has_had_enough_is_no_error() {
 }
 
 #[test]
+fn a_reader_that_has_had_enough_hides_no_contradiction() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = "<e:A> <http://www.w3.org/2002/07/owl#disjointWith> <e:B> . <e:it> a <e:A>, <e:B> .";
+    std::fs::write(folder.path().join("data.ttl"), data).unwrap();
+    for outputs in ["--report report.json", "-o closure.nt --report -"] {
+        let closed = std::io::pipe().unwrap().1;
+        let mut command =
+            tessera(folder.path(), &format!("reason data.ttl --fail-on-contradiction {outputs}"));
+        assert_eq!(command.stdout(closed).output().unwrap().status.code(), Some(1), "{outputs}");
+    }
+    assert!(folder.path().join("report.json").exists());
+}
+
+#[test]
+fn a_file_that_is_replaced_keeps_its_permissions() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data.nt");
+    std::fs::write(&path, GOOD).unwrap();
+    for mode in [0o600, 0o660] {
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+        assert!(tessera(folder.path(), "reason data.nt -o data.nt").output().unwrap().status.success());
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, mode);
+    }
+}
+
+#[test]
 fn odd_options_neither_exhaust_memory_nor_replace_a_log() {
     let folder = tempfile::tempdir().unwrap();
     let log = folder.path().join("log.nt");
     std::fs::write(&log, GOOD).unwrap();
-    let mut command = tessera(folder.path(), "reason log.nt --workers 100000 --memory 1 -o /dev/stdout");
-    let output = command.stdout(std::fs::File::options().append(true).open(&log).unwrap()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert_eq!(std::fs::read_to_string(log).unwrap(), GOOD.repeat(2));
+    std::os::unix::fs::symlink("/dev/stdout", folder.path().join("link")).unwrap();
+    for (name, lines) in ["/dev/stdout", "/proc/self/fd/1", "link"].into_iter().zip(2..) {
+        let mut command =
+            tessera(folder.path(), &format!("reason log.nt --workers 100000 --memory 1 -o {name}"));
+        let output =
+            command.stdout(std::fs::File::options().append(true).open(&log).unwrap()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(std::fs::read_to_string(&log).unwrap(), GOOD.repeat(lines), "{name}");
+    }
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
+use rustix::fs::{Mode, OFlags, open};
+use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
 use serde_json::Value;
 use tessera_testkit::cluster::{Cluster, Signal};
 
@@ -139,6 +142,67 @@ fn a_curator_goes_from_files_to_answers_and_back() {
     }
     assert!(cluster.tessera(&["query", "--plan", select]).contains("e:Locus"));
     assert_eq!(failure(&cluster, &["query", "SELECT"]).0, 2);
+}
+
+#[test]
+fn an_export_that_breaks_off_is_begun_again_only_if_its_start_can_be_taken_back() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["ingest", &file(&cluster, "a.nt", SCHEMA)]);
+    cluster.tessera(&["run"]);
+    let (version, whole) = (cluster.get(0, "/versions/1").text, SCHEMA.repeat(20_000));
+    let path = cluster.directory().join("export.nt");
+    for (name, is_retried) in [(path.to_str().unwrap(), true), ("/dev/stdout", false)] {
+        // It stands in for a node that dies halfway through the first export.
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", node.local_addr().unwrap());
+        let (version, export, mut share) = (version.clone(), whole.clone(), 2);
+        std::thread::spawn(move || {
+            for mut client in node.incoming().flatten() {
+                let lines = BufReader::new(&client).lines().map_while(Result::ok);
+                let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let (body, share) = if head.contains("form=") {
+                    (&export, std::mem::replace(&mut share, 1))
+                } else {
+                    (&version, 1)
+                };
+                let (bytes, sent) = (body.len(), &body[..body.len() / share]);
+                let _ = write!(
+                    client,
+                    "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n{sent}"
+                );
+            }
+        });
+        let mut export = cluster.command(&["export", "--url", &url, "-o", name]);
+        let output = export.stdout(fs::File::create(&path).unwrap()).output().unwrap();
+        assert_eq!(
+            output.status.success(),
+            is_retried,
+            "{name}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        let written = fs::read_to_string(&path).unwrap();
+        assert!(whole.starts_with(&written) && (written == whole) == is_retried, "{name}");
+    }
+}
+
+#[test]
+fn data_gives_no_orders_to_a_terminal() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let literal = r#""\u009B2J""#;
+    cluster.tessera(&["ingest", &file(&cluster, "a.nt", format!("<e:s> <e:p> {literal} .")), "--id", "a"]);
+    cluster.tessera(&["run"]);
+    assert!(cluster.tessera(&["explain", "<e:s>", "<e:p>", literal]).contains(literal));
+    assert!(cluster.tessera(&["export"]).contains('\u{9b}'), "what is not for a person stays as it is");
+    for arguments in [&["diff"][..], &["batches", "a"], &["export"]] {
+        let terminal = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
+        unlockpt(&terminal).unwrap();
+        let name = ptsname(&terminal, []).unwrap().into_string().unwrap();
+        let screen = open(name, OFlags::WRONLY | OFlags::NOCTTY | OFlags::CLOEXEC, Mode::empty()).unwrap();
+        assert!(cluster.command(arguments).stdout(screen.try_clone().unwrap()).status().unwrap().success());
+        let mut lines = BufReader::new(fs::File::from(terminal)).lines().map(Result::unwrap);
+        let shown = lines.find(|line| line.contains("2J")).unwrap();
+        assert!(shown.contains(literal), "{arguments:?}: {shown:?}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 import { ASSERTED, CANONICAL, get, inFull, opening, request, select, splitTriple } from "./api.js";
 import { badge, card, count, html, later, note, table } from "./dom.js";
 import { batchLink } from "./edit.js";
-import { byName, expand, isBlank, learnNames, nameOf, shorten } from "./names.js";
+import { byName, expand, isBlank, learnNames, nameAsIn, nameOf, shorten } from "./names.js";
 import { why } from "./proof.js";
 import { queryLink } from "./query.js";
 import { id, term, toldApart } from "./terms.js";
@@ -106,6 +106,7 @@ export async function contradictionsPage({ version, rules, contradictions, contr
 /** The patch from the version before, by the thing that each triple is about. */
 export async function changesPage(status, number) {
   const version = Number(number || status.version);
+  nameAsIn(version, version - 1);
   const { text, isWhole } = await opening(await request(`versions/${version}/changes?form=canonical`), PATCH_CHARACTERS_MAX);
   const changes = text.split("\n").slice(0, -1).map((line) => ({ isAdded: line[0] === "A", triple: splitTriple(line.slice(2)) }));
   const grouped = (position) => [...Map.groupBy(changes, ({ triple }) => triple[position])].sort(([, one], [, other]) => other.length - one.length);

@@ -28,7 +28,7 @@ function editor(fact, version) {
 
   /** A literal keeps its language or datatype. */
   function typed() {
-    if (isLiteral) return JSON.stringify(field.value) + object.slice(object.lastIndexOf('"') + 1);
+    if (isLiteral) return JSON.stringify(withLineEndsOf(literal(object).value, field.value)) + object.slice(object.lastIndexOf('"') + 1);
     const term = typedTerm(field.value.trim());
     if (term && /^<[^<>]*>$/.test(term)) return term;
     throw new Error("Choose one of the suggestions, or write an id or an IRI.");
@@ -50,6 +50,14 @@ function editor(fact, version) {
   const form = html("form", { onsubmit: (event) => (event.preventDefault(), save(typed)) }, controls, trouble);
   if (!isLiteral) suggest(form, (it) => (field.value = it));
   return form;
+}
+
+/** A text area ends all lines with LF. This gives the lines of `edited` the ends that they had in `original`. */
+function withLineEndsOf(original, edited) {
+  const [old, ends, lines] = [original.split(/\r\n?|\n/), original.match(/\r\n?|\n/g) ?? [], edited.split("\n")];
+  const [changed, added] = [lines.findIndex((line, at) => line !== old[at]), lines.length - old.length];
+  const end = (at) => ends[at < changed || changed < 0 ? at : Math.max(changed, at - added)] ?? ends.at(-1) ?? "\n";
+  return lines.map((line, at) => (at < lines.length - 1 ? line + end(at) : line)).join("");
 }
 
 /** Deletes `fact` from every graph, and gives each of them the same with any new `object`, unless something has changed since `version`. */

@@ -4,7 +4,7 @@ import { get, learnPrefixes } from "./api.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, changesPage, contradictionsPage, graphsPage } from "./data.js";
 import { html, note } from "./dom.js";
-import { forgetNames } from "./names.js";
+import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
 import { runSearchBox, searchPage } from "./search.js";
@@ -32,7 +32,7 @@ const [main, gist, trouble, outcome, signIn, signOut, find] =
   ["main", "#health", "#trouble", "#outcome", "#sign-in", "#sign-out", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
-/** The version from which the prefixes and labels are. */
+/** The version from which the prefixes are. */
 let named;
 
 async function visit() {
@@ -48,13 +48,16 @@ async function visit() {
     try {
       status = await get("status");
       update(gist, health(status));
-      if (named !== status.version) {
+      const isNew = named !== status.version;
+      if (isNew) {
         await learnPrefixes();
-        forgetNames();
         // Until there is a first version, a page has nothing to show.
         if (named === 0 && name !== "query") isDrawn = false;
         named = status.version;
       }
+      if (visit !== visits) return;
+      // Other pages stay at the version that they were made from.
+      if (!isDrawn || (isNew && (page.isLive || name === "query"))) nameAsIn(status.version);
       const content = (page.isLive || !isDrawn) && (await page.make(status, decodeURIComponent(argument)));
       if (visit !== visits) return;
       if (content) update(main, content);

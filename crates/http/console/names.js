@@ -6,6 +6,7 @@ import { PREDICATES } from "./words.js";
 
 const LABELS = ["rdfs:label", "skos:prefLabel", "dcterms:title", "foaf:name", "schema:name"];
 export const DEFINITIONS = ["obo:IAO_0000115", "skos:definition", "dcterms:description", "rdfs:comment"];
+const STRUCTURE = /^<http:\/\/www\.w3\.org\/(2002\/07\/owl#|2001\/XMLSchema#|1999\/02\/22-rdf-syntax-ns#(first|rest)>)/;
 const TERMS_PER_QUERY = 500;
 /** So many rounds of blank nodes within blank nodes are fetched. Each item of a list takes one. */
 const DEPTH_MAX = 24;
@@ -43,10 +44,31 @@ export function literal(term) {
 
 /** For each term that was asked about, its predicates and objects: the labels of an IRI, and everything of a blank node. */
 const known = new Map();
+/** Those that the page shows. What is still on its way for another page is not taken in. */
+let versionsShown = [];
 
-export const forgetNames = () => known.clear();
+export function nameAsIn(...versions) {
+  known.clear();
+  versionsShown = versions;
+}
+
 export const isKnown = (term) => !isResource(term) || known.has(term);
 export const objectOf = (term, name) => known.get(term)?.find(([predicate]) => predicate === expand(name))?.[1];
+
+/** Gives equal numbers to terms that are the same, and to blank nodes that are built alike from OWL's words alone. */
+export function numberingByStructure() {
+  const [ofTerm, ofText] = [new Map(), new Map()];
+  const numbered = (text) => ofText.get(text) ?? ofText.set(text, ofText.size).get(text);
+  return function number(term) {
+    if (ofTerm.has(term)) return ofTerm.get(term);
+    // First as itself, in case it is a part of itself.
+    ofTerm.set(term, numbered(term));
+    const pairs = (isBlank(term) && known.get(term)) || [];
+    const isBuilt = pairs.some(([predicate]) => STRUCTURE.test(predicate)) && pairs.every(([predicate]) => STRUCTURE.test(predicate) || predicate === expand("rdf:type"));
+    if (isBuilt) ofTerm.set(term, numbered(String(pairs.map(([predicate, object]) => `${predicate} ${number(object)}`).sort())));
+    return ofTerm.get(term);
+  };
+}
 
 /** The label in the reader's language if there is one, or else in English or in none. */
 export function labelOf(term) {
@@ -82,5 +104,5 @@ export async function learnNames(terms, version) {
   for (const view of [ASSERTED, {}]) {
     await ask([...learnt.keys()].filter((term) => isIri(term) && !learnt.get(term).length), `VALUES ?p { ${LABELS.join(" ")} }`, view);
   }
-  learnt.forEach((pairs, term) => known.set(term, pairs));
+  if (!version || versionsShown.includes(version)) learnt.forEach((pairs, term) => known.set(term, pairs));
 }

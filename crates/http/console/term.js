@@ -3,11 +3,11 @@
 import { ASSERTED, select, values } from "./api.js";
 import { badge, card, failure, html, later, note, table } from "./dom.js";
 import { edit } from "./edit.js";
-import { DEFINITIONS, byName, expand, isBlank, isIri, labelOf, learnNames, literal, shorten } from "./names.js";
+import { DEFINITIONS, byName, expand, isBlank, isIri, labelOf, learnNames, literal, numberingByStructure, shorten } from "./names.js";
 import { cliquePicture, neighboursPicture } from "./pictures.js";
 import { why } from "./proof.js";
 import { queryLink } from "./query.js";
-import { isExpression, term, toldApart } from "./terms.js";
+import { term, toldApart } from "./terms.js";
 import { treeAround } from "./tree.js";
 
 const FACTS_MAX = 200;
@@ -93,9 +93,10 @@ async function factsOf(it, version, pattern, condition) {
 
 /** `open` are the positions in which the facts differ. */
 function factsCard(title, { facts, version, open, more }) {
-  // An ontology has a blank node for each place where it writes an expression. One of those that read alike is enough.
-  const reading = ({ fact }) => String(fact.map((text) => (isBlank(text) && isExpression(text) ? term(text).textContent : text)));
-  facts = [...Map.groupBy(facts, reading).values()].map(([first]) => first);
+  // An ontology has a blank node for each place where it writes an expression. It is enough to infer a fact of one of those.
+  const number = numberingByStructure();
+  const firsts = new Set([...Map.groupBy(facts, ({ fact }) => String(fact.map(number))).values()].map(([first]) => first));
+  facts = facts.filter((row) => row.origin === "asserted" || firsts.has(row));
   const cell = toldApart(facts.flatMap(({ fact }) => open.map((position) => fact[position])));
   const rows = facts.map(({ fact, origin }, row) => {
     const isRepeated = (position) => position === open[0] && open.length > 1 && facts[row - 1]?.fact[position] === fact[position];

@@ -13,16 +13,16 @@ const CARDINALITIES = {
   minQualifiedCardinality: "min", maxQualifiedCardinality: "max", qualifiedCardinality: "exactly",
 };
 const CONNECTIVES = { intersectionOf: "and", unionOf: "or" };
+const FACETS = {
+  minInclusive: "≥", minExclusive: ">", maxInclusive: "≤", maxExclusive: "<",
+  length: "length", minLength: "length ≥", maxLength: "length ≤", pattern: "pattern",
+};
 const LISTS = { oneOf: "one of", members: "all different:", distinctMembers: "all different:" };
 
 export const pageOf = (text) => `#term/${encodeURIComponent(isIri(text) ? text.slice(1, -1) : text)}`;
 
 /** It is drawn with what is known now, and [again](keepNaming) once more is. The tooltip has the term in full. */
 export const term = (text) => html("span", { class: "term", ...(!isKnown(text) && { "data-unnamed": text }) }, written(text, 0));
-
-/** Whether a blank node is a class expression, and so no more than what is written for it. */
-export const isExpression = (node) =>
-  ["onProperty", "complementOf", "oneOf", ...Object.keys(CONNECTIVES)].some((name) => objectOf(node, `owl:${name}`));
 
 /** A link that shows the prefixed name, whatever the label. */
 export function id(text) {
@@ -74,6 +74,9 @@ function expression(node, depth) {
   if (property && owl("hasSelf")) return bracketed(part(property), keyword("Self"));
   if (connective) return bracketed(joined(connective[1], () => keyword(connective[0])));
   if (list) return bracketed(keyword(list[0]), joined(list[1], () => ", "));
+  if (owl("onDatatype")) return [part(owl("onDatatype")), "[", joined(owl("withRestrictions"), () => ", "), "]"];
+  const facet = Object.keys(FACETS).find((name) => objectOf(node, `xsd:${name}`));
+  if (facet) return `${FACETS[facet]} ${literal(objectOf(node, `xsd:${facet}`)).value}`;
   if (owl("complementOf")) return bracketed(keyword("not"), part(owl("complementOf")));
   if (owl("inverseOf")) return bracketed(keyword("inverse"), part(owl("inverseOf")));
   if (objectOf(node, "rdf:first")) return bracketed(keyword("list"), joined(node, () => ", "));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, AsHeaderName, ORIGIN, USER_AGENT, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, AsHeaderName, HOST, ORIGIN, USER_AGENT, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{AppendHeaders, IntoResponse, Response};
@@ -58,8 +58,12 @@ impl Gate {
         let Some(key) = &self.key else {
             // A web page must not be able to change a local cluster through its visitor's browser.
             // Another port is only "same-site", and over plain HTTP to another machine a browser sends only the origin.
-            let is_page = !origin.is_empty() || text(headers, "sec-fetch-site") == "cross-site";
-            let is_foreign = is_page && !is_named;
+            let site = text(headers, "sec-fetch-site");
+            let is_page = !origin.is_empty() || site == "cross-site";
+            // The console. `host::check` has made sure that the name is really this node's.
+            let is_own = matches!(site, "" | "same-origin")
+                && origin.split_once("://").is_some_and(|(_, host)| host == text(headers, HOST));
+            let is_foreign = is_page && !is_named && !is_own;
             return Ok((if is_foreign { Role::Read } else { Role::Admin }, None, None));
         };
         let refuse = |why: &str| Problem::new(StatusCode::UNAUTHORIZED, why);

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{Request, State};
-use axum::http::header::X_CONTENT_TYPE_OPTIONS;
+use axum::http::header::{CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -102,6 +102,9 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
 /// Answers hold other people's terms, which a browser must not take for a page or a script of ours.
 async fn forbid_sniffing(mut response: Response) -> Response {
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    // XML can have a script in it. The console's files come with a policy of their own.
+    let inert = HeaderValue::from_static("default-src 'none'; sandbox");
+    response.headers_mut().entry(CONTENT_SECURITY_POLICY).or_insert(inert);
     response
 }
 

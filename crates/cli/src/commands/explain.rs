@@ -8,6 +8,7 @@ use tessera_client::Method;
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::Output;
+use crate::terminal::Harmless;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.open(Method::GET, &["explain"], |request| request.query(&query).header("accept", accept))?;
     let mut output = Output::stdout();
     if args.json || !io::stdout().is_terminal() {
-        io::copy(&mut proof, &mut output)?;
+        io::copy(&mut proof, &mut Harmless::new(&mut output))?;
     } else {
         proof.lines().try_for_each(|line| writeln!(output, "{}", shortened(&line?, &prefixes)))?;
     }

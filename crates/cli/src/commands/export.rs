@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use tessera_client::{Client, Error, Form, Stream};
 
 use crate::connection::Connection;
-use crate::output::Output;
+use crate::output::{Output, can_be_taken_back};
 use crate::progress::Progress;
 use crate::units::size;
 
@@ -53,9 +53,7 @@ fn download(
     let version = client.version(args.version)?.version;
     let form = if args.canonical { Form::Canonical } else { Form::Expanded };
     let write = |show: &dyn Fn(u64)| copy(open(&client, version, form)?, &args.output, show);
-    let is_file =
-        args.output != Path::new("-") && args.output.metadata().ok().is_none_or(|found| found.is_file());
-    if !is_file {
+    if !can_be_taken_back(&args.output) {
         return write(&|_| {});
     }
     let progress = Progress::start();

@@ -18,7 +18,7 @@ use super::inputs::Inputs;
 use super::report::rule_table;
 use crate::contradictions;
 use crate::host;
-use crate::output::Output;
+use crate::output::{Output, even_if_unread, tell};
 use crate::progress::Progress;
 use crate::units::{count, parse_size};
 
@@ -68,7 +68,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
     let workers = host::workers(args.workers, cores.min(affordable));
-    let mut output = Output::create(&inputs.output)?;
+    let output = Output::create(&inputs.output)?;
     let report_file = args.report.as_deref().map(Output::create).transpose()?;
 
     let rules = inputs.rules()?;
@@ -82,6 +82,32 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     {
         Progress::start().line(table);
     }
+    even_if_unread(write_closure(&closure, inputs, workers, output))?;
+    if let Some(file) = report_file {
+        let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
+        let mut changes =
+            VersionPair { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+        closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
+        report.changes = Some(Changes { ignored_constructs, layers, ..changes });
+        even_if_unread(write_report(&report, file))?;
+    }
+    let mut found = closure.contradictions(None, CONTRADICTIONS_NAMED)?;
+    closure.name_roots(&mut found, &rules, CONTRADICTIONS_NAMED)?;
+    if let Some(table) = contradictions::one_by_one(&found) {
+        tell(table);
+    }
+    // The process is about to end, which frees the closure faster than dropping it would.
+    std::mem::forget(closure);
+    ensure!(found.is_empty() || !args.fail_on_contradiction, "the closure has contradictions");
+    Ok(())
+}
+
+fn write_closure(
+    closure: &tessera_query::Closure,
+    inputs: &Inputs,
+    workers: usize,
+    mut output: Output,
+) -> anyhow::Result<()> {
     let form = if inputs.canonical { Form::Canonical } else { Form::Expanded };
     if inputs.count {
         writeln!(output, "{}", closure.count(form)?)?;
@@ -92,25 +118,12 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     if !inputs.count && !inputs.fingerprint {
         closure.export(form, workers, &mut output)?;
     }
-    output.finish()?;
-    if let Some(mut file) = report_file {
-        let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
-        let mut changes =
-            VersionPair { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
-        closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
-        report.changes = Some(Changes { ignored_constructs, layers, ..changes });
-        writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
-        file.finish()?;
-    }
-    let mut found = closure.contradictions(None, CONTRADICTIONS_NAMED)?;
-    closure.name_roots(&mut found, &rules, CONTRADICTIONS_NAMED)?;
-    if let Some(table) = contradictions::one_by_one(&found) {
-        writeln!(std::io::stderr(), "{table}")?;
-    }
-    // The process is about to end, which frees the closure faster than dropping it would.
-    std::mem::forget(closure);
-    ensure!(found.is_empty() || !args.fail_on_contradiction, "the closure has contradictions");
-    Ok(())
+    output.finish()
+}
+
+fn write_report(report: &Run, mut output: Output) -> anyhow::Result<()> {
+    writeln!(output, "{}", serde_json::to_string_pretty(report)?)?;
+    output.finish()
 }
 
 fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(StoredClosure, Run)> {

@@ -201,6 +201,30 @@ fn without_a_secret_a_node_answers_only_under_names_that_it_knows() {
 }
 
 #[test]
+fn without_a_secret_only_the_node_s_own_pages_may_write() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let own = cluster.url(0, "");
+    let cases = [
+        (&*own, "same-origin", 200),
+        (&own, "", 200),
+        (&own.replace("http:", "https:"), "cross-site", 403),
+        ("http://127.0.0.1:1", "same-site", 403),
+        ("http://foe.example", "", 403),
+        ("null", "", 403),
+    ];
+    for (origin, site, status) in cases {
+        let headers =
+            [("origin", origin), ("sec-fetch-site", site), ("content-type", "application/sparql-update")];
+        let answer = retried(|| {
+            request("POST", &cluster.url(0, "/sparql"), &headers, b"INSERT DATA { <e:s> <e:p> 1 }")
+        });
+        assert_eq!(answer.status, status, "{origin} {site}");
+        // Or else an answer in XML could become a page of the node's own, with a script.
+        assert!(answer.headers["content-security-policy"].to_str().unwrap().contains("sandbox"));
+    }
+}
+
+#[test]
 fn only_an_admin_may_cancel_a_purge() {
     let (cluster, [_, write, admin]) = guarded_cluster("before-publication=sleep:600000");
     let send = |method, path: &str, token: &str| {
