@@ -33,7 +33,7 @@ pub fn layer_notes(closure: &Closure, rules: &RuleSet) -> Result<LayerNotes, Err
     let (lower, sample) = (LowerRules::new(closure, rules)?, sample(closure, rules, |text| ids[text])?);
     let (mut reapplication, mut unconcluded) =
         (Reapplication::sampling(closure, &lower), Vec::<Unconcluded>::new());
-    for rule in &lower.as_stored {
+    for rule in lower.as_stored.iter().filter(|rule| rule.tuple.is_none()) {
         for triples in sample.chunk_by(|one, other| one[1] == other[1]) {
             atoms(&rule.body).try_for_each(|atom| reapplication.apply_at(rule, atom, triples))?;
         }

@@ -18,7 +18,8 @@ pub(crate) struct NumberedRule {
     pub unbound: Binding,
     pub body: Vec<Subgoal>,
     pub head: Vec<NumberedAtom>,
-    pub makes_tuples: bool,
+    /// As [`LoweredRule::tuple`].
+    pub tuple: Option<usize>,
 }
 
 /// One condition in a body: an atom, a [`Test`] of the lower layer, or an [`Element`] of the upper one.
@@ -85,6 +86,11 @@ pub(crate) fn atoms(subgoals: &[Subgoal]) -> impl Iterator<Item = NumberedAtom> 
 }
 
 impl NumberedRule {
+    /// Whether `atom` is a column of the tuple that the rule makes, and so no premise.
+    pub fn is_column(&self, atom: NumberedAtom) -> bool {
+        self.tuple.is_some() && atom.slots[0].variable() == self.tuple
+    }
+
     fn of_lower(LoweredRule { rule, tuple, .. }: &LoweredRule, ids: &ConstantIds) -> Self {
         let atom = |atom: &Atom| NumberedAtom::new(atom, AtomRelation::Facts, ids);
         let tests = rule.tests.iter().cloned().map(Subgoal::Test);
@@ -93,7 +99,7 @@ impl NumberedRule {
             unbound: vec![None; rule.variables.len()],
             body: rule.body.iter().map(atom).map(Subgoal::Atom).chain(tests).collect(),
             head: rule.head.iter().map(atom).collect(),
-            makes_tuples: tuple.is_some(),
+            tuple: *tuple,
         }
     }
 
@@ -106,7 +112,7 @@ impl NumberedRule {
             unbound: vec![None; rule.variables.len()],
             body: subgoals(&rule.body, rule.reads, stratum, ids),
             head: rule.head.iter().map(atom).collect(),
-            makes_tuples: false,
+            tuple: None,
         }
     }
 }

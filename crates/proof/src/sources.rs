@@ -117,22 +117,39 @@ pub struct Mention {
     pub facts: Vec<usize>,
 }
 
-/// Replays the mentions of some batches, in order. For each fact that some graph holds at the end, gives the
-/// earliest batch whose addition of it has not been undone.
-pub fn earliest_in_force<B: Copy>(mentions: impl IntoIterator<Item = (B, Mention)>) -> BTreeMap<usize, B> {
-    let mut graphs = HashMap::<_, HashMap<usize, (usize, B)>>::new();
-    for (time, (batch, Mention { action, graph, facts })) in mentions.into_iter().enumerate() {
-        let held = graphs.entry(graph).or_default();
-        let delete = |held: &mut HashMap<_, _>| facts.iter().for_each(|fact| _ = held.remove(fact));
-        match action {
-            Action::Add => facts.iter().for_each(|&fact| _ = held.entry(fact).or_insert((time, batch))),
-            Action::Delete => delete(held),
-            Action::DeleteEverywhere => graphs.values_mut().for_each(delete),
-            Action::Clear => held.clear(),
+/// What the graphs hold of the wanted facts after some batches.
+pub struct Replay<B>(HashMap<Option<Vec<u8>>, InForce<B>>);
+
+/// For each fact that a graph holds, the time and the batch of the earliest addition that has not been undone.
+type InForce<B> = HashMap<usize, (usize, B)>;
+
+impl<B: Copy> Replay<B> {
+    /// Replays the mentions of some batches, in order.
+    pub fn of(mentions: impl IntoIterator<Item = (B, Mention)>) -> Self {
+        let mut graphs = HashMap::<_, InForce<B>>::new();
+        for (time, (batch, Mention { action, graph, facts })) in mentions.into_iter().enumerate() {
+            let held = graphs.entry(graph).or_default();
+            let delete = |held: &mut HashMap<_, _>| facts.iter().for_each(|fact| _ = held.remove(fact));
+            match action {
+                Action::Add => facts.iter().for_each(|&fact| _ = held.entry(fact).or_insert((time, batch))),
+                Action::Delete => delete(held),
+                Action::DeleteEverywhere => graphs.values_mut().for_each(delete),
+                Action::Clear => held.clear(),
+            }
         }
+        Self(graphs)
     }
-    let mut held = Vec::from_iter(graphs.into_values().flatten());
-    // Of several for one fact, the map keeps the last.
-    held.sort_by_key(|(_, (time, _))| std::cmp::Reverse(*time));
-    held.into_iter().map(|(fact, (_, batch))| (fact, batch)).collect()
+
+    /// Whether the graph with this name, or else the unnamed one, holds the wanted `fact`.
+    pub fn holds(&self, graph: Option<&str>, fact: usize) -> bool {
+        self.0.get(&graph.map(|name| graph_key(name.as_bytes()))).is_some_and(|held| held.contains_key(&fact))
+    }
+
+    /// For each fact that some graph holds, the earliest batch whose addition of it has not been undone.
+    pub fn earliest(&self) -> BTreeMap<usize, B> {
+        let mut held = Vec::from_iter(self.0.values().flatten());
+        // Of several for one fact, the map keeps the last.
+        held.sort_by_key(|(_, (time, _))| std::cmp::Reverse(*time));
+        held.into_iter().map(|(&fact, &(_, batch))| (fact, batch)).collect()
+    }
 }

@@ -1,13 +1,14 @@
 //! The audit passes right closures, and fails closures that were tampered with.
 
+#[path = "audit/graphs.rs"]
+mod graphs;
+
 use std::sync::Arc;
 
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::{Case, check_cases, check_random_cases, chunk, naive, turtle_lines};
 use tessera_proof::audit::{Audit, AuditTables, Findings};
-use tessera_proof::sources::{ChunkSummary, WantedFacts};
 use tessera_query::{Closure, Error, LocalShards, Reply, Request, Shards, View};
-use tessera_rdf::{ChunkBuilder, Format, parse_document};
 use tessera_reference::Form;
 use tessera_rules::{Element, Rule, RuleSet, Slot};
 use tessera_store::Order;
@@ -31,7 +32,7 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
     partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
     partitions.chunks(2).for_each(|partitions| findings.merge(audit.check_partitions(partitions).unwrap()));
     findings.merge(audit.check_chunk(&chunk(&case.triples()), std::iter::empty()).unwrap());
-    findings.check_orders_agree();
+    findings.check_sums();
     findings
 }
 
@@ -115,6 +116,28 @@ fn a_missing_helper_fact_is_noticed() {
         matches!(&problems[..], [only] if only.starts_with("prp-spo2 gives a fact that is missing")),
         "{problems:?}"
     );
+}
+
+#[test]
+fn a_missing_tuple_is_noticed_with_equality_or_without() {
+    let rules = "@prefix : <x:> . @prefix helper: <urn:tessera:helper:> .
+        { ?a :gave ?s ; :in ?study ; :signed ?form } => { ?a (helper:covers ?study ?form) ?s } .
+        { ?a (helper:covers ?study ?form) ?s . ?s :part ?p } => { ?a (helper:covers ?study ?form) ?p } .";
+    let text = ":a :gave :s ; :in :t ; :signed :f . :s :part :p . :b :gave :r ; :in :t ; :signed :f ; = :a";
+    let triples = Vec::from_iter(turtle_lines(text).iter().map(|line| naive::terms(line).map(String::from)));
+    for sets in [&[rules][..], &[rules, "equality"]] {
+        let rules = sets.iter().map(ToString::to_string).collect();
+        let case = Case { seed: 1, rules, increments: vec![triples.clone()] };
+        check_passes(&case).unwrap();
+        // Without the first there is no tuple, and without the second it lacks an object.
+        for position in [0, 1] {
+            let mut less = case.rule_set();
+            let rule = &mut less.rules[position];
+            rule.body.extend(rule.head.clone());
+            let problems = audit(&case, &case.rule_set(), &close(&case, &less).closure()).problems;
+            assert!(problems.iter().any(|it| it.contains("is missing")), "{sets:?} {position}: {problems:?}");
+        }
+    }
 }
 
 #[test]
@@ -279,42 +302,5 @@ impl Shards for LosingOneOrder {
             [(_, Request::Scan(Order::ByObject, span))] => Ok(vec![Reply::Scan(Vec::new(), span)]),
             _ => self.0.ask(requests),
         }
-    }
-}
-
-#[test]
-fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
-    let fact = |number: usize| [format!("<x:{}>", number / 7), "<x:p>".to_owned(), format!("\"{number}\"")];
-    let even = chunk(&Vec::from_iter((0..40_000).step_by(2).map(fact)));
-    let summary = ChunkSummary::of(&even, &std::env::temp_dir()).unwrap();
-    let wanted = WantedFacts::new(&Vec::from_iter((0..1000).map(fact)));
-    let mut perhaps = wanted.perhaps_within(&summary).unwrap();
-    perhaps.sort_unstable();
-    assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
-    assert_eq!(perhaps, wanted.within(&even)[0].facts);
-}
-
-#[test]
-fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
-    let rules = &RuleSet::parse(&[]).unwrap();
-    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
-    let tables = &AuditTables::new(1, u64::MAX, std::env::temp_dir());
-    let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
-    audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
-    let patch = |row: &str| parse_document(row, Format::Patch).unwrap();
-    let clearing = |graph: &[u8]| {
-        let mut chunk = ChunkBuilder::default();
-        chunk.clear(Some(graph));
-        chunk.finish()
-    };
-    for (later, problems) in [
-        (patch("D <e:s> <e:p> <e:o> <e:g> ."), 0),
-        (clearing(b"<e:g>"), 0),
-        (patch("D <e:s> <e:p> <e:o> ."), 1),
-        (patch("D <e:s> <e:p> <e:x> <e:g> ."), 1),
-        (clearing(b"<e:h>"), 1),
-    ] {
-        let findings = audit.check_chunk(&patch("A <e:s> <e:p> <e:o> <e:g> ."), [Ok(later)].into_iter());
-        assert_eq!(findings.unwrap().problems.len(), problems);
     }
 }

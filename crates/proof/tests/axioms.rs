@@ -8,7 +8,11 @@ use tessera_proof::{Proof, Verdict, explain};
 use tessera_rules::{RuleFile, RuleSet};
 
 fn prove(sets: &[&str], ontology: &str, fact: &str) -> Proof {
-    let rules = RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap();
+    prove_under(&RuleFile::resolve_all(sets).unwrap(), ontology, fact)
+}
+
+fn prove_under(files: &[RuleFile], ontology: &str, fact: &str) -> Proof {
+    let rules = RuleSet::parse(files).unwrap();
     let closure =
         Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &[vec![turtle(ontology)]]).unwrap().closure();
     let fact = naive::terms(&turtle_lines(fact)[0]).map(str::to_owned);
@@ -90,4 +94,15 @@ fn as_text_they_take_the_place_of_the_premises() {
     assert!(!text.contains("#first") && !text.contains("Muscle"), "{text}");
     let json: serde_json::Value = serde_json::from_str(&proof.to_json(&HashMap::new())).unwrap();
     assert_eq!(json["premises"][0]["axioms"].as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn a_rule_that_negates_an_axiom_does_not_make_it_needless() {
+    let text = "PREFIX : <x:> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+        RULE { :A rdfs:subClassOf :Root } WHERE { :A a ?kind NOT GROUND { :A rdfs:subClassOf ?parent } }";
+    let mut files = RuleFile::resolve("owl-el").unwrap();
+    files.push(RuleFile { name: "orphans.srl".into(), text: text.into() });
+    let proof =
+        prove_under(&files, ":A rdfs:subClassOf :B . :B rdfs:subClassOf :Root", ":A rdfs:subClassOf :Root");
+    assert_eq!(axioms(&proof), ["A SubClassOf B", "B SubClassOf Root"]);
 }

@@ -137,6 +137,22 @@ fn an_audit_proves_facts_that_a_search_within_a_search_has_settled() {
 }
 
 #[test]
+fn a_node_that_is_made_for_equal_blank_nodes_has_a_proof() {
+    let text = "RULE { [] <x:for> ?sample } WHERE { ?sample <x:of> ?donor }";
+    let mut files = RuleFile::resolve("equality").unwrap();
+    files.push(RuleFile { name: "a.srl".into(), text: text.into() });
+    let rules = &RuleSet::parse(&files).unwrap();
+    let donor = |n| format!(":s{n} :of _:b{n} . _:b{n} = _:a{n}, _:c{n} . ");
+    let input = [vec![turtle(&String::from_iter((0..20).map(donor)))]];
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(3), &input).unwrap().closure();
+    let tables = &AuditTables::new(3, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
+    (0..3).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
+    let findings = audit.check_partitions(&[0, 1, 2]).unwrap();
+    assert_eq!((findings.problems, findings.undecided), (Vec::new(), 0));
+}
+
+#[test]
 fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
     let notes_under = |set: &str, rule: &str, data: &str| {
         let text = format!("PREFIX : <x:> {rule}");
@@ -157,6 +173,11 @@ fn a_report_says_what_the_order_of_the_rules_has_kept_from_them() {
     assert_eq!(notes(typing, ":A rdfs:subClassOf :B ."), ["rdfs9 <x:B>"]);
     assert_eq!(notes(typing, ":A rdfs:subClassOf :B . :a a :B ."), nothing);
     assert_eq!(notes(typing, ":A owl:sameAs :C ."), ["<x:C> <x:A>"]);
+    // A repeated variable ties two constants of the head, and then two of the pattern.
+    let tied = "RULE { ?x a :A } WHERE { ?x :p ?y NOT { ?x :q ?x } } RULE { :c :q :d } WHERE { ?x :p ?y }";
+    assert_eq!(notes(tied, ":c owl:sameAs :d ."), ["<x:c> <x:d>"]);
+    let tied = "RULE { ?x a :A } WHERE { ?x :p ?y NOT { :c :q :d } } RULE { ?x :q ?x } WHERE { ?x :p ?y }";
+    assert_eq!(notes(tied, ":c owl:sameAs :d ."), ["<x:c> <x:d>"]);
     assert_eq!(notes("DATA { :p <http://www.w3.org/2000/01/rdf-schema#range> :R }", ""), ["rdfs3 <x:R>"]);
     assert_eq!(notes("RULE { ?x ?y ?x } WHERE { ?x :p ?y }", ":b rdfs:domain :D ."), ["rdfs2 <x:D>"]);
 }

@@ -52,14 +52,17 @@ pub type Atom = [Slot; 3];
 /// Whether some triple is an instance of both atoms. The variables for the head's `blank_nodes` differ from every constant,
 /// and from each other.
 pub(crate) fn can_unify(pattern: &Atom, head: &Atom, blank_nodes: &[usize]) -> bool {
-    let are_tied = |a: usize, b: usize| pattern[a] == pattern[b] || head[a] == head[b];
-    let must_be_equal =
-        |a: usize, b: usize| (0..3).any(|between| are_tied(a, between) && are_tied(between, b));
     let fixed = |position: usize| {
         let in_head = !matches!(head[position], Slot::Variable(variable) if !blank_nodes.contains(&variable));
         let in_pattern = matches!(pattern[position], Slot::Constant(_));
         [in_head.then_some(&head[position]), in_pattern.then_some(&pattern[position])].into_iter().flatten()
     };
     let agree = |a: usize, b: usize| fixed(a).all(|one| fixed(b).all(|other| one == other));
-    (0..3).all(|a| (a..3).all(|b| agree(a, b) || !must_be_equal(a, b)))
+    (0..3).all(|a| (a..3).all(|b| agree(a, b) || !must_be_equal([pattern, head], a, b)))
+}
+
+/// Whether a triple that is an instance of both `atoms` has one term in the positions `a` and `b`.
+pub(crate) fn must_be_equal(atoms: [&Atom; 2], a: usize, b: usize) -> bool {
+    let are_tied = |a: usize, b: usize| atoms.iter().any(|atom| atom[a] == atom[b]);
+    (0..3).any(|between| are_tied(a, between) && are_tied(between, b))
 }

@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 use tessera_expression::{Aggregate, Formula};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Atom, Slot, atom::can_unify};
+use crate::{
+    Atom, Slot,
+    atom::{can_unify, must_be_equal},
+};
 
 /// How the label of each [node that a rule makes](UpperRule::blank_node) begins.
 pub const MADE_NODE_PREFIX: &str = "_:tsrn";
@@ -48,7 +51,7 @@ impl UpperLayer {
 
     /// Finds the atoms that, once each constant is replaced by its `representative`, can match a conclusion of a stratum that
     /// they must not read. Returns `None` if there are none, and otherwise the pairs of equal constants that cause it: first
-    /// the atom's, and then the conclusion's. If the data `names_nodes` that the rules make, those may equal any term.
+    /// the atom's, and then the conclusion's, unless a repeated variable ties two of one of them. If the data `names_nodes` that the rules make, those may equal any term.
     pub fn read_too_early(
         &self,
         representative: impl Fn(&str) -> String,
@@ -69,17 +72,26 @@ impl UpperLayer {
                     (represented(atom), stratum + usize::from(reads == Reads::OwnStratum));
                 for (_, writer, head, concluded) in heads.iter().filter(|head| head.0 >= first_unread) {
                     if can_unify(&pattern, concluded, if names_nodes { &[] } else { &writer.blank_nodes }) {
-                        let both = atom.iter().zip(*head).filter(|(read, written)| read != written);
-                        let both = both.filter_map(|(read, written)| {
-                            Some([read.constant()?, written.constant()?].map(String::from))
-                        });
-                        pairs.get_or_insert_default().extend(both);
+                        pairs.get_or_insert_default().extend(constants_to_equate([atom, head]));
                     }
                 }
             }
         }
         pairs
     }
+}
+
+/// The pairs of different constants that must be equal for a triple to be an instance of both `atoms`.
+fn constants_to_equate(atoms: [&Atom; 2]) -> Vec<[String; 2]> {
+    let slots = atoms.into_iter().flat_map(|atom| atom.iter().enumerate());
+    let constants = Vec::from_iter(slots.filter_map(|(position, slot)| Some((position, slot.constant()?))));
+    let mut pairs = Vec::new();
+    for (number, &(a, one)) in constants.iter().enumerate() {
+        let others =
+            constants[number..].iter().filter(|&&(b, other)| one != other && must_be_equal(atoms, a, b));
+        pairs.extend(others.map(|&(_, other)| [one, other].map(String::from)));
+    }
+    pairs
 }
 
 /// For each solution of the body, the head's atoms hold. No slot is a [`Slot::Helper`].
@@ -232,7 +244,7 @@ impl UpperRule {
     }
 
     /// The node that `variable`, one of [`Self::blank_nodes`], stands for in a solution. `solution` has the texts of
-    /// the canonical members, in the order of [`Self::solution_variables`].
+    /// the canonical members, in the order of [`Self::solution_variables`]. Of a clique without an IRI it has the least member.
     pub fn blank_node(
         &self,
         variable: usize,

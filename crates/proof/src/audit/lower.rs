@@ -46,8 +46,7 @@ impl<'a> Reapplication<'a> {
     /// Applies the rules that have no atoms in their bodies.
     pub fn apply_unconditional(&mut self) -> Result<(), Error> {
         for rule in self.rules.as_stored.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
-            let mut check =
-                |solutions| note_missing(rule, solutions, &self.lookups.closure, &mut self.missing);
+            let mut check = |solutions| note_missing(rule, solutions, &self.lookups, &mut self.missing);
             BodyJoin::new(&self.lookups, None).solve(&rule.body, [Binding::new()], &mut check)?;
         }
         Ok(())
@@ -55,9 +54,7 @@ impl<'a> Reapplication<'a> {
 
     /// Applies each rule with its anchor matched to `triples`, which have one predicate.
     pub fn apply_to(&mut self, triples: &[Triple]) -> Result<(), Error> {
-        let rules = self.rules;
-        // Equality can leave two tuples with the same columns, and a conclusion about either one is enough.
-        for rule in rules.as_stored.iter().filter(|rule| !(rule.makes_tuples && rules.same_as.is_some())) {
+        for rule in &self.rules.as_stored {
             anchor(rule).into_iter().try_for_each(|anchor| self.apply_at(rule, anchor, triples))?;
         }
         Ok(())
@@ -75,8 +72,8 @@ impl<'a> Reapplication<'a> {
         if !anchor.bind_predicate(&mut binding, triples[0][1]) {
             return Ok(());
         }
-        let others =
-            Vec::from_iter(rule.body.iter().filter(|it| it.atom().is_some_and(|atom| atom != anchor)));
+        let is_other_premise = |atom| atom != anchor && !rule.is_column(atom);
+        let others = Vec::from_iter(rule.body.iter().filter(|it| it.atom().is_some_and(is_other_premise)));
         if self.has_empty_atom(&binding, &others)? {
             return Ok(());
         }
@@ -89,7 +86,7 @@ impl<'a> Reapplication<'a> {
         let join =
             if *samples { BodyJoin::limited(lookups, FIRST_LIMIT) } else { BodyJoin::new(lookups, None) };
         let tests = rule.body.iter().filter(|subgoal| subgoal.test().is_some());
-        let mut check = |solutions| note_missing(rule, solutions, &lookups.closure, missing);
+        let mut check = |solutions| note_missing(rule, solutions, lookups, missing);
         let Some(Halves { index, rest, starts }) = halves else {
             return join.solve(others.into_iter().chain(tests), anchored(), &mut check);
         };
@@ -161,17 +158,37 @@ impl<'a> Reapplication<'a> {
     }
 }
 
-/// Notes the conclusions of these `solutions` that `closure` lacks.
+/// Notes the conclusions of these `solutions` that the closure lacks.
 fn note_missing<'a>(
     rule: &'a NumberedRule,
     solutions: Vec<Row>,
-    closure: &Closure,
+    lookups: &Lookups,
     missing: &mut Vec<(&'a str, Triple)>,
 ) -> Result<(), Error> {
-    let conclusions = solutions.iter().flat_map(|row| rule.head.iter().map(|atom| atom.triple(&row.binding)));
-    let lacking = lacking(closure, conclusions.filter(|&triple| is_fact(triple)))?;
+    let lacking = if rule.tuple.is_some() {
+        lacking_tuples(rule, solutions, lookups)?
+    } else {
+        let conclusions =
+            solutions.iter().flat_map(|row| rule.head.iter().map(|atom| atom.triple(&row.binding)));
+        lacking(&lookups.closure, conclusions.filter(|&triple| is_fact(triple)))?
+    };
     missing.extend(lacking.into_iter().take(MISSING_MAX - missing.len()).map(|triple| (&*rule.name, triple)));
     Ok(())
+}
+
+/// The subject, the relation and the object of each conclusion for which there is no tuple with its columns and its object.
+/// Equality can leave two tuples with the same columns, and either one will do.
+fn lacking_tuples(rule: &NumberedRule, mut rows: Vec<Row>, lookups: &Lookups) -> Result<Vec<Triple>, Error> {
+    let (columns, head) = (Vec::from_iter(atoms(&rule.body).filter(|&it| rule.is_column(it))), rule.head[0]);
+    let is_absent = Subgoal::Not(columns.iter().copied().chain([head]).map(Subgoal::Atom).collect());
+    BodyJoin::new(lookups, None).filter(&is_absent, &mut rows)?;
+    let shown = |Row { binding, .. }| {
+        let subject = columns[0].slots[2].value(&binding);
+        // A Skolem term is the very tuple that is missing.
+        let object = head.slots[2].value(&binding).or(subject);
+        [subject, head.slots[1].value(&binding), object].map(|term| term.expect("the premises bind it"))
+    };
+    Ok(rows.into_iter().map(shown).collect())
 }
 
 /// `None` if there are too many to index.
@@ -205,16 +222,17 @@ fn variables(subgoals: &[&Subgoal]) -> impl Iterator<Item = usize> {
 /// The atom that is likely to be the data: one that fits any predicate, or else the one from which most others
 /// can be looked up by subject, since a subject has few triples where an object may have millions.
 fn anchor(rule: &NumberedRule) -> Option<NumberedAtom> {
+    let premises = || atoms(&rule.body).filter(|&atom| !rule.is_column(atom));
     let merit = |&atom: &NumberedAtom| {
         let mut reached = vec![atom];
         let follows = |reached: &[NumberedAtom], other: &NumberedAtom| {
             let is_reached = |subject| reached.iter().any(|atom| atom.variables().any(|it| it == subject));
             !reached.contains(other) && other.slots[0].variable().is_some_and(is_reached)
         };
-        while let Some(next) = atoms(&rule.body).find(|other| follows(&reached, other)) {
+        while let Some(next) = premises().find(|other| follows(&reached, other)) {
             reached.push(next);
         }
         (atom.slots[1].variable().is_some(), reached.len())
     };
-    atoms(&rule.body).max_by_key(merit)
+    premises().max_by_key(merit)
 }

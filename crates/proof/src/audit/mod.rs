@@ -3,10 +3,11 @@
 //! Fetching a term's text from another partition unpacks a whole block, which is too slow to do for every triple.
 //! So an audit goes in three steps, each finished everywhere before the next, and leaves [`AuditTables`] of hashes:
 //! 1. [`Audit::hash_terms`] reads each dictionary once.
-//! 2. [`Audit::check_partitions`] reads the triples, and asks for the hashes of their terms.
-//! 3. [`Audit::check_chunk`] hashes the triples of the batches, and asks whether step 2 saw them as asserted.
-//!    For those that it did not, a later batch must have a deletion.
+//! 2. [`Audit::check_partitions`] reads the triples and the quads, and asks for the hashes of their terms.
+//! 3. [`Audit::check_chunk`] hashes the quads of the batches, and asks whether step 2 saw them.
+//!    For those that it did not, a deletion must come later.
 
+mod graphs;
 mod index;
 mod lower;
 mod partition;
@@ -15,17 +16,17 @@ mod upper;
 
 use std::collections::BTreeSet;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_query::{Closure, Error, View};
-use tessera_rdf::{Action, Chunk, Fingerprint, Kind, TermDigest, term_hash};
+use tessera_rdf::{Fingerprint, Kind, TermDigest, term_hash};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::Id;
 
 pub(crate) use self::lower::Reapplication;
 use self::tables::Hashes;
 pub use self::tables::{AllTables, AuditTables, TableQuestion};
-use crate::{proof::Fact, sources::line_hash};
+use crate::proof::Fact;
 
 /// One fault tends to show many times.
 const PROBLEMS_MAX: usize = 20;
@@ -43,10 +44,15 @@ pub struct Findings {
     pub undecided: u64,
     /// The triples that the proofs rest on. That a batch has each is for the caller to check.
     pub leaves: BTreeSet<Fact>,
+    /// A sample of what the graphs hold: triples, each with its graph's name. That the batches leave each there is for the
+    /// caller to check.
+    pub quads: BTreeSet<(Fact, Option<String>)>,
     /// Of the canonical form.
     pub fingerprint: Fingerprint,
     /// The hashes of the triples filed by subject, less those of the triples filed by object.
     imbalance: u64,
+    /// The hashes of the triples that are marked as asserted, less those of the triples that some graph holds.
+    unheld: u64,
 }
 
 impl Findings {
@@ -57,6 +63,8 @@ impl Findings {
         self.proved += other.proved;
         self.undecided += other.undecided;
         self.leaves.extend(other.leaves);
+        self.quads.extend(other.quads);
+        self.unheld = self.unheld.wrapping_add(other.unheld);
         self.fingerprint.merge(other.fingerprint);
         self.imbalance = self.imbalance.wrapping_add(other.imbalance);
     }
@@ -73,10 +81,13 @@ impl Findings {
         self.problems.len() >= PROBLEMS_MAX
     }
 
-    /// Makes the check that needs the findings of every partition.
-    pub fn check_orders_agree(&mut self) {
+    /// Makes the checks that need the findings of every partition.
+    pub fn check_sums(&mut self) {
         if self.imbalance != 0 {
             self.report("the triples filed by object are not those filed by subject".into());
+        }
+        if self.unheld != 0 {
+            self.report("the triples that are marked as asserted are not those that the graphs hold".into());
         }
     }
 }
@@ -128,81 +139,4 @@ impl Audit<'_> {
         table.finish()?;
         Ok(findings)
     }
-
-    /// Checks that each triple that `chunk` adds is in the closure and is marked as asserted, unless the chunk itself
-    /// or one of the `later` ones takes it from its graph. Those are read only as far as is needed.
-    pub fn check_chunk(
-        &self,
-        chunk: &Chunk,
-        mut later: impl Iterator<Item = Result<Chunk, Error>>,
-    ) -> Result<Findings, Error> {
-        let added = chunk.changes().filter(|(action, ..)| *action == Action::Add);
-        let mut unseen =
-            Vec::from_iter(added.flat_map(|(_, graph, triples)| triples.iter().map(move |it| (graph, *it))));
-        let mut findings = Findings { asserted: unseen.len() as u64, ..Findings::default() };
-        let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
-        let hash = |triple: [u32; 3]| line_hash(triple.map(|term| hashes[term as usize]));
-        let owners = Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term)));
-        // A triple lies with its subject or, if that is a hub, perhaps with its object.
-        for end in [0, 2] {
-            let lines = unseen.iter().map(|&(_, triple)| (owners[triple[end] as usize], hash(triple)));
-            unseen =
-                tables::unseen(self.peers, lines)?.into_iter().map(|position| unseen[position]).collect();
-        }
-        let excuse = |unseen: &mut Vec<(Option<u32>, [u32; 3])>, other: &Chunk| {
-            let removals = removals(other);
-            unseen.retain(|&(graph, triple)| {
-                let graph = graph.map(|position| hashes[position as usize]);
-                let line = hash(triple);
-                [Removal::Graph(graph), Removal::Quad(graph, line), Removal::Triple(line)]
-                    .iter()
-                    .all(|removal| !removals.contains(removal))
-            });
-        };
-        excuse(&mut unseen, chunk);
-        while !unseen.is_empty()
-            && let Some(other) = later.next()
-        {
-            excuse(&mut unseen, &other?);
-        }
-        for (_, triple) in unseen.into_iter().take(PROBLEMS_MAX) {
-            let terms = triple.map(|term| chunk.terms.get(term as usize));
-            let is_stored = match self.closure.keys(View::Stored, &terms)?[..] {
-                [s @ Some(_), p @ Some(_), o @ Some(_)] => {
-                    !self.closure.triples(View::Stored, &[[s, p, o]], None)?[0].is_empty()
-                }
-                _ => false,
-            };
-            let complaint = if is_stored { "is not marked so" } else { "is missing" };
-            findings.report(format!(
-                "an asserted triple {complaint}: {}",
-                terms.map(String::from_utf8_lossy).join(" ")
-            ));
-        }
-        Ok(findings)
-    }
-}
-
-/// What a chunk takes away, by the hashes of graphs and triples.
-#[derive(PartialEq, Eq, Hash)]
-enum Removal {
-    Graph(Option<u64>),
-    Quad(Option<u64>, u64),
-    /// From every graph.
-    Triple(u64),
-}
-
-fn removals(chunk: &Chunk) -> HashSet<Removal> {
-    let hash = |term: u32| term_hash(chunk.terms.get(term as usize));
-    let mut removals = HashSet::new();
-    for (action, graph, triples) in chunk.changes() {
-        let (graph, lines) = (graph.map(hash), triples.iter().map(|it| line_hash(it.map(hash))));
-        match action {
-            Action::Add => {}
-            Action::Delete => removals.extend(lines.map(|line| Removal::Quad(graph, line))),
-            Action::DeleteEverywhere => removals.extend(lines.map(Removal::Triple)),
-            Action::Clear => removals.extend([Removal::Graph(graph)]),
-        }
-    }
-    removals
 }

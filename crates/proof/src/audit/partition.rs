@@ -7,22 +7,21 @@ use tessera_rdf::Kind;
 use tessera_store::{Entry, Flags, Id, Order, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::tables::{self, LineWriter};
+use super::tables;
 use super::{Audit, Findings, PROBLEMS_MAX, Reapplication};
 use crate::atom::{Triple, term_in};
 use crate::lookups::lacking;
 use crate::lower::{Prover, lower_layer};
 use crate::proof::{Fact, Verdict};
 use crate::rules::LowerRules;
-use crate::sources::line_hash;
 use crate::terms::facts;
 use crate::upper::UpperProver;
 
 /// The terms of so many triples are asked for together, as each time costs a call to every machine.
-const HASHED_AT_ONCE: usize = 1 << 19;
+pub(super) const HASHED_AT_ONCE: usize = 1 << 19;
 const REAPPLIED_AT_ONCE: usize = 1 << 16;
 /// The leaves of all proofs are held until the audit's end, so longer ones are not traced to their batches.
-const LEAF_BYTES_MAX: usize = 16 << 10;
+pub(super) const LEAF_BYTES_MAX: usize = 16 << 10;
 
 impl Audit<'_> {
     /// Fingerprints some partitions, applies every rule to their triples once more, and proves a random sample of their
@@ -31,6 +30,7 @@ impl Audit<'_> {
         let mut findings = Findings::default();
         partitions.iter().try_for_each(|&partition| self.hash_triples(partition, &mut findings))?;
         let Some(sample) = self.sample else { return Ok(findings) };
+        partitions.iter().try_for_each(|&partition| self.hash_quads(partition, sample, &mut findings))?;
         let closure = &lower_layer(self.closure, self.rules);
         let rules = LowerRules::new(closure, self.rules)?;
         let mut reapplication = Reapplication::new(closure, &rules);
@@ -72,12 +72,7 @@ impl Audit<'_> {
         for (rule, triple) in reapplication.missing {
             report(closure, &format!("{rule} gives a fact that is missing"), [triple], &mut findings)?;
         }
-        prove_all(
-            closure,
-            Prover::new(closure, self.rules)?.keeping_lemmas(),
-            &chosen.triples,
-            &mut findings,
-        )?;
+        prove_all(closure, Prover::new(closure, self.rules)?.keeping_lemmas(), &chosen.items, &mut findings)?;
         for &partition in partitions.iter().filter(|_| !self.rules.upper.is_empty()) {
             self.check_upper_layer(closure, partition, sample, &mut findings)?;
         }
@@ -107,51 +102,55 @@ impl Audit<'_> {
                     .try_for_each(|alike| upper.find_extra(alike, findings))
             })?;
         }
-        upper.prove_sample(&chosen.triples, findings)
+        upper.prove_sample(&chosen.items, findings)
     }
 
-    /// Fingerprints the triples that users see, and notes the asserted ones for step 3.
+    /// Fingerprints the triples that users see, and sums up the asserted ones.
     fn hash_triples(&self, partition: usize, findings: &mut Findings) -> Result<(), Error> {
-        let (mut waiting, mut lines) = (Vec::new(), self.tables.write_lines(partition));
-        let mut hash = |entries: &mut Vec<Entry>, lines: &mut LineWriter| {
-            let hashes = tables::hashes(self.peers, entries)?;
-            for (entry, terms) in entries.drain(..).zip(hashes) {
-                if entry.is_live() && entry.predicate().kind() == Kind::Iri {
-                    findings.fingerprint.add_digests(terms.map(|term| term.canonical));
-                }
-                if self.sample.is_some() && entry.flags().has(Flags::ASSERTED) {
-                    lines.push(line_hash(terms.map(|term| term.own)))?;
-                }
+        let mut waiting = Vec::new();
+        let mut hash = |triples: &mut Vec<Triple>| {
+            for terms in tables::hashes(self.peers, triples.drain(..))? {
+                findings.fingerprint.add_digests(terms.map(|term| term.canonical));
             }
             Ok::<_, Error>(())
         };
         self.closure.scan(partition, Order::BySubject, Span::FACTS, |entries| {
-            waiting.extend(entries);
-            if waiting.len() >= HASHED_AT_ONCE { hash(&mut waiting, &mut lines) } else { Ok(()) }
+            for entry in entries {
+                let triple = entry.triple(Order::BySubject);
+                if entry.flags().has(Flags::ASSERTED) && self.sample.is_some() {
+                    findings.unheld = findings.unheld.wrapping_add(triple_hash(triple));
+                }
+                waiting.extend((entry.is_live() && triple[1].kind() == Kind::Iri).then_some(triple));
+            }
+            if waiting.len() >= HASHED_AT_ONCE { hash(&mut waiting) } else { Ok(()) }
         })?;
-        hash(&mut waiting, &mut lines)?;
-        lines.finish()
+        hash(&mut waiting)
     }
 }
 
-/// So many of the triples that are offered, each as likely as any other.
-struct Reservoir {
+/// Of its ids.
+pub(super) fn triple_hash([s, p, o]: Triple) -> u64 {
+    xxh3_64(&Entry::new(p, s, o).bits().to_le_bytes())
+}
+
+/// So many of the items that are offered, each as likely as any other.
+pub(super) struct Reservoir<T> {
     size: usize,
-    triples: Vec<Triple>,
+    pub items: Vec<T>,
     offered: usize,
 }
 
-impl Reservoir {
-    fn of_size(size: usize) -> Self {
-        Self { size, triples: Vec::new(), offered: 0 }
+impl<T> Reservoir<T> {
+    pub fn of_size(size: usize) -> Self {
+        Self { size, items: Vec::new(), offered: 0 }
     }
 
-    fn offer(&mut self, triple: Triple) {
+    pub fn offer(&mut self, item: T) {
         self.offered += 1;
-        if self.triples.len() < self.size {
-            self.triples.push(triple);
-        } else if let Some(replaced) = self.triples.get_mut(fastrand::usize(..self.offered)) {
-            *replaced = triple;
+        if self.items.len() < self.size {
+            self.items.push(item);
+        } else if let Some(replaced) = self.items.get_mut(fastrand::usize(..self.offered)) {
+            *replaced = item;
         }
     }
 }
@@ -209,8 +208,7 @@ fn check_filed(
         )?;
     }
 
-    let hash = |&[s, p, o]: &Triple| xxh3_64(&Entry::new(p, s, o).bits().to_le_bytes());
-    let sum = triples.iter().map(hash).fold(0, u64::wrapping_add);
+    let sum = triples.iter().copied().map(triple_hash).fold(0, u64::wrapping_add);
     findings.imbalance =
         findings.imbalance.wrapping_add(if order == Order::BySubject { sum } else { sum.wrapping_neg() });
     Ok(triples)
@@ -235,7 +233,7 @@ fn check_merged(
     report(closure, UNMERGED, triples.iter().copied().filter(is_unmerged), findings)
 }
 
-fn report(
+pub(super) fn report(
     closure: &Closure,
     complaint: &str,
     triples: impl IntoIterator<Item = Triple>,

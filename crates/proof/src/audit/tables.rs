@@ -1,6 +1,6 @@
-//! What an audit remembers of a partition: the hashes of its terms, and those of its asserted triples.
+//! What an audit remembers of a partition: the hashes of its terms, and those of its quads.
 //!
-//! The hashes of terms are in an array, since they are asked for at random. Those of triples are in sorted runs, which are compact.
+//! The hashes of terms are in an array, since they are asked for at random. Those of quads are in sorted runs, which are compact.
 //! Both go to checksummed scratch files when memory is short.
 
 use std::mem::take;
@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_query::Error;
 use tessera_rdf::TermDigest;
-use tessera_store::{Blocks, Entry, Id, Order, Reader, SortedRun, guarded};
+use tessera_store::{Blocks, Entry, Id, Reader, SortedRun, guarded};
 
 /// Bounds the memory that writing a table takes.
 const RUN_ENTRIES_MAX: usize = 1 << 23;
@@ -33,7 +33,7 @@ pub(super) struct Hashes {
 pub enum TableQuestion {
     /// The hashes of the terms with these sequence numbers.
     Terms(Vec<u32>),
-    /// A byte for each of these hashes of triples: 1 if it is asserted.
+    /// A byte for each of these hashes of quads: 1 if it is stored.
     Lines(Vec<u64>),
 }
 
@@ -190,16 +190,14 @@ impl LineWriter<'_> {
     }
 }
 
-/// The hashes of the terms of each of some by-subject `entries`, in one round trip.
-pub(super) fn hashes(
+/// The hashes of the terms of each of some `rows`, in one round trip.
+pub(super) fn hashes<const N: usize, Rows: Iterator<Item = [Id; N]>>(
     peers: &dyn AllTables,
-    entries: &[Entry],
-) -> Result<impl Iterator<Item = [Hashes; 3]> + use<>, Error> {
-    let (mut numbers, mut above) = (HashMap::<Id, u32>::new(), [(Id::MAX, 0); 3]);
-    let numbered = Vec::from_iter(entries.iter().map(|entry| {
-        for (known, id) in
-            above.iter_mut().zip(entry.triple(Order::BySubject)).filter(|(known, id)| known.0 != *id)
-        {
+    rows: Rows,
+) -> Result<impl Iterator<Item = [Hashes; N]> + use<N, Rows>, Error> {
+    let (mut numbers, mut above) = (HashMap::<Id, u32>::new(), [(Id::MAX, 0); N]);
+    let numbered = Vec::from_iter(rows.map(|row| {
+        for (known, id) in above.iter_mut().zip(row).filter(|(known, id)| known.0 != *id) {
             let next = numbers.len() as u32;
             *known = (id, *numbers.entry(id).or_insert(next));
         }
@@ -220,10 +218,10 @@ pub(super) fn hashes(
         hashes[number as usize] =
             Hashes { own, canonical: TermDigest(packed[8..24].try_into().expect("16 bytes")) };
     }
-    Ok(numbered.into_iter().map(move |triple| triple.map(|number| hashes[number as usize])))
+    Ok(numbered.into_iter().map(move |row| row.map(|number| hashes[number as usize])))
 }
 
-/// The positions of those `lines`, each a partition and a hash, that are not asserted there.
+/// The positions of those `lines`, each a partition and a hash, that are not stored there.
 pub(super) fn unseen(
     peers: &dyn AllTables,
     lines: impl Iterator<Item = (usize, u64)>,

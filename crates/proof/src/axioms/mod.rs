@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Chunk, Interner};
 use tessera_reference::{Form, ReferenceClosure};
-use tessera_rules::RuleSet;
+use tessera_rules::{RuleSet, UpperLayer};
 
 use crate::proof::{Axiom, Fact, Proof, Reason};
 use crate::terms::facts;
@@ -53,6 +53,8 @@ impl Proof {
         let is_el = |reason: &Reason| matches!(reason, Reason::Rule { name, .. } if name.starts_with("el-"));
         let mut outermost = self.reached(self.steps.len() - 1, |step| !is_el(&self.steps[step].reason));
         outermost.retain(|&step| is_el(&self.steps[step].reason));
+        // A rule with `NOT` could give the fact just because an axiom has been left out.
+        let rules = &RuleSet { upper: UpperLayer::default(), ..rules.clone() };
         let mut axioms_left = AXIOMS_MAX;
         for step in outermost {
             let below = self.reached(step, |_| true).into_iter().map(|step| &self.steps[step]);

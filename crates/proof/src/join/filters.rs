@@ -11,7 +11,7 @@ use crate::rules::{NumberedExpression, Subgoal};
 
 impl BodyJoin<'_> {
     /// Keeps the `rows` that satisfy `subgoal`. A `SET` also binds its variable in them.
-    pub(super) fn filter(&self, subgoal: &Subgoal, rows: &mut Vec<Row>) -> Result<(), Error> {
+    pub fn filter(&self, subgoal: &Subgoal, rows: &mut Vec<Row>) -> Result<(), Error> {
         let terms = &self.lookups.terms;
         // A row whose values are over a limit is part of no solution, or the run would have failed.
         let are_kept: Vec<bool> = match subgoal {

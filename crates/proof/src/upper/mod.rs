@@ -132,10 +132,13 @@ impl<'a> UpperProver<'a> {
 
     /// Gives `solutions` the blank nodes of their rule's head.
     pub fn add_blank_nodes(&self, rule: &UpperRule, solutions: &mut [Row]) -> Result<(), Error> {
+        if rule.blank_nodes.is_empty() {
+            return Ok(());
+        }
+        let (variables, terms) = (rule.solution_variables(), &self.lookups.terms);
+        let values = solutions.iter().flat_map(|row| variables.iter().filter_map(|&it| row.binding[it]));
+        let texts = terms.least_texts(values)?;
         for &node in &rule.blank_nodes {
-            let (variables, terms) = (rule.solution_variables(), &self.lookups.terms);
-            let texts =
-                terms.texts(solutions.iter().flat_map(|row| row.binding.iter().flatten().copied()))?;
             let label = |row: &Row| {
                 rule.blank_node(node, variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))
             };

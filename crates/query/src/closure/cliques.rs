@@ -102,7 +102,7 @@ impl Closure {
 
     /// Hands `take` some members at a time, each after the position of its clique, and their texts: first all `representatives`,
     /// then the others.
-    pub(crate) fn for_each_members(
+    pub fn for_each_members(
         &self,
         representatives: &[Id],
         mut take: impl FnMut(&[(usize, Id)], &[&[u8]]) -> Result<()>,

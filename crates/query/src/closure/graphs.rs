@@ -58,6 +58,21 @@ impl Closure {
         Ok(graphs)
     }
 
+    /// Hands `take` the triples whose graphs `partition` keeps, each with each of its graphs, in order and a page at a time.
+    pub fn for_each_quad_in(
+        &self,
+        partition: usize,
+        mut take: impl FnMut(Vec<([Id; 3], Id)>) -> Result<()>,
+    ) -> Result<()> {
+        self.ask_for_quads(
+            [(0, [None; 3])],
+            &GraphFilter::All,
+            Some(partition),
+            FETCH_QUADS_MAX,
+            &mut |found| take(found.into_iter().map(|(_, triple, graph)| (triple, graph)).collect()),
+        )
+    }
+
     /// Up to `limit` graphs, or fewer if their names are long, from 0 or from where the page before said. There may be as many
     /// graphs as triples, so no sizes are stored, and each page takes one scan of the quads.
     pub fn graph_page(&self, from: u64, limit: usize) -> Result<GraphPage> {

@@ -1,6 +1,7 @@
 //! Conducts an audit: shares its checks out among the nodes, and adds up what they find.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::take;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 
 use super::auditor;
 use super::auditor::{AuditSpec, Check};
-use crate::batches::{chunks, earliest_batches, holders_up};
+use crate::batches::{chunks, holders_up, replay};
 use crate::versions::Versions;
 
 /// Of segments.
@@ -152,18 +153,30 @@ impl AuditCoordinator {
         }
         drop(auditors);
 
-        let (lines, leaves) = {
+        let (lines, leaves, quads) = {
             let mut findings = self.findings.lock();
-            findings.check_orders_agree();
-            (findings.fingerprint.lines(), std::mem::take(&mut findings.leaves))
+            findings.check_sums();
+            (findings.fingerprint.lines(), take(&mut findings.leaves), take(&mut findings.quads))
         };
         let recorded = self.catalog.versions[&self.version].triples;
         if lines != recorded {
             self.report(format!("it has {lines} triples, but was published with {recorded}"));
         }
-        let batches = earliest_batches(&self.node, self.version, leaves.iter().cloned().collect()).await?;
-        for leaf in leaves.iter().filter(|leaf| !batches.contains_key(*leaf)) {
+        let facts = BTreeSet::from_iter(leaves.iter().chain(quads.iter().map(|(fact, _)| fact)));
+        let facts = Arc::from_iter(facts.into_iter().cloned());
+        let replayed = replay(&self.node, self.version, &facts).await?;
+        let (batches, position) = (replayed.earliest(), |fact| facts.partition_point(|it| it < fact));
+        for leaf in leaves.iter().filter(|leaf| !batches.contains_key(&position(leaf))) {
             self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));
+        }
+        for (fact, graph) in &quads {
+            if !replayed.holds(graph.as_deref(), position(fact)) {
+                let graph = graph.as_deref().unwrap_or("the unnamed graph");
+                self.report(format!(
+                    "{graph} holds a triple that no batch has left there: {}",
+                    fact.join(" ")
+                ));
+            }
         }
         Ok(())
     }

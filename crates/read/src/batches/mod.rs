@@ -9,4 +9,4 @@ mod undone;
 
 pub(crate) use self::chunks::{batches_in, check_kept, chunks, holders_up, with_chunk};
 pub use self::origins::Batches;
-pub(crate) use self::origins::earliest_batches;
+pub(crate) use self::origins::{earliest_batches, replay};

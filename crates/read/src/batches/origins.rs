@@ -18,7 +18,7 @@ use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_peer::Call;
 use tessera_proof::Fact;
-use tessera_proof::sources::{ChunkSummary, Mention, WantedFacts, earliest_in_force};
+use tessera_proof::sources::{ChunkSummary, Mention, Replay, WantedFacts};
 use tessera_query::Error;
 use tessera_rdf::Action;
 use xxhash_rust::xxh3::xxh3_64;
@@ -78,8 +78,15 @@ pub(crate) async fn earliest_batches(
     facts: Arc<[Fact]>,
 ) -> Result<HashMap<Fact, String>, Error> {
     let catalog = node.consensus.local();
-    let earliest = earliest_in_force(mentions(node, &catalog, version, &facts, true).await?);
+    let earliest = Replay::of(mentions(node, &catalog, version, &facts, true).await?).earliest();
     Ok(earliest.into_iter().map(|(fact, batch)| (facts[fact].clone(), batch.clone())).collect())
+}
+
+/// What the batches of `version` leave of `facts` in each graph.
+pub(crate) async fn replay(node: &Node, version: u64, facts: &Arc<[Fact]>) -> Result<Replay<()>, Error> {
+    let catalog = node.consensus.local();
+    let found = mentions(node, &catalog, version, facts, false).await?;
+    Ok(Replay::of(found.into_iter().map(|(_, mention)| ((), mention))))
 }
 
 /// Every batch of `version` that added any of `facts`, in order.

@@ -1,0 +1,131 @@
+//! The audit compares what the graphs hold with what the batches say.
+
+use tessera_conformance::engine::{Checkpoint, Setting};
+use tessera_conformance::history::History;
+use tessera_conformance::{check_random_cases, chunk};
+use tessera_proof::audit::{Audit, AuditTables, Findings};
+use tessera_proof::sources::{ChunkSummary, Replay, WantedFacts};
+use tessera_query::Closure;
+use tessera_rdf::{Chunk, ChunkBuilder, Format, parse_document};
+use tessera_rules::RuleSet;
+
+use crate::is_large;
+
+/// Audits `closure` as that of `chunks`, with everything in the sample.
+fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[Chunk]) -> Findings {
+    let tables = &AuditTables::new(closure.layout().partitions, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
+    let partitions = closure.all_partitions();
+    partitions.iter().for_each(|&partition| drop(audit.hash_terms(partition).unwrap()));
+    let mut findings = audit.check_partitions(&partitions).unwrap();
+    for (position, chunk) in chunks.iter().enumerate() {
+        findings.merge(audit.check_chunk(chunk, chunks[position + 1..].iter().cloned().map(Ok)).unwrap());
+    }
+    findings.check_sums();
+    for (fact, graph) in findings.quads.clone() {
+        let wanted = WantedFacts::new(std::slice::from_ref(&fact));
+        let mentions = chunks.iter().flat_map(|chunk| wanted.within(chunk));
+        if !Replay::of(mentions.map(|mention| ((), mention))).holds(graph.as_deref(), 0) {
+            findings.report(format!("{graph:?} holds {fact:?}"));
+        }
+    }
+    findings
+}
+
+#[test]
+fn a_summary_rules_out_the_facts_that_its_chunk_lacks() {
+    let fact = |number: usize| [format!("<x:{}>", number / 7), "<x:p>".to_owned(), format!("\"{number}\"")];
+    let even = chunk(&Vec::from_iter((0..40_000).step_by(2).map(fact)));
+    let summary = ChunkSummary::of(&even, &std::env::temp_dir()).unwrap();
+    let wanted = WantedFacts::new(&Vec::from_iter((0..1000).map(fact)));
+    let mut perhaps = wanted.perhaps_within(&summary).unwrap();
+    perhaps.sort_unstable();
+    assert_eq!(perhaps, Vec::from_iter((0..1000).step_by(2)));
+    assert_eq!(perhaps, wanted.within(&even)[0].facts);
+}
+
+#[test]
+fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
+    let rules = &RuleSet::parse(&[]).unwrap();
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
+    let tables = &AuditTables::new(1, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
+    audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
+    let patch = |row: &str| parse_document(row, Format::Patch).unwrap();
+    let clearing = |graph: &[u8]| {
+        let mut chunk = ChunkBuilder::default();
+        chunk.clear(Some(graph));
+        chunk.finish()
+    };
+    for (later, problems) in [
+        (patch("D <e:s> <e:p> <e:o> <e:g> ."), 0),
+        (clearing(b"<e:g>"), 0),
+        (patch("D <e:s> <e:p> <e:o> ."), 1),
+        (patch("D <e:s> <e:p> <e:x> <e:g> ."), 1),
+        (clearing(b"<e:h>"), 1),
+    ] {
+        let findings = audit.check_chunk(&patch("A <e:s> <e:p> <e:o> <e:g> ."), [Ok(later)].into_iter());
+        assert_eq!(findings.unwrap().problems.len(), problems);
+    }
+    let (add, delete) = ("A <e:s> <e:p> <e:o> <e:g> .\n", "D <e:s> <e:p> <e:o> <e:g> .\n");
+    for (rows, problems) in [([add, delete, ""], 0), ([delete, add, ""], 1), ([add, delete, add], 1)] {
+        let findings = audit.check_chunk(&patch(&rows.concat()), std::iter::empty());
+        assert_eq!(findings.unwrap().problems.len(), problems, "{rows:?}");
+    }
+}
+
+#[test]
+fn a_triple_must_be_in_the_graph_that_its_chunk_names() {
+    let (rules, patch) = (&RuleSet::default(), |rows: &str| parse_document(rows, Format::Patch).unwrap());
+    let input = [vec![patch("A <e:s> <e:p> <e:o> <e:g> .")]];
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(2), &input).unwrap().closure();
+    let tables = &AuditTables::new(2, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(0), tables, peers: tables };
+    (0..2).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
+    audit.check_partitions(&[0, 1]).unwrap();
+    for (graph, problems) in [("<e:g>", 0), ("<e:h>", 1), ("", 1)] {
+        let findings =
+            audit.check_chunk(&patch(&format!("A <e:s> <e:p> <e:o> {graph} .")), std::iter::empty());
+        assert_eq!(findings.unwrap().problems.len(), problems, "{graph}");
+    }
+}
+
+/// A proof needs only one spelling of a triple, and none of its graphs.
+#[test]
+fn the_sample_has_what_the_graphs_hold_as_it_was_written() {
+    let rules = &RuleSet::parse(&tessera_rules::RuleFile::resolve("equality").unwrap()).unwrap();
+    let patch = |rows: &str| parse_document(rows, Format::Patch).unwrap();
+    let right = format!("A <e:a> {} <e:b> .\nA <e:a> <e:p> <e:o> .\n", tessera_rules::SAME_AS);
+    for extra in ["", "A <e:b> <e:p> <e:o> .", "A <e:a> <e:p> <e:o> <e:g> ."] {
+        let input = [vec![patch(&format!("{right}{extra}"))]];
+        let closure = Setting::usual(1).finish(rules, &Checkpoint::empty(2), &input).unwrap().closure();
+        let findings = audit_chunks(rules, &closure, &[patch(&right)]);
+        assert_eq!(findings.problems.len(), usize::from(!extra.is_empty()), "{extra}");
+    }
+}
+
+#[test]
+fn the_closure_of_a_history_passes_and_that_of_the_night_before_fails() {
+    check_random_cases(0..150, |case| {
+        let (rules, mut rng) = (&case.rule_set(), fastrand::Rng::with_seed(case.seed));
+        if is_large(case, rules) {
+            return Ok(());
+        }
+        let (mut history, mut closure) = (History::new(case.triples(), case.seed), Checkpoint::empty(3));
+        for _ in 0..4 {
+            let (before, held_before) = (closure.closure(), history.replay());
+            (0..2).for_each(|_| history.harder_step());
+            let setting = Setting::cramped(1, &mut rng);
+            closure = setting.run_changesets(rules, &closure, &[history.changeset()])?.pop().unwrap();
+            history.start_over();
+            let (_, mut chunks) = history.changeset();
+            chunks.sort_by_key(|chunk| chunk.position);
+            if let Some(problem) = audit_chunks(rules, &closure.closure(), &chunks).problems.pop() {
+                return Err(problem);
+            }
+            let passes = audit_chunks(rules, &before, &chunks).problems.is_empty();
+            assert_eq!(passes, held_before == history.replay());
+        }
+        Ok(())
+    });
+}
