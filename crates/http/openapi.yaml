@@ -328,7 +328,7 @@ paths:
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/BatchOfWrite"
         - $ref: "#/components/parameters/IfMatch"
-        - { name: If-None-Match, in: header, schema: { enum: ["*"] }, description: The graph must not exist. }
+        - { name: If-None-Match, in: header, schema: { enum: ["*"] }, description: The graph must hold nothing. }
       requestBody: &graph
         required: true
         content: { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {} }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Prefixes;
+use crate::Source;
 
 /// The acknowledgement of `PUT /batches/{id}`, and the answer to `GET /batches/{id}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,24 +50,6 @@ pub enum BatchKind {
     Replace,
     /// It adds, deletes and clears, in order.
     Patch,
-}
-
-/// How a batch was sent. A backup made by 0.1 says nothing of this.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Source {
-    /// What sort of change it is.
-    pub kind: BatchKind,
-    /// The IRI of the graph that the request named, if it named one.
-    pub graph: Option<String>,
-    /// The address that the request came from, as in `alice at 10.0.0.7` if its token has a name.
-    pub sender: String,
-    /// When it was saved, in Unix time.
-    pub saved_ms: u64,
-    /// The prefixes that it was the first to declare.
-    pub prefixes: Prefixes,
-    /// What it imports, if it is a replacement: the graphs that were replaced along with it, and any other `owl:imports`.
-    pub imports: Vec<String>,
 }
 
 /// What purges have made of a batch that was saved before them. It can no longer be withdrawn.

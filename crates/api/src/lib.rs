@@ -8,11 +8,12 @@ mod changes;
 mod prefixes;
 mod queries;
 mod run;
+mod source;
 mod status;
 
 pub use backup::{History, PastBatch, PastVersion, Restore};
 pub use batches::{
-    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Source, Withdrawal, Written,
+    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Withdrawal, Written,
 };
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
@@ -21,6 +22,7 @@ pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
+pub use source::{Source, Traces};
 pub use status::{NodeStatus, Status};
 
 /// The header that names the one version an answer came from.

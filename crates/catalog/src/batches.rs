@@ -141,7 +141,7 @@ impl Catalog {
             batch.chunks.iter().filter_map(|chunk| self.files.get(&chunk.file)).map(|file| file.bytes).sum();
         ListedBatch {
             batch: batch.acknowledgement(id),
-            source: batch.source.clone(),
+            source: Source { traces: Default::default(), ..batch.source.clone() },
             bytes,
             withdrawn: batch.withdrawn,
             purged: batch.purged,

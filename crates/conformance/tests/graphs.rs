@@ -334,7 +334,7 @@ fn release(name: &str) -> Option<BTreeSet<Vec<u8>>> {
         |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(Chunk::iter).map(|it| it.join(&b' ')));
     let terms = |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(|it| it.terms.iter())).len();
     let before = (lines(&chunks).len(), terms(&chunks));
-    label_by_component(&mut chunks, Some(b"<g:1>"));
+    label_by_component(&mut chunks, Some(b"<g:1>"), "");
     assert_eq!((lines(&chunks).len(), terms(&chunks)), before, "no two nodes got one label");
     Some(lines(&chunks))
 }

@@ -79,8 +79,9 @@ async fn save(
         }
         _ => return Err(Problem::bad_request("`since` is for replacing a named graph, without If-Match")),
     };
+    let sender = caller.sender();
     let new =
-        NewBatch { id, kind, graph, sender: caller.sender(), imports, again, condition, is_patient: false };
+        NewBatch { id, kind, graph, sender, imports, again, request: None, condition, is_patient: false };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

@@ -1,9 +1,10 @@
-//! The parameters of a request to `/sparql`.
+//! The parameters of a request to `/sparql`, and what those of any request must be.
 
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header::CONTENT_TYPE;
+use axum::extract::Request;
+use axum::http::header::{CONTENT_RANGE, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, Method, StatusCode};
 use tessera_query::View;
@@ -16,6 +17,21 @@ pub(crate) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
 
 pub(crate) fn header(head: &Parts, name: HeaderName) -> &str {
     head.headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+/// Refuses a request that would be taken for another than it is, whatever its path.
+pub(crate) async fn check_head(request: Request) -> Result<Request, Problem> {
+    if request.headers().contains_key(CONTENT_RANGE) {
+        return Err(Problem::bad_request("a body must be whole, and so has no Content-Range"));
+    }
+    check_utf8(request.uri().query().unwrap_or_default().as_bytes())?;
+    Ok(request)
+}
+
+/// The decoders of parameters would put U+FFFD in the place of what is not.
+fn check_utf8(encoded: &[u8]) -> Result<(), Problem> {
+    let decoded = percent_encoding::percent_decode(encoded).decode_utf8();
+    decoded.map(drop).map_err(|_| Problem::bad_request("the parameters are not UTF-8"))
 }
 
 pub(crate) struct Parameters {
@@ -79,6 +95,7 @@ impl Parameters {
     }
 
     fn set_all(&mut self, encoded: &[u8]) -> Result<(), Problem> {
+        check_utf8(encoded)?;
         form_urlencoded::parse(encoded).try_for_each(|(name, value)| self.set(&name, &value))
     }
 

@@ -28,6 +28,9 @@ use crate::{Caller, Problem};
 /// How often an update that must see every batch is evaluated before the client is asked to come back.
 const TRIES_MAX: usize = 20;
 
+/// What the relative IRIs of a query or an update are relative to. It is no address, so that all nodes agree on it for good.
+const BASE_IRI: &str = "http://tessera.invalid/";
+
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
 
@@ -78,7 +81,7 @@ async fn answer_when_confirmed(
     text: &str,
     parameters: &Parameters,
 ) -> Result<Response, Problem> {
-    let answer = |reader| answer(node, reads, reader, head, text.to_owned(), parameters);
+    let answer = |reader| answer(reads, reader, head, text.to_owned(), parameters);
     let mut confirmed = pin!(reads.versions.open(parameters.version));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
     let local = node.consensus.is_ready().then(|| node.consensus.local());
@@ -99,7 +102,6 @@ async fn answer_when_confirmed(
 }
 
 pub(crate) async fn answer(
-    node: &Node,
     reads: &Reads,
     reader: VersionReader,
     head: &Parts,
@@ -112,7 +114,7 @@ pub(crate) async fn answer(
     if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
-    let (base_iri, dataset, accept) = (base_iri(node), dataset.clone(), header(head, ACCEPT).to_owned());
+    let (base_iri, dataset, accept) = (BASE_IRI.to_owned(), dataset.clone(), header(head, ACCEPT).to_owned());
     let request = QueryRequest { text, base_iri, view, dataset, plan, accept, time_limit };
     let QueryOutput { media_type, output } =
         reads.queries.answer(reader, request, Caller::of(head).principal()).await?;
@@ -136,7 +138,7 @@ async fn update(
     }
     let request = Arc::new(UpdateRequest {
         text,
-        base_iri: base_iri(node),
+        base_iri: BASE_IRI.to_owned(),
         view,
         dataset,
         deletes_only_unnamed,
@@ -145,11 +147,14 @@ async fn update(
     let reader = Arc::new(reads.versions.open(None).await?);
     let _stop = reader.stop_on_drop();
     let outline = reads.queries.outline(reader.clone(), request.clone()).await?;
-    let first_outcome = async || {
-        let catalog = node.catalog().await?;
-        Ok::<_, Problem>(catalog.batches.get(&write.id).map(|batch| batch.acknowledgement(&write.id)))
+    // A retry may find other solutions than the first try did, so the requests are compared and not their contents.
+    let digest = outline.reads.then(|| request.digest());
+    let first_outcome = async || match node.catalog().await?.batches.get(&write.id) {
+        Some(batch) if batch.source.traces.request != digest => {
+            Err(Error::from(Refusal::Conflict(write.id.clone())))
+        }
+        batch => Ok(batch.map(|batch| batch.acknowledgement(&write.id))),
     };
-    // A retry may find other solutions than the first try did, so their contents cannot be compared.
     if outline.reads
         && let Some(batch) = first_outcome().await?
     {
@@ -160,6 +165,7 @@ async fn update(
     let save = |reader: Arc<VersionReader>, unchanged_since: Option<u64>| {
         let (mut new, request, uploads) =
             (write.batch(outline.kind, outline.graph.clone()), request.clone(), &write.uploads);
+        new.request = digest.clone();
         new.condition = new.condition.or(unchanged_since.map(Condition::Unchanged));
         async move {
             if new.kind == BatchKind::Replace {
@@ -211,11 +217,6 @@ async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
     Err(Error::unavailable(
         "other changes keep coming between the copying and the clearing. MOVE does not mind those",
     ))
-}
-
-/// What the relative IRIs of a query or an update are relative to.
-fn base_iri(node: &Node) -> String {
-    format!("http://{}/sparql", node.config.advertise)
 }
 
 async fn list(

@@ -55,11 +55,13 @@ pub(crate) async fn read(
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
     let reader = reads.versions.open(target.version).await?;
     let version = reader.version;
-    if !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await? {
+    if graph.is_some()
+        && !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await?
+    {
         let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
         return Ok((version_headers(version), absent).into_response());
     }
-    sparql::answer(&node, &reads, reader, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
+    sparql::answer(&reads, reader, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
 }
 
 pub(crate) async fn write(
@@ -94,7 +96,7 @@ pub(crate) async fn write(
     write.respond(&reads, batch, status).await
 }
 
-/// The latest version, unless `graph` exists in it. Changes that are only saved are published first.
+/// The latest version, unless `graph` holds something in it. Changes that are only saved are published first.
 async fn version_without(node: Arc<Node>, reads: Arc<Reads>, graph: Option<String>) -> Result<u64, Error> {
     if !publish_waiting(&node).await? {
         return Err(Error::unavailable(

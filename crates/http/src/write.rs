@@ -37,11 +37,12 @@ impl WriteRequest {
     pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
         let caller = Caller::of(head);
-        let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
+        let text = |value: &HeaderValue| String::from_utf8(value.as_bytes().to_vec());
         let id = head
             .headers
             .get(BATCH_HEADER)
-            .map_or_else(|| format!("update-{}", oxrdf::BlankNode::default().as_str()), text);
+            .map_or_else(|| Ok(format!("update-{}", oxrdf::BlankNode::default().as_str())), text)
+            .map_err(|_| Problem::bad_request("the batch's id is not UTF-8"))?;
         check_id(&id)?;
         caller.changes(format!("batch {id}"));
         caller.role.require(Role::Write)?;
@@ -57,7 +58,17 @@ impl WriteRequest {
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
         let (id, sender) = (self.id.clone(), self.sender.clone());
         let condition = self.if_match.map(Condition::Unchanged);
-        NewBatch { id, kind, graph, sender, imports: Vec::new(), again: None, condition, is_patient: true }
+        NewBatch {
+            id,
+            kind,
+            graph,
+            sender,
+            imports: Vec::new(),
+            again: None,
+            request: None,
+            condition,
+            is_patient: true,
+        }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.

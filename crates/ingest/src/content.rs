@@ -3,14 +3,20 @@
 //! A replacement begins with a chunk that clears its graph. Its triples with blank nodes are held back until all are
 //! known, and are then labelled by their structure. If they do not fit in memory they keep the labels of their batch,
 //! which is as right, but replaces every one of them.
+//!
+//! Once another batch has added a triple about such a node, the node may outlive its release. So that batch's record says so, and
+//! from then on the graph's replacements give other labels.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
+use tessera_catalog::Catalog;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, imports_in, label_by_component};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, group_of_graph, imports_in, label_by_component};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What labelling takes for each term and for each triple, beside two copies of the text.
@@ -27,6 +33,8 @@ pub(crate) struct Content {
     held: Mutex<Held>,
     /// What a replacement says that it imports.
     imports: Mutex<BTreeSet<String>>,
+    /// For the record of any other batch: see [`tessera_api::Traces::shared_nodes`].
+    pub shared_nodes: AtomicU64,
     /// Of a restored batch that this cluster has purged too, what that left.
     pub survivors: Option<Survivors>,
 }
@@ -47,6 +55,7 @@ impl Content {
             memory,
             held: Mutex::default(),
             imports: Mutex::default(),
+            shared_nodes: AtomicU64::new(0),
             survivors: None,
         }
     }
@@ -72,6 +81,7 @@ impl Content {
             }
         }
         if self.kind != BatchKind::Replace {
+            self.shared_nodes.fetch_or(chunk.groups_of_added_nodes(), Relaxed);
             return Ok(chunk);
         }
         for iri in imports_in(&chunk) {
@@ -114,12 +124,15 @@ impl Content {
     }
 
     /// What was held back, to be saved once all that was sent has been admitted. This may take a while.
-    pub fn closing(&self) -> Held {
+    pub fn closing(&self, catalog: &Catalog) -> Held {
         let mut held = std::mem::take(&mut *self.held.lock());
         if held.is_incomplete {
             tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
-        } else {
-            label_by_component(&mut held.chunks, self.graph.as_deref());
+        } else if !held.chunks.is_empty() {
+            let group = 1 << group_of_graph(self.graph.as_deref());
+            let sharing = catalog.batches.iter().filter(|(_, it)| it.source.traces.shared_nodes & group != 0);
+            let last = sharing.max_by_key(|(_, batch)| batch.sequence).map_or("", |(id, _)| id);
+            label_by_component(&mut held.chunks, self.graph.as_deref(), last);
         }
         held
     }

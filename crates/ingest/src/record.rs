@@ -10,6 +10,7 @@ use tessera_rdf::Scope;
 use crate::prefixes::PREFIXES_MAX;
 
 const GRAPH_BYTES_MAX: usize = 2048;
+const DIGEST_BYTES_MAX: usize = 64;
 const SENDER_BYTES_MAX: usize = 512;
 /// Release 0.2 recorded any name that fitted the head of a request.
 const RESTORED_SENDER_BYTES_MAX: usize = 96 << 10;
@@ -65,6 +66,7 @@ pub(crate) fn shortened_sender(sender: &str) -> String {
 /// The record of a backup, without what no upload may bring. None of that is part of the batch's content.
 pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
     source.graph.as_deref().map_or(Ok(()), check_graph)?;
+    source.traces.request.take_if(|digest| digest.len() > DIGEST_BYTES_MAX);
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let imports = source.imports.iter().filter(|iri| seen.insert(*iri) && is_graph(iri)).take_while(|iri| {
         bytes += iri.len() + 1;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_api::{Batch, BatchKind, Source};
+use tessera_api::{Batch, BatchKind, Source, Traces};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
 use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
@@ -72,7 +72,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
-        let NewBatch { id, kind, graph, sender, imports, condition, is_patient, .. } = new;
+        let NewBatch { id, kind, graph, sender, imports, request, condition, is_patient, .. } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
@@ -88,17 +88,24 @@ impl Uploads {
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         chunks.extend(admitted);
-        let shared = state.clone();
-        let mut held =
-            tokio::task::spawn_blocking(move || shared.content.closing()).await.map_err(Error::internal)?;
+        let (shared, catalog) = (state.clone(), self.node.consensus.local());
+        let mut held = tokio::task::spawn_blocking(move || shared.content.closing(&catalog))
+            .await
+            .map_err(Error::internal)?;
         let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
         chunks.extend(self.digest_all(closing, &state, AS_IT_IS).await?.1);
         drop(held);
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
-        let source =
-            Source { saved_ms: now_ms(), prefixes, imports: state.content.imports(imports), ..source };
+        let traces = Traces { request, shared_nodes: state.content.shared_nodes.load(Relaxed) };
+        let source = Source {
+            saved_ms: now_ms(),
+            prefixes,
+            imports: state.content.imports(imports),
+            traces,
+            ..source
+        };
         record::check_room(
             &source.imports,
             &self.node.consensus.local(),

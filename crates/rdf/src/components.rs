@@ -9,7 +9,7 @@
 use hashbrown::HashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::{Chunk, ChunkBuilder, Kind, Scope, Terms, term_hash};
+use crate::{Action, Chunk, ChunkBuilder, Kind, Scope, Terms, term_hash};
 
 /// How many triples far a colour looks. It is fixed, so that no component's labels depend on another's.
 const ROUNDS: usize = 6;
@@ -28,6 +28,22 @@ impl Chunk {
         }
         Some(parts.map(ChunkBuilder::finish))
     }
+
+    /// A bit for the [`group_of_graph`] of each node that was labelled by its structure, and that this chunk adds a triple about.
+    pub fn groups_of_added_nodes(&self) -> u64 {
+        let bit = |term| Scope::group_of_node(term).and_then(|it| 1u64.checked_shl(it.into())).unwrap_or(0);
+        if self.terms.iter().all(|term| bit(term) == 0) {
+            return 0;
+        }
+        let added = self.changes().filter(|(action, ..)| *action == Action::Add);
+        let positions = added.flat_map(|(.., triples)| triples.as_flattened());
+        positions.fold(0, |bits, &position| bits | bit(self.terms.get(position as usize)))
+    }
+}
+
+/// One of 64 groups, which the labels of a graph's structures show. Stored data depends on it, so it must never change.
+pub fn group_of_graph(graph: Option<&[u8]>) -> u8 {
+    (term_hash(graph.unwrap_or_default()) % u64::from(u64::BITS)) as u8
 }
 
 /// A term of a triple: a blank node by its number, or any other by its hash.
@@ -38,8 +54,11 @@ enum End {
 }
 
 /// Relabels the blank nodes of `chunks`, which must hold every triple of `graph` that has one. No label is one that
-/// another graph could get.
-pub fn label_by_component(chunks: &mut [Chunk], graph: Option<&[u8]>) {
+/// another graph could get, or this one with another `salt`.
+pub fn label_by_component(chunks: &mut [Chunk], graph: Option<&[u8]>, salt: &str) {
+    let (group, salted) =
+        (group_of_graph(graph), [graph.unwrap_or_default(), b" ", salt.as_bytes()].concat());
+    let graph = Some(salted.as_slice());
     let (mut numbers, mut triples) = (HashMap::<&[u8], u32>::new(), Vec::new());
     let mut nodes_of_chunks = Vec::new();
     for chunk in chunks.iter() {
@@ -60,7 +79,7 @@ pub fn label_by_component(chunks: &mut [Chunk], graph: Option<&[u8]>) {
         for term in chunk.terms.iter() {
             if Kind::of(term) == Kind::Blank {
                 let (component, rank) = labels[nodes.next().expect("a number for each blank node")];
-                terms.push(&Scope::of_component(component).label(rank.to_string().as_bytes()));
+                terms.push(&Scope::of_component(group, component).label(rank.to_string().as_bytes()));
             } else {
                 terms.push(term);
             }

@@ -32,7 +32,7 @@ mod unnamed;
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt};
 pub use chunk_builder::ChunkBuilder;
-pub use components::label_by_component;
+pub use components::{group_of_graph, label_by_component};
 pub use compression::Compression;
 pub use document::Parse;
 pub use error::Error;
@@ -47,10 +47,10 @@ pub use removals::{Removals, Survivors};
 pub use scope::Scope;
 pub use source::{BadLines, Source};
 pub use term::{Kind, Terms, term_hash};
-pub use text::{from_text, to_text};
+pub use text::{check_terms, from_text, to_text};
 pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, means_unnamed_graph};
 
 /// Some editors put it before UTF-8. It means nothing.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-/// The longest line, or in other formats the longest term, that is read. It bounds a parser's memory.
+/// The longest line, or in other formats the longest triple, that is read. It bounds a parser's memory.
 const LINE_BYTES_MAX: usize = 16 << 20;

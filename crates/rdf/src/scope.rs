@@ -44,9 +44,16 @@ impl Scope {
         Self { prefix: format!("{STORED}b{hash:024x}"), graph: None }
     }
 
-    /// The scope of the blank nodes of one structure, by its hash.
-    pub(crate) fn of_component(hash: u128) -> Self {
-        Self { prefix: format!("{STORED}c{:024x}", hash >> 32), graph: None }
+    /// The scope of the blank nodes of one structure, by its graph's group and its hash.
+    pub(crate) fn of_component(group: u8, hash: u128) -> Self {
+        Self { prefix: format!("{STORED}g{group:02}{:024x}", hash >> 32), graph: None }
+    }
+
+    /// That group, if `term` is a node of such a scope.
+    #[inline]
+    pub(crate) fn group_of_node(term: &[u8]) -> Option<u8> {
+        let rest = term.strip_prefix(b"_:")?.strip_prefix(STORED.as_bytes())?.strip_prefix(b"g")?;
+        str::from_utf8(rest.get(..2)?).ok()?.parse().ok()
     }
 
     /// Puts the triples that name no graph in this one, and not in the unnamed graph.

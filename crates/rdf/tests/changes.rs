@@ -68,7 +68,7 @@ fn a_patch_is_read_row_by_row() {
 fn structures_that_are_alike_get_the_same_labels_but_never_share_a_node() {
     let labelled = |turtle: &str, graph: &str| {
         let mut chunks = [parse_document(turtle, Format::Turtle).unwrap()];
-        label_by_component(&mut chunks, Some(graph.as_bytes()));
+        label_by_component(&mut chunks, Some(graph.as_bytes()), "");
         BTreeSet::from_iter(chunks[0].iter().map(|triple| triple.join(&b' ')))
     };
     let (twice, list) = ("<e:s> <e:p> [ <e:q> 1 ], [ <e:q> 1 ] .", "<e:s> <e:p> (1 1 [ <e:q> [], [] ] 1) .");

@@ -1,13 +1,14 @@
 //! Which graphs a version has, and what a batch did to them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use tessera_api::{Batch, Effect, Graphs, ListedGraph};
+use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
 use tessera_catalog::Command;
 use tessera_node::Error;
+use tessera_rdf::{Action, Chunk};
 
-use crate::batches::batches_in;
+use crate::batches::{batches_in, with_chunk};
 use crate::versions::{VersionReader, Versions};
 
 const LISTED_MAX: usize = 10_000;
@@ -48,9 +49,13 @@ impl Versions {
             return Some(noted);
         }
         // A purge leaves no trace of what was deleted.
-        catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
+        let record = catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
         let reader = self.open_in(&catalog, Some(version)).ok()?;
-        let counted = reader.run(move |closure| closure.effect_of(sequence)).await;
+        let counted = async {
+            let refilled = self.refilled_by(record).await?;
+            reader.run(move |closure| closure.effect_of(sequence, &refilled)).await
+        };
+        let counted = counted.await;
         let effect =
             counted.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()?;
         let (proposer, command) =
@@ -58,13 +63,34 @@ impl Versions {
         self.node.spawn("noting an effect", async move { drop(proposer.propose(command).await) });
         Some(effect)
     }
+
+    /// The graphs that a patch clears and then adds to, as terms. `None` is the unnamed one.
+    async fn refilled_by(&self, batch: &tessera_catalog::Batch) -> Result<Vec<Option<Vec<u8>>>, Error> {
+        let mut graphs = BTreeMap::new();
+        for chunk in batch.chunks.iter().filter(|_| batch.source.kind == BatchKind::Patch) {
+            let note = move |chunk: Chunk| {
+                for (action, graph, _) in chunk.changes() {
+                    let graph = chunk.graph(graph).map(<[u8]>::to_vec);
+                    match action {
+                        Action::Clear => drop(graphs.insert(graph, false)),
+                        Action::Add => {
+                            drop(graphs.entry(graph).and_modify(|is_refilled| *is_refilled = true))
+                        }
+                        Action::Delete | Action::DeleteEverywhere => {}
+                    }
+                }
+                graphs
+            };
+            graphs = with_chunk(&self.node, chunk.file, note).await?;
+        }
+        Ok(graphs.into_iter().filter_map(|(graph, is_refilled)| is_refilled.then_some(graph)).collect())
+    }
 }
 
 impl VersionReader {
-    /// A named graph exists for as long as it holds something, and the unnamed one always.
+    /// Whether a named graph, or the unnamed one, holds anything.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
-        let Some(iri) = graph else { return Ok(true) };
         let _permit = self.replicas.versions.admission.look_up().await?;
-        self.run(move |closure| closure.has_named_graph(&iri)).await
+        self.run(move |closure| closure.holds_any_in(graph.as_deref())).await
     }
 }

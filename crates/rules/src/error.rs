@@ -82,6 +82,8 @@ pub enum N3Error {
     MisplacedHelper,
     #[error("write `?s (tessera:asserted ?p) ?o`, and only in a body")]
     MisplacedAsserted,
+    #[error("{0}")]
+    BadLiteral(String),
     #[error("backward rules are not supported; write `{{ body }} => {{ head }}`")]
     Backward,
     #[error("a formula in braces may only stand on either side of a top-level `=>`; remove or unnest it")]

@@ -255,6 +255,11 @@ impl N3Document {
         if [&terms[0], &terms[2]].iter().any(|term| helper_name(&self.members(term)[0]).is_some()) {
             return Err(N3Error::MisplacedHelper);
         }
+        for term in terms {
+            if let N3Term::Literal(literal) = term {
+                tessera_rdf::check_terms(&[&tessera_rdf::to_text(literal)]).map_err(N3Error::BadLiteral)?;
+            }
+        }
         if let N3Term::NamedNode(predicate) = &terms[1] {
             let iri = predicate.as_str();
             let is_built_in = BUILT_IN_NAMESPACES.iter().any(|namespace| iri.starts_with(namespace));

@@ -93,6 +93,7 @@ fn refusals_give_file_line_and_reason() {
     let cases = [
         ("{ ?a :p ?b }\n=> { ?a :q ?c } .", 3, "unsafe: nothing gives ?c"),
         ("{ ?a :p ?b . ?c a t:Resource } => { ?a :q ?b } .", 2, "unsafe"),
+        (":a :p 'a'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString> .", 2, "needs a language"),
         ("?a :p :b .", 2, "unsafe"),
         ("{ ?a :p ?b } => { ?a :q [] } .", 2, "invent"),
         ("{ ?a :p _:b } => { ?a :q _:b } .", 2, "invent"),

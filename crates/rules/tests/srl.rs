@@ -36,6 +36,10 @@ fn each_mistake_is_found_where_it_is() {
         ("RULE {} WHERE { §OPTIONAL { } }", "expected a triple pattern"),
         ("RULE {} WHERE { ?x :q§+ ?y }", "write a recursive rule"),
         ("RULE {} WHERE { ?x §ex:q ?y }", "the prefix ex: is not declared"),
+        (
+            "RULE { :a :p §'a'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString> } WHERE {}",
+            "needs a language",
+        ),
         ("RULE {} WHERE { ?x §<q> ?y }", "the IRI cannot be used"),
         ("RULE {} WHERE { ?x :q §'\\q' }", "no known escape"),
         ("RULE {} WHERE { ?x :q §<<( :a :b :c )>> }", "RDF 1.1"),

@@ -22,6 +22,7 @@ pub struct Observation {
 
 /// What the driver is to do before it asks again.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Step {
     /// Propose this, and tell [`AttemptTracker::refused`](super::AttemptTracker::refused) if it is about an attempt and is refused.
     Propose(Command),

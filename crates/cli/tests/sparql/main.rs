@@ -1,5 +1,6 @@
 //! SPARQL and exports through HTTP, on clusters of real processes.
 
+mod as_sent;
 mod clients;
 mod endpoint;
 mod first_questions;

@@ -118,6 +118,9 @@ fn an_answer_says_what_came_what_went_and_what_still_holds() {
         ("DELETE DATA { :a :p 3 }", "DELETE DATA { :a :p 3 } ; INSERT DATA { :a :p 3 }", [1, 0, 0]),
         ("", "DELETE { :a :p ?n } INSERT { :a :p 3 } WHERE { :a :p ?n }", [0, 1, 0]),
         ("", "CLEAR DEFAULT ; INSERT DATA { :a :p 3, 5 }", [1, 3, 0]),
+        ("", "INSERT DATA { GRAPH :from { :m :p 1, 2 } GRAPH :to { :m :p 1, 3 } :m :p 2, 3 }", [6, 0, 0]),
+        ("", "MOVE :from TO :to", [1, 3, 1]),
+        ("", "MOVE :to TO DEFAULT", [1, 5, 0]),
     ];
     let send = |number: usize, text| {
         update(&cluster, "", &[("tessera-batch", &number.to_string())], &format!("{PREFIXES}{text}"))
@@ -348,7 +351,7 @@ fn changes_of_many_chunks_keep_deletions_before_additions() {
     let both_ways = "INSERT { GRAPH :g { ?s :p ?o . ?o :p ?s } } WHERE { ?s :p ?o }";
     assert_eq!(
         retried(|| cluster.send(0, "PUT", "/store?default", "application/n-triples", &ring)).status,
-        200
+        201
     );
     apply(&cluster, both_ways);
     apply(&cluster, "WITH :g DELETE { ?s :p ?o } INSERT { ?o :p ?s } WHERE { ?s :p ?o }");

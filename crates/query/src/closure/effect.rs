@@ -8,20 +8,28 @@ use tessera_store::{Entry, Id, Span};
 use super::pages::Pages;
 use crate::error::Result;
 use crate::request::expect_reply;
-use crate::request::quads::EffectRequest;
-use crate::{Closure, Reply, Request};
+use crate::request::quads::{EffectRequest, GraphFilter};
+use crate::{Closure, Reply, Request, View};
 
 /// Bounds the deleted triples that the pages of all partitions bring at once.
 const DELETED_AT_ONCE: usize = 1 << 17;
 
 impl Closure {
     /// What the batch with this `sequence` number did. No purge may have rewritten it.
-    pub fn effect_of(&self, sequence: u64) -> Result<Effect> {
+    ///
+    /// It has cleared the `refilled` graphs and then added to them, which leaves no quad for a triple that they had already.
+    pub fn effect_of(&self, sequence: u64, refilled: &[Option<Vec<u8>>]) -> Result<Effect> {
+        let named =
+            self.keys(View::Asserted, &Vec::from_iter(refilled.iter().flatten().map(Vec::as_slice)))?;
+        let unnamed = refilled.contains(&None).then_some(Id::UNNAMED_GRAPH);
+        let refilled = GraphFilter::among(named.into_iter().flatten().chain(unnamed));
         let (mut effect, deleted_max) = (Effect::default(), DELETED_AT_ONCE / self.layout().partitions);
         let mut pages = Pages::of(&self.all_partitions(), Span::ALL.start);
         while pages.remain() {
             let mut to_delete = Vec::new();
-            let request = |&from: &Entry, _| Request::Effect(EffectRequest { sequence, from, deleted_max });
+            let request = |&from: &Entry, _| {
+                Request::Effect(EffectRequest { sequence, from, deleted_max, refilled: refilled.clone() })
+            };
             pages.fetch(self, request, |_, reply| {
                 let page = expect_reply!(reply, Reply::Effect(page) => page);
                 effect.added += page.added;

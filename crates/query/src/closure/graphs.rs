@@ -136,15 +136,16 @@ impl Closure {
         Ok(self.cache.named_graphs.get_or_init(|| named.collect()))
     }
 
-    /// Whether the graph `iri` holds anything.
-    pub fn has_named_graph(&self, iri: &str) -> Result<bool> {
+    /// Whether the graph `iri`, or else the unnamed one, holds anything.
+    pub fn holds_any_in(&self, iri: Option<&str>) -> Result<bool> {
+        let Some(iri) = iri else { return self.has_graph(Id::UNNAMED_GRAPH) };
         let id = self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0];
         id.map_or(Ok(false), |id| self.has_graph(id))
     }
 
     /// Whether `graph` holds anything.
     pub(crate) fn has_graph(&self, graph: Id) -> Result<bool> {
-        if let Some(known) = self.cache.named_graphs.get() {
+        if let Some(known) = self.cache.named_graphs.get().filter(|_| graph != Id::UNNAMED_GRAPH) {
             return Ok(known.binary_search(&graph).is_ok());
         }
         let mut has_any = false;

@@ -65,9 +65,10 @@ impl GraphSizes {
 }
 
 impl EffectRequest {
-    pub(crate) fn answer(self, partition: &Partition) -> EffectPage {
+    pub(crate) fn answer(&self, partition: &Partition) -> EffectPage {
         let (mut page, times) = (EffectPage::default(), [self.sequence]);
         let (mut own, mut all) = (partition.quads().only_at(&times), partition.quads());
+        let mut again = partition.quads();
         let mut changes = own.history(Span { start: self.from, ..Span::ALL }).peekable();
         while let Some(&Quad { triple, .. }) = changes.peek() {
             if page.work == EFFECT_TRIPLES_MAX || page.to_delete.len() == self.deleted_max {
@@ -84,6 +85,15 @@ impl EffectRequest {
                 page.added += u64::from(is_held && !was_held);
                 page.deleted += u64::from(was_held && !is_held);
                 is_added_anywhere |= is_held;
+            }
+            if !is_added_anywhere && !matches!(&self.refilled, GraphFilter::Among(none) if none.is_empty()) {
+                let so_far =
+                    again.history(Span::triple(triple)).filter(|it| it.stamp.time() <= self.sequence);
+                let mut so_far = so_far.filter(|it| self.refilled.contains(it.graph)).peekable();
+                while let Some(quad) = so_far.next() {
+                    let is_last = so_far.peek().is_none_or(|next| next.graph != quad.graph);
+                    is_added_anywhere |= is_last && quad.stamp.change() == Change::Added;
+                }
             }
             page.to_delete.extend((!is_added_anywhere).then_some(triple));
             page.work += 1;

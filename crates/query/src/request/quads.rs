@@ -80,11 +80,13 @@ impl GraphSizes {
 }
 
 /// Asks one partition what the batch with some sequence number did to its triples.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EffectRequest {
     pub(crate) sequence: u64,
     pub(crate) from: Entry,
     pub(crate) deleted_max: usize,
+    /// The batch has added all that these graphs hold after it.
+    pub(crate) refilled: GraphFilter,
 }
 
 /// What a batch did to some of a partition's triples.

@@ -14,7 +14,9 @@ use spargebra::term::{
     GraphNamePattern, GroundQuad, GroundQuadPattern, NamedNodePattern, Quad, QuadPattern, TermPattern,
 };
 use tessera_api::BatchKind;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, means_unnamed_graph, to_text};
+use tessera_rdf::{
+    Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, check_terms, means_unnamed_graph, to_text,
+};
 
 use super::budget::{Budget, Limits};
 use super::compile::compile;
@@ -262,7 +264,7 @@ impl BatchBuilder<'_> {
             graph_name: quad.graph_name.into(),
         }));
         let mut chunk = take(&mut self.chunk);
-        self.instantiate(action, &template, &|_| None, &mut chunk);
+        self.instantiate(action, &template, &|_| None, &mut chunk)?;
         self.chunk = chunk;
         self.flush_if_full()
     }
@@ -290,12 +292,12 @@ impl BatchBuilder<'_> {
             let solution =
                 |name: &oxrdf::Variable| Some(row.values[*columns.get(name)?].term()?.text.to_vec());
             let mut deletions = take(&mut self.chunk);
-            self.instantiate(Action::Delete, delete, &solution, &mut deletions);
+            self.instantiate(Action::Delete, delete, &solution, &mut deletions)?;
             self.chunk = deletions;
             self.flush_if_full()?;
             for _ in 0..if makes_nodes { row.count } else { 1 } {
                 self.budget.tick()?;
-                self.instantiate(Action::Add, insert, &solution, &mut additions);
+                self.instantiate(Action::Add, insert, &solution, &mut additions)?;
                 if additions.bytes() >= CHUNK_BYTES && delete.is_empty() {
                     (self.take)(take(&mut additions).finish())?;
                 } else if additions.bytes() >= CHUNK_BYTES {
@@ -310,14 +312,14 @@ impl BatchBuilder<'_> {
         waiting.into_iter().try_for_each(&mut self.take)
     }
 
-    /// Puts in `chunk` the quads that `template` makes of `solution`, but for those that are not RDF.
+    /// Puts in `chunk` the quads that `template` makes of `solution`, but for those with a term missing or in the wrong place.
     fn instantiate(
         &mut self,
         action: Action,
         template: &[QuadPattern],
         solution: Solution,
         chunk: &mut ChunkBuilder,
-    ) {
+    ) -> Result<()> {
         let mut nodes = HashMap::<&BlankNode, Vec<u8>>::new();
         // A node that the query has made, with BNODE, becomes one of this batch.
         let stored = |text: Vec<u8>| match text.strip_prefix(b"_:") {
@@ -351,11 +353,16 @@ impl BatchBuilder<'_> {
             if let (Some(subject), Some(predicate), Some(object), Some(graph)) =
                 (subject, predicate, object, graph)
             {
+                if action == Action::Add {
+                    check_terms(&[&subject, &predicate, &object, graph.as_deref().unwrap_or_default()])
+                        .map_err(Error::BadQuery)?;
+                }
                 let is_everywhere = action == Action::Delete && graph.is_none() && !self.deletes_only_unnamed;
                 let action = if is_everywhere { Action::DeleteEverywhere } else { action };
                 chunk.push(action, graph.as_deref(), [&subject, &predicate, &object]);
             }
         }
+        Ok(())
     }
 
     fn clear(&mut self, target: GraphTarget) -> Result<()> {

@@ -8,7 +8,7 @@ use oxrdf::{Quad, TermRef};
 use super::text::Quads;
 use super::{detect, json, owl, turtle, xml};
 use crate::text::write_text;
-use crate::{BYTE_ORDER_MARK, Error, Format, LINE_BYTES_MAX, Scope, Terms};
+use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
 
 /// Small enough to be still in the core's cache when it is read.
 pub const BATCH_BYTES: usize = 128 << 10;
@@ -57,17 +57,11 @@ impl Writer<'_> {
             && let Some(Quad { subject, predicate, object, graph_name }) = self.quads.next().transpose()?
         {
             for term in [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()] {
-                let start = batch.text.len();
                 self.write(term, &mut batch.text);
                 batch.ends.push(batch.text.len());
-                if batch.text.len() - start > LINE_BYTES_MAX {
-                    return Err(Error::unusable(format!(
-                        "a term is longer than {} MiB",
-                        LINE_BYTES_MAX >> 20
-                    )));
-                }
             }
             batch.push(self.scope.graph_of(&graph_name, &mut text).unwrap_or_default());
+            check_terms(&[4, 3, 2, 1].map(|back| batch.get(batch.len() - back))).map_err(Error::unusable)?;
         }
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
     }

@@ -16,7 +16,7 @@ use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::interner::{TERMS_AT_ONCE, Tagged};
-use crate::text::write_text;
+use crate::text::{LANG_STRING, check_terms, to_text, write_text};
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
 
 /// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
@@ -227,16 +227,30 @@ impl<'a> LineParser<'a> {
             let column = text.valid().chars().count() as u64 + 1;
             return Err(Error::syntax(1, column, "the text is not valid UTF-8"));
         }
-        let quads: Result<Vec<Quad>, TurtleSyntaxError> = if self.format == Format::NTriples {
+        let mut quads: Result<Vec<Quad>, TurtleSyntaxError> = if self.format == Format::NTriples {
             let triples = NTriplesParser::new().for_slice(line);
             triples.map(|triple| Ok(triple?.in_graph(GraphName::DefaultGraph))).collect()
         } else {
             NQuadsParser::new().for_slice(line).collect()
         };
+        // Release 0.2 stored such literals, and they must be able to go.
+        if action == Action::Delete
+            && quads.is_err()
+            && let other = String::from_utf8_lossy(line).replace(LANG_STRING, "^^<x:>")
+            && NQuadsParser::new().for_slice(&other).all(|quad| quad.is_ok())
+        {
+            quads = NQuadsParser::new().lenient().for_slice(line).collect();
+        }
         let at_fault =
             |error: TurtleSyntaxError| Error::syntax(1, error.location().start.column + 1, error.message());
         for Quad { subject, predicate, object, graph_name } in quads.map_err(at_fault)? {
-            let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()].map(|term| {
+            let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()];
+            // A control character grows to an escape of six bytes.
+            if action == Action::Add && line.len() > LINE_BYTES_MAX / 8 {
+                let texts = triple.map(to_text);
+                check_terms(&texts.each_ref().map(Vec::as_slice)).map_err(|why| Error::syntax(1, 1, why))?;
+            }
+            let triple = triple.map(|term| {
                 if let TermRef::BlankNode(node) = term {
                     return self.blank_node(node.as_str().as_bytes());
                 }

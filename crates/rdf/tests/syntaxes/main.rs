@@ -170,6 +170,30 @@ fn refusals_say_what_is_wrong() {
 }
 
 #[test]
+fn nothing_is_added_that_could_not_be_read_again() {
+    let (rdf, half) = ("http://www.w3.org/1999/02/22-rdf-syntax-ns#", "a".repeat(9 << 20));
+    let untagged = format!("<e:s> <e:p> \"a\"^^<{rdf}langString> .");
+    let cases = [
+        (
+            Format::RdfXml,
+            format!("<C xmlns='e:' xmlns:r='{rdf}'><p r:datatype='{rdf}langString'>a</p></C>"),
+            "language",
+        ),
+        (Format::JsonLd, format!(r#"{{"e:p": {{"@value": "a", "@type": "{rdf}langString"}}}}"#), "language"),
+        (Format::Patch, format!("A {untagged}"), "language"),
+        (Format::Patch, format!("D {}", untagged.replace("e:s", "s")), "scheme"),
+        (Format::Turtle, format!("<e:{half}> <e:p> '{half}' ."), "longer than 16 MiB"),
+        (Format::NTriples, format!("<e:s> <e:p> \"{}\" .", "\u{1}".repeat(3 << 20)), "longer than 16 MiB"),
+    ];
+    for (format, text, why) in cases {
+        let error = tessera_rdf::parse_document(&text, format).map(drop).expect_err(why);
+        assert!(error.is_bad_input() && error.to_string().contains(why), "{format:?}: {error}");
+    }
+    // Release 0.2 may have stored it.
+    assert_eq!(read(format!("D {untagged}"), Format::Patch).unwrap(), [untagged.trim_end_matches(" .")]);
+}
+
+#[test]
 fn json_ld_that_the_parser_would_misread_is_refused() {
     let index = r#""in": {"@id": "e:in", "@container": "@index"}, "p": "e:outer""#;
     let typed = format!(r#"{index}, "T": {{"@id": "e:T", "@context": {{"p": "e:inner"}}}}"#);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tessera_failpoints::failpoint;
 use tessera_node::Error as NodeError;
 use tessera_query::sparql::{Dataset, Outline, Update};
@@ -35,6 +36,13 @@ pub struct UpdateRequest {
 }
 
 impl UpdateRequest {
+    /// A hash of all that decides what it changes in a given version.
+    pub fn digest(&self) -> String {
+        let Self { text, base_iri: _, view, dataset, deletes_only_unnamed, time_limit: _ } = self;
+        let bytes = postcard::to_stdvec(&(text, view, dataset, deletes_only_unnamed)).expect("plain data");
+        Sha256::digest(bytes).iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
     fn update(&self) -> Update<'_> {
         let &Self { ref text, ref base_iri, view, ref dataset, deletes_only_unnamed, .. } = self;
         Update { text, base_iri: Some(base_iri), view, dataset, deletes_only_unnamed }

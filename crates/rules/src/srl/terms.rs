@@ -119,7 +119,10 @@ impl<'a> TokenReader<'a> {
         let is_long = string.text.starts_with("\"\"\"") || string.text.starts_with("'''");
         let value = inside(string, if is_long { 3 } else { 1 })?;
         if self.accept("^^") {
-            return Ok(Literal::new_typed_literal(value, self.iri()?));
+            let literal = Literal::new_typed_literal(value, self.iri()?);
+            tessera_rdf::check_terms(&[&tessera_rdf::to_text(&literal)])
+                .map_err(|why| string.error(SrlError::Invalid("literal", why)))?;
+            return Ok(literal);
         }
         if self.next.kind != TokenKind::Language {
             return Ok(Literal::new_simple_literal(value));

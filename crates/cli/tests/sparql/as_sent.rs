@@ -1,0 +1,119 @@
+//! A request is saved as it was sent and means the same on every node, or it is refused.
+
+use tessera_testkit::cluster::{Cluster, request, retried};
+
+use crate::updates::{apply, found, update};
+use crate::{BINARY, rows};
+
+const LANG_STRING: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString>";
+
+#[test]
+fn an_update_adds_nothing_that_could_not_be_read_again() {
+    let cluster = Cluster::start(BINARY, 2);
+    let doubled = (1..15).map(|n| format!("BIND(CONCAT(?v{0}, ?v{0}) AS ?v{n})", n - 1));
+    let long = format!("BIND('{}' AS ?v0) {}", "a".repeat(1100), String::from_iter(doubled));
+    for (text, why) in [
+        (format!("INSERT DATA {{ <e:a> <e:p> 'a'^^{LANG_STRING} }}"), "needs a language"),
+        (
+            format!("INSERT {{ <e:a> <e:p> ?o }} WHERE {{ VALUES ?o {{ 'a'^^{LANG_STRING} }} }}"),
+            "needs a language",
+        ),
+        (format!("INSERT {{ <e:a> <e:p> ?v14 }} WHERE {{ {long} }}"), "longer than 16 MiB"),
+    ] {
+        let answer = update(&cluster, "", &[], &text);
+        assert!(answer.status == 400 && answer.text.contains(why), "{why}: {answer:?}");
+    }
+}
+
+#[test]
+fn a_part_of_a_body_and_text_that_is_not_utf_8_are_refused() {
+    let cluster = Cluster::start(BINARY, 1);
+    let (form, turtle) =
+        (("content-type", "application/x-www-form-urlencoded"), ("content-type", "text/turtle"));
+    let range = ("content-range", "bytes 0-14/1000");
+    let cases: [(_, _, &[_], _); 5] = [
+        ("POST", "/sparql", &[form], "update=INSERT DATA { <e:a> <e:p> 'M%FCller' }"),
+        ("POST", "/sparql?update=INSERT+DATA+%7B%3Ce:a%3E%3Ce:p%3E%22%FC%22%7D", &[form], ""),
+        ("PUT", "/batches/b?again=%FC", &[turtle], "<e:a> <e:p> 1 ."),
+        ("PUT", "/batches/b", &[turtle, range], "<e:a> <e:p> 1 ."),
+        ("PUT", "/store?graph=e:g", &[turtle, range], "<e:a> <e:p> 1 ."),
+    ];
+    let statuses = cases.map(|(method, path, headers, body)| {
+        retried(|| request(method, &cluster.url(0, path), headers, body.as_bytes())).status
+    });
+    assert_eq!(statuses, [400; 5]);
+}
+
+#[test]
+fn a_relative_iri_is_the_same_on_every_node() {
+    let cluster = Cluster::start(BINARY, 3);
+    apply(&cluster, "INSERT DATA { <alice> :knows <bob> }");
+    for node in 0..3 {
+        assert_eq!(
+            rows(&cluster, node, "", "SELECT * { <alice> <e:knows> ?o }"),
+            ["<http://tessera.invalid/bob>"]
+        );
+    }
+}
+
+#[test]
+fn an_update_that_reads_is_a_retry_only_of_the_same_request() {
+    let mut cluster = Cluster::start(BINARY, 2);
+    let send = |cluster: &Cluster, id, parameters, who: &str| {
+        update(cluster, parameters, &[("tessera-batch", id)], &format!("DELETE WHERE {{ <e:{who}> ?p ?o }}"))
+            .status
+    };
+    let file = "<e:ada> <e:p> 1 . <e:ben> <e:p> 2 .";
+    assert_eq!(retried(|| cluster.send(0, "PUT", "/batches/file", "text/turtle", file)).status, 201);
+    cluster.tessera(&["run"]);
+    assert_eq!(send(&cluster, "one", "", "ada"), 200);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            (0..2).for_each(|node| cluster.kill(node));
+            (0..2).for_each(|node| cluster.start_node(node, &[]));
+            cluster.wait_ready();
+        }
+        let tries = [
+            ("one", "timeout=50", "ada"),
+            ("one", "", "ben"),
+            ("one", "infer=false", "ada"),
+            ("file", "", "ben"),
+        ];
+        assert_eq!(
+            tries.map(|(id, parameters, who)| send(&cluster, id, parameters, who)),
+            [200, 409, 409, 409]
+        );
+    }
+}
+
+#[test]
+fn the_unnamed_graph_can_be_created_while_it_holds_nothing() {
+    let cluster = Cluster::start(BINARY, 3);
+    let headers = [("content-type", "text/turtle"), ("if-none-match", "*")];
+    let create =
+        || retried(|| request("PUT", &cluster.url(2, "/store?default"), &headers, b"<e:a> <e:p> 1 .")).status;
+    assert_eq!([retried(|| cluster.get(0, "/store?default")).status, create()], [200, 201]);
+    // This has the node list the named graphs.
+    assert_eq!(found(&cluster, "GRAPH ?g {}"), "");
+    assert_eq!(create(), 412);
+    apply(&cluster, "MOVE DEFAULT TO :g");
+    assert_eq!(create(), 201);
+}
+
+#[test]
+fn a_blank_node_that_has_left_its_graph_is_not_given_to_the_next_release() {
+    let cluster = Cluster::start(BINARY, 3);
+    let put = |graph: &str| {
+        let path = format!("/store?graph=e:{graph}");
+        retried(|| cluster.send(0, "PUT", &path, "text/turtle", "[] a <e:Sample> .")).json()["added"].as_u64()
+    };
+    assert_eq!([put("other"), put("staging")], [Some(1); 2]);
+    for (night, (verb, wait)) in
+        [("MOVE", true), ("COPY", true), ("ADD", false), ("MOVE", false)].into_iter().enumerate()
+    {
+        update(&cluster, &format!("wait={wait}"), &[], &format!("{verb} <e:staging> TO <e:night-{night}>"));
+        // The second time nothing has changed, so the node is kept.
+        assert_eq!([put("staging"), put("staging"), put("other")], [1, 0, 0].map(Some), "{verb}");
+        assert_eq!(rows(&cluster, 0, "", "SELECT * { ?s a <e:Sample> }").len(), night + 3, "{verb}");
+    }
+}

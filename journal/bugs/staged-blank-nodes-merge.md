@@ -1,0 +1,13 @@
+# Blank nodes of two releases became one
+
+**How it showed.** `input-staged-blank-nodes-merge`: a file was put into a graph and moved on, and the next file's node of the same shape was the same node.
+
+**Cause.** A replacement labels its nodes by their structure and graph alone, although a label may have been carried into another graph.
+
+**Fix.** Such a label now shows which of 64 groups its graph is in. The record of any other batch notes the groups of the nodes that it adds triples about.
+A replacement salts its labels with the id of the last batch that noted its group, so it reads no data and needs no version. Relabelling at the `MOVE` was no option: `INSERT ... WHERE` must keep a node.
+
+**Tests.** `a_blank_node_that_has_left_its_graph_is_not_given_to_the_next_release` in `cli/tests/sparql/as_sent.rs`.
+
+**Cost.** The next replacement of the graph, and of one in 64 others, deletes and adds all its triples with blank nodes. So does each graph's first after the upgrade.
+A batch's record has a new part, `Traces`. Records without it are stored as in 0.2, but 0.2 cannot read the others.
