@@ -3,11 +3,7 @@
 //! A pattern may compile to any size, since a limit would refuse ordinary ones: `\w{30}` takes over 1 MB. So whoever
 //! evaluates a client's expression must do that in a process whose memory is bounded, or else ask for a limit.
 
-use std::{
-    borrow::Cow,
-    cell::RefCell,
-    sync::{Arc, OnceLock},
-};
+use std::{borrow::Cow, cell::RefCell, sync::OnceLock};
 
 use regex::bytes::{NoExpand, Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
@@ -15,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CompileError, OverLimit, Value,
     error::{Evaluated, NoValue, VALUE_BYTES_MAX},
+    limited::{PATTERN_BYTES_MAX, PatternError, RecentPatterns, compile_within},
     xpath,
 };
 
-/// How many patterns that differ from row to row a thread keeps compiled.
-const RECENT_MAX: usize = 16;
-/// The limits of a limited formula. A pattern's text has one too, since parsing can take thousands of times its length in memory.
-const TEXT_BYTES_MAX: usize = 64 << 10;
+/// What a pattern without a limit is taken to need.
+const UNLIMITED_BYTES: usize = 2 << 20;
+/// The limit of a limited formula.
 const COMPILED_BYTES_MAX: usize = 10 << 20;
 
 /// The compiled patterns of one call.
@@ -39,6 +35,7 @@ struct CompiledRegex {
     flags: String,
     is_limited: bool,
     regex: Result<Regex, RegexError>,
+    bytes: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -110,7 +107,7 @@ impl RegexCache {
         flags: Option<&Value>,
         apply: impl FnOnce(&Regex, &str) -> T,
     ) -> Evaluated<T> {
-        thread_local!(static RECENT: RefCell<Vec<Arc<CompiledRegex>>> = RefCell::default());
+        thread_local!(static RECENT: RefCell<RecentPatterns<CompiledRegex>> = RefCell::default());
         let (text, flags) =
             text.as_simple().zip(flags.map_or(Some(""), Value::as_simple)).ok_or(NoValue::Error)?;
         let is_wanted =
@@ -120,10 +117,10 @@ impl RegexCache {
             return Ok(apply(first.regex()?, flags));
         }
         let pattern = RECENT.with_borrow_mut(|recent| {
-            recent.iter().find(|pattern| is_wanted(pattern)).cloned().unwrap_or_else(|| {
-                recent.truncate(RECENT_MAX - 1);
-                recent.insert(0, Arc::new(CompiledRegex::compile(text, flags, self.is_limited)));
-                recent[0].clone()
+            recent.get(is_wanted, || {
+                let compiled @ CompiledRegex { bytes, .. } =
+                    CompiledRegex::compile(text, flags, self.is_limited);
+                (compiled, bytes)
             })
         });
         Ok(apply(pattern.regex()?, flags))
@@ -144,21 +141,33 @@ impl CompiledRegex {
     fn compile(text: &str, flags: &str, is_limited: bool) -> Self {
         let build = |translated: String| {
             let mut builder = RegexBuilder::new(&translated);
-            builder.size_limit(if is_limited { COMPILED_BYTES_MAX } else { usize::MAX });
             builder.case_insensitive(flags.contains('i')).multi_line(flags.contains('m'));
-            builder.dot_matches_new_line(flags.contains('s')).build().map_err(|error| match error {
-                regex::Error::CompiledTooBig(_) => RegexError::TooLarge,
-                _ => RegexError::Invalid,
+            builder.dot_matches_new_line(flags.contains('s'));
+            let outcome = if is_limited {
+                compile_within(&translated, flags.contains('i'), COMPILED_BYTES_MAX, |bytes, states_bytes| {
+                    builder.clone().size_limit(bytes).dfa_size_limit(states_bytes).build()
+                })
+            } else {
+                builder
+                    .size_limit(usize::MAX)
+                    .build()
+                    .map(|it| (it, UNLIMITED_BYTES))
+                    .map_err(PatternError::from)
+            };
+            outcome.map_err(|error| match error {
+                PatternError::TooLarge => RegexError::TooLarge,
+                PatternError::Invalid => RegexError::Invalid,
             })
         };
-        let regex = if is_limited && text.len() > TEXT_BYTES_MAX {
+        let regex = if is_limited && text.len() > PATTERN_BYTES_MAX {
             Err(RegexError::TooLarge)
         } else if !flags.chars().all(|flag| "imqsx".contains(flag)) {
             Err(RegexError::Invalid)
         } else {
             xpath::translate(text, flags).map_err(RegexError::Unsupported).and_then(build)
         };
-        Self { text: text.into(), flags: flags.into(), is_limited, regex }
+        let bytes = text.len() + flags.len() + regex.as_ref().map_or(0, |it| it.1);
+        Self { text: text.into(), flags: flags.into(), is_limited, regex: regex.map(|it| it.0), bytes }
     }
 }
 

@@ -4,22 +4,17 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::cmp::Ordering;
-use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
 use regex::{Regex, RegexBuilder};
-use tessera_expression::{OverLimit, Value};
+use tessera_expression::{OverLimit, PATTERN_BYTES_MAX, PatternError, RecentPatterns, Value, compile_within};
 
 use crate::datatypes::DataValue;
 use crate::{N3Error, Slot};
 
 /// A pattern from the data is compiled outside any sandbox, so it needs a limit.
 const COMPILED_BYTES_MAX: usize = 1_000_000;
-/// Hardly any longer one fits that limit, and finding out can take thousands of times its length in memory.
-const PATTERN_FROM_DATA_BYTES_MAX: usize = 64 << 10;
-/// How many patterns from the data a thread keeps compiled.
-const CACHED_PATTERNS_MAX: usize = 64;
 
 /// A built-in that tests two literals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -236,20 +231,20 @@ fn bad_pattern(error: regex::Error) -> N3Error {
 
 /// An invalid pattern matches nothing, as in a SPARQL filter.
 fn matches_pattern_from_data(text: &str, pattern: &str) -> Result<bool, OverLimit> {
-    thread_local!(static COMPILED: RefCell<HashMap<String, Result<Regex, regex::Error>>> = RefCell::default());
-    if pattern.len() > PATTERN_FROM_DATA_BYTES_MAX {
+    type Compiled = (String, Result<Regex, PatternError>);
+    thread_local!(static RECENT: RefCell<RecentPatterns<Compiled>> = RefCell::default());
+    if pattern.len() > PATTERN_BYTES_MAX {
         return Err(OverLimit::pattern(pattern));
     }
-    COMPILED.with_borrow_mut(|compiled| {
-        if !compiled.contains_key(pattern) {
-            if compiled.len() == CACHED_PATTERNS_MAX {
-                compiled.clear();
-            }
-            compiled.insert(pattern.to_owned(), compile(pattern));
-        }
-        match &compiled[pattern] {
-            Err(regex::Error::CompiledTooBig(_)) => Err(OverLimit::pattern(pattern)),
-            other => Ok(other.as_ref().is_ok_and(|pattern| pattern.is_match(text))),
-        }
-    })
+    let compile = || {
+        let outcome = compile_within(pattern, false, COMPILED_BYTES_MAX, |bytes, states_bytes| {
+            RegexBuilder::new(pattern).size_limit(bytes).dfa_size_limit(states_bytes).build()
+        });
+        let bytes = outcome.as_ref().map_or(0, |it| it.1);
+        ((pattern.to_owned(), outcome.map(|it| it.0)), bytes)
+    };
+    match &RECENT.with_borrow_mut(|recent| recent.get(|it| it.0 == pattern, compile)).1 {
+        Err(PatternError::TooLarge) => Err(OverLimit::pattern(pattern)),
+        other => Ok(other.as_ref().is_ok_and(|pattern| pattern.is_match(text))),
+    }
 }

@@ -49,6 +49,93 @@ fn reasoning_keeps_to_its_share() {
     }
 }
 
+/// Runs each of the `batches` under one file of `rules`, with so many `workers`, and counts the `lines` of the last closure.
+#[track_caller]
+fn keeps_to_its_share(
+    (name, rules): (&str, &str),
+    workers: &str,
+    batches: &[&dyn Fn() -> String],
+    lines: u64,
+) {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_MEMORY", "384MiB"), ("TESSERA_WORKERS", workers)]);
+    let path = site.directory().join(name);
+    fs::write(&path, rules).unwrap();
+    site.tessera(&["admin", "rules", if rules.is_empty() { name } else { path.to_str().unwrap() }]);
+    for (number, batch) in batches.iter().enumerate() {
+        site.ask("PUT", &format!("/batches/{number}"), batch().as_bytes());
+        let peak = site.run(false).peak_memory_bytes >> 20;
+        assert!(peak < 192, "batch {number} under {name} {rules}: {peak} MiB");
+    }
+    assert_eq!(site.ask("GET", "/versions/latest", &[])["triples"], lines, "{rules}");
+}
+
+const STRING: &str = "@prefix string: <http://www.w3.org/2000/10/swap/string#> .";
+
+#[test]
+fn a_symmetric_and_transitive_property_is_closed_in_portions() {
+    const PAIRS: u64 = 1_000_000;
+    let rules = "{ ?a <e:p> ?b } => { ?b <e:p> ?a } . { ?a <e:p> ?b . ?b <e:p> ?c } => { ?a <e:p> ?c } .";
+    let pairs = || text(PAIRS, |n| format!("<e:a{n}> <e:p> <e:b{n}> ."));
+    let thirds = || text(PAIRS / 2, |n| format!("<e:c{n}> <e:p> <e:a{n}> ."));
+    keeps_to_its_share(("match.n3", rules), "1", &[&pairs, &thirds], (4 + 9) * PAIRS / 2);
+}
+
+#[test]
+fn long_texts_are_compared_a_few_at_a_time() {
+    let long = "ACGT".repeat(15_000);
+    let genes = || text(2500, |n| format!("<e:g{n}> <e:p> \"{n}{long}\" .\n<e:g{n}> <e:q> \"{n}{long}A\" ."));
+    let rules = |body: &str| format!("{STRING} {{ {body} }} => {{ ?a <e:in> ?b }} .");
+    let either_way = ["?y string:contains ?x", "?x string:contains ?y"];
+    let together = either_way
+        .map(|test| rules(&format!("?a <e:p> ?x ; <e:q> ?y . {test}")).replace("?b", "?a"))
+        .concat();
+    keeps_to_its_share(("together.n3", &together), "2", &[&genes], 7500);
+    let indexed = rules("?a <e:p> ?x . ?b <e:q> ?y . ?y string:startsWith ?x");
+    keeps_to_its_share(("indexed.n3", &indexed), "1", &[&genes], 7500);
+}
+
+#[test]
+fn long_texts_are_computed_with_a_few_at_a_time() {
+    let long = "lorem ipsum ".repeat(5000);
+    let abstracts = || text(5000, |n| format!("<e:s{n}> <e:p> \"{n}{long}\" ."));
+    for body in ["?s <e:p> ?t SET(?n := STRLEN(?t))", "GROUP BY ?s { ?s <e:p> ?t } [ ?n := MAX(?t) ]"] {
+        let rules = format!("RULE {{ ?s <e:q> ?n }} WHERE {{ {body} }}");
+        keeps_to_its_share(("texts.srl", &rules), "1", &[&abstracts], 10_000);
+    }
+}
+
+#[test]
+fn many_groups_are_aggregated_in_buckets() {
+    const GROUPS: u64 = 1_200_000;
+    let rules = "RULE { ?s <e:total> ?sum } WHERE { GROUP BY ?s { ?s <e:p> ?v } [ ?sum := SUM(?v) ] }";
+    let number = |n: u64| format!("\"{}\"^^<http://www.w3.org/2001/XMLSchema#integer>", n % 100);
+    let volumes = |first: u64| text(GROUPS, |n| format!("<e:s{}> <e:p> {} .", first + n, number(n)));
+    keeps_to_its_share(("sum.srl", rules), "1", &[&|| volumes(0), &|| volumes(GROUPS)], 4 * GROUPS);
+}
+
+#[test]
+fn a_join_keeps_no_reader_for_each_of_many_predicates() {
+    const STATEMENTS: u64 = 250_000;
+    let below = "<http://www.w3.org/2000/01/rdf-schema#subPropertyOf>";
+    let statement = |n| format!("<e:a{n}> <e:p{n}> <e:b{n}> .\n<e:p{n}> {below} <e:q{}> .", n % 10);
+    keeps_to_its_share(("rdfs", ""), "1", &[&|| text(STATEMENTS, statement)], 3 * STATEMENTS);
+}
+
+#[test]
+fn patterns_from_the_data_take_little_memory() {
+    let patterns = |count, pattern: &dyn Fn(u64) -> String| {
+        text(count, |n| format!("<e:s{n}> <e:text> \"a\" .\n<e:s{n}> <e:pattern> \"{}\" .", pattern(n)))
+    };
+    // The unknown class makes it invalid, so that it matches nothing.
+    let spelt_out = || patterns(2, &|n| format!(r"{}\\p{{Unknown{n}}}", r"\\W".repeat(32_000)));
+    let lower = "{ ?s <e:text> ?t ; <e:pattern> ?p . ?t string:matches ?p } => { ?s a <e:Hit> } .";
+    keeps_to_its_share(("match.n3", &format!("{STRING} {lower}")), "1", &[&spelt_out], 4);
+    let upper = "RULE { ?s a <e:Hit> } WHERE { ?s <e:text> ?t ; <e:pattern> ?p FILTER(REGEX(?t, ?p)) }";
+    let many_large = || patterns(20, &|n| format!(r"a|\\w{{190}}{n}"));
+    keeps_to_its_share(("match.srl", upper), "1", &[&many_large], 60);
+}
+
 #[test]
 fn a_giant_clique_is_exported_and_audited_without_being_held() {
     const MEMBERS: u64 = 200_000;

@@ -16,6 +16,7 @@ mod inbox;
 mod message;
 mod operators;
 mod outbox;
+mod pile;
 mod port;
 mod router;
 mod tally;
@@ -46,6 +47,7 @@ pub(crate) use self::{
     inbox::{Arrivals, Delivery},
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
+    pile::Pile,
     port::{Any, Port, Sum},
     router::route,
     transport::Packet,

@@ -13,17 +13,27 @@ pub(crate) struct Outbox<T> {
     /// One list for each partition, and then one for everyone. Empty until the first item comes.
     lists: Vec<Vec<T>>,
     share: usize,
+    /// How much memory the items of each list point to. Empty until one does.
+    heap_bytes: Vec<usize>,
 }
 
 impl<T: Item> Outbox<T> {
     pub fn new(channel: Channel<Vec<T>>, exchange: &Exchange) -> Self {
         let share = exchange.budget.wave_bytes / size_of::<T>() / exchange.execution.owners.len();
-        Self { channel, lists: Vec::new(), share }
+        Self { channel, lists: Vec::new(), share, heap_bytes: Vec::new() }
     }
 
     #[inline]
     pub fn push(&mut self, exchange: &mut Exchange, partition: usize, item: T) {
+        let heap_bytes = item.heap_bytes();
         self.append(exchange, partition, |list| list.push(item));
+        if heap_bytes > 0 {
+            self.heap_bytes.resize(self.lists.len(), 0);
+            self.heap_bytes[partition] += heap_bytes;
+            if self.heap_bytes[partition] >= self.share * size_of::<T>() {
+                self.send(exchange, partition, 0);
+            }
+        }
     }
 
     /// Has `add` append some items, which stay together in one message.
@@ -68,6 +78,9 @@ impl<T: Item> Outbox<T> {
     fn send(&mut self, exchange: &mut Exchange, list: usize, room: usize) {
         let mut items = mem::replace(&mut self.lists[list], Vec::with_capacity(room));
         let address = if list + 1 < self.lists.len() { Address::Partition(list) } else { Address::Everyone };
+        if let Some(bytes) = self.heap_bytes.get_mut(list) {
+            *bytes = 0;
+        }
         if !items.is_empty() {
             items.shrink_to_fit();
             exchange.send(self.channel, address, items);

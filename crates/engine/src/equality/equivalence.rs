@@ -7,19 +7,24 @@
 //! Those pairs are wasted if the links also make the members equal. So if they would be far more than the predicate has triples, it
 //! is *postponed*: the other rules go on with its links, and it is closed when they have nothing more to add.
 //!
+//! No list is held whole. Links are taken in portions, and the objects of components in buckets, which keep each component together.
+//!
 //! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs,
 //! also after the triples of a replaced term are retired. So the stored objects of any term are its whole component,
 //! including any literals that its members have as objects. The first of those objects serves as the component's name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
-use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_store::{Entry, Id, Order, Span};
 
 use crate::{
-    dataflow::{Address, Channel, Exchange, Item, Outbox},
-    operators::{Candidates, Derivations, Forest, Links, Vertex, components},
+    algorithms::hash_words,
+    dataflow::{Channel, Exchange, Item, Outbox, Pile},
+    operators::{Candidates, Derivations, Forest, Link, Roots, StoredVertex, Vertex},
     plan::Equivalence,
     state::{Age, DIRECT, Store},
 };
@@ -36,6 +41,22 @@ impl Item for Member {}
 impl Vertex for Member {
     fn term(self) -> Id {
         self.term
+    }
+}
+
+impl StoredVertex for Member {
+    fn graph(self) -> Id {
+        Id::from_bits(self.equivalence as u64)
+    }
+
+    fn with_term(self, term: Id) -> Self {
+        Self { term, ..self }
+    }
+}
+
+impl Member {
+    fn bucket_hash(self) -> u64 {
+        hash_words(3, [self.term.bits(), self.equivalence as u64, 3])
     }
 }
 
@@ -56,6 +77,8 @@ const OBJECTS: Channel<Vec<Object>> = Channel::new("objects of components");
 const TOUCHED: Channel<Vec<Member>> = Channel::new("touched members");
 /// Members that stand for an old component.
 const FIRSTS: Channel<Vec<Member>> = Channel::new("first members");
+/// Those with the roots of their new components.
+const ROOTED: Channel<Vec<(Member, Member)>> = Channel::new("first members with roots");
 
 /// Returns the pairs that the `equivalences` lack, and a few that they have. One that lacks more than `pairs_max` allows for its
 /// predicate gets none, and is returned as postponed.
@@ -67,84 +90,128 @@ pub(crate) fn close(
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> (Candidates, Vec<Id>) {
-    let mut outboxes = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
-    let mut links = link_new_triples(equivalences, store, &mut outboxes, exchange, work);
-    let (new_objects, mut all_touched) = exchange.complete(outboxes);
-
-    // Each touched term is linked to the first member of its old component.
-    let mut firsts = BTreeSet::new();
-    for stored in store.stored() {
-        let mut touched = all_touched.take_items(Address::Partition(stored.index));
-        touched.sort_unstable();
-        touched.dedup();
-        let (mut reader, mut entries) = (store.reader(stored, Order::BySubject, Age::Old), Vec::new());
-        for member in touched {
-            let mut span = Span::key(equivalences[member.equivalence].predicate, member.term);
-            while reader.read(&mut span, &mut entries) {
-                let Some(object) = entries.iter().find(|entry| entry.is_live()).map(|entry| entry.value())
-                else {
-                    continue;
-                };
-                let first = if object.is_resource() { Member { term: object, ..member } } else { member };
-                firsts.insert(first);
-                links.extend((first != member).then_some((member, first)));
-                break;
-            }
-        }
-    }
-    let firsts = exchange.outbox_of(FIRSTS, firsts.into_iter().map(|first| (first.partition(), first)));
-    let (links, firsts) = Links::exchange(links.into(), firsts, exchange);
-    let firsts = BTreeSet::from_iter(firsts.into_items());
-    let links = links.into_known(exchange);
-    let roots: HashMap<Member, Member> = components::roots(links, exchange, work).into_iter().collect();
-    let root = |member: Member| roots.get(&member).copied().unwrap_or(member);
-
-    let to_holders =
-        |first: Member| holders(first.term, store).map(move |holder| (holder, (first, root(first))));
-    let rooted = BTreeSet::from_iter(exchange.shuffle(firsts.into_iter().flat_map(to_holders)));
-    let at_roots =
-        new_objects.into_items().into_iter().map(|new| Object { component: root(new.component), ..new });
-    let mut objects = exchange.outbox_of(OBJECTS, at_roots.map(|new| (new.component.partition(), new)));
-    for stored in store.stored() {
-        let mut reader = store.reader(stored, Order::BySubject, Age::Old);
-        for &(first, component) in
-            rooted.iter().filter(|it| holders(it.0.term, store).contains(&stored.index))
-        {
-            reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
-                let old = Object { component, old_component: Some(first.term), object: entry.value() };
-                entry.is_live().then(|| objects.push(exchange, component.partition(), old));
-            });
-        }
-    }
-    let mut objects = exchange.complete(objects).into_items();
+    let objects = objects_of_components(equivalences, store, exchange, work);
     *work += objects.len() as u64;
-    objects.sort_unstable();
-    let of_each = |equivalence: usize| {
-        let [start, end] = [equivalence, equivalence + 1]
-            .map(|it| objects.partition_point(|object| object.component.equivalence < it));
-        objects[start..end].chunk_by(|a, b| a.component == b.component).flat_map(new_pairs)
-    };
+    let buckets = objects.len().div_ceil(2 * room(exchange));
+    let mut counts = BTreeMap::<Id, u64>::new();
+    let mut sorted = Vec::new();
+    for bucket in objects.into_buckets(buckets, |it| it.component.bucket_hash(), exchange) {
+        let mut objects = Vec::from_iter(bucket.into_items());
+        objects.sort_unstable();
+        for component in objects.chunk_by(|a, b| a.component == b.component).filter(|_| pairs_max.is_some()) {
+            let pairs =
+                new_pairs(component).map(|(members, objects)| members.len() as u64 * objects.len() as u64);
+            *counts.entry(equivalences[component[0].component.equivalence].predicate).or_default() +=
+                pairs[0] + pairs[1];
+        }
+        sorted.push(exchange.keep(objects));
+    }
     let mut postponed = Vec::new();
     if let Some(pairs_max) = pairs_max {
-        let count =
-            |it| of_each(it).map(|(members, objects)| members.len() as u64 * objects.len() as u64).sum();
-        let own = equivalences.iter().enumerate().map(|(position, it)| (it.predicate, count(position)));
-        let mut counts = BTreeMap::<Id, u64>::new();
-        for (predicate, count) in exchange.all_gather::<(Id, u64)>(own.filter(|it| it.1 > 0)) {
+        let own = mem::take(&mut counts).into_iter().filter(|it| it.1 > 0);
+        for (predicate, count) in exchange.all_gather::<(Id, u64)>(own) {
             *counts.entry(predicate).or_default() += count;
         }
         postponed.extend(counts.into_iter().filter(|it| it.1 > pairs_max(it.0)).map(|it| it.0));
     }
-    for (position, &Equivalence { predicate, rule, .. }) in equivalences.iter().enumerate() {
-        if !postponed.contains(&predicate) {
-            let like = Entry::new(predicate, Id::MIN, Id::MIN).with(DIRECT);
-            for (members, objects) in of_each(position) {
-                derivations.derive_all(exchange, rule, like, &members, &objects);
+    for objects in sorted {
+        for component in objects.open().chunk_by(|a, b| a.component == b.component) {
+            let Equivalence { predicate, rule, .. } = equivalences[component[0].component.equivalence];
+            if !postponed.contains(&predicate) {
+                let like = Entry::new(predicate, Id::MIN, Id::MIN).with(DIRECT);
+                for (members, objects) in new_pairs(component) {
+                    derivations.derive_all(exchange, rule, like, &members, &objects);
+                }
             }
         }
     }
     let pairs = derivations.flush(exchange);
     (exchange.complete(pairs), postponed)
+}
+
+/// How many members or links are worked on at a time. A member is twice as large as a term.
+fn room(exchange: &Exchange) -> usize {
+    exchange.budget.links / 2
+}
+
+/// The old and new objects of the components that the new triples touch, at the owners of their roots.
+fn objects_of_components(
+    equivalences: &[Equivalence],
+    store: &Store,
+    exchange: &mut Exchange,
+    work: &mut u64,
+) -> Pile<Object> {
+    let room = room(exchange);
+    let mut outboxes = (Outbox::new(OBJECTS, exchange), Outbox::new(TOUCHED, exchange));
+    let mut links = link_new_triples(equivalences, store, &mut outboxes, exchange, work);
+    let (new_objects, mut all_touched) = exchange.complete(outboxes);
+
+    // Each touched term is linked to the first member of its old component.
+    let mut to_owners = Outbox::new(FIRSTS, exchange);
+    for stored in store.stored() {
+        for mut touched in all_touched.take_pile(stored.index).into_portions(room) {
+            touched.sort_unstable();
+            touched.dedup();
+            let (mut reader, mut entries) = (store.reader(stored, Order::BySubject, Age::Old), Vec::new());
+            let mut firsts = BTreeSet::new();
+            for member in touched {
+                let mut span = Span::key(equivalences[member.equivalence].predicate, member.term);
+                while reader.read(&mut span, &mut entries) {
+                    let Some(object) =
+                        entries.iter().find(|entry| entry.is_live()).map(|entry| entry.value())
+                    else {
+                        continue;
+                    };
+                    let first = if object.is_resource() { member.with_term(object) } else { member };
+                    firsts.insert(first);
+                    links.extend(exchange, (first != member).then_some((member, first)));
+                    break;
+                }
+            }
+            firsts.into_iter().for_each(|first| to_owners.push(exchange, first.partition(), first));
+        }
+    }
+    let (roots, firsts) = Roots::of(links, room, to_owners, exchange, work);
+
+    let (firsts, mut rooted, mut at_roots) = (firsts.into_pile(), Pile::default(), Pile::default());
+    let buckets = firsts.len().div_ceil(room);
+    let buckets = firsts.into_buckets(buckets, |first| first.bucket_hash(), exchange);
+    let firsts = buckets.into_iter().flat_map(|bucket| BTreeSet::from_iter(bucket.into_items()));
+    roots.for_each(
+        (firsts, room),
+        |&first| first,
+        exchange,
+        work,
+        |first, root, exchange| rooted.push(exchange, (first, root)),
+    );
+    let new_objects = new_objects.into_pile().into_items();
+    roots.for_each(
+        (new_objects, room),
+        |new| new.component,
+        exchange,
+        work,
+        |new, component, exchange| at_roots.push(exchange, Object { component, ..new }),
+    );
+    drop(roots);
+
+    let to_holders = |pair: (Member, Member)| holders(pair.0.term, store).map(move |holder| (holder, pair));
+    let rooted = exchange.outbox_of(ROOTED, rooted.into_items().flat_map(to_holders));
+    let mut rooted = exchange.complete(rooted);
+    let mut objects =
+        exchange.outbox_of(OBJECTS, at_roots.into_items().map(|new| (new.component.partition(), new)));
+    for stored in store.stored() {
+        for mut rooted in rooted.take_pile(stored.index).into_portions(room) {
+            rooted.sort_unstable();
+            let mut reader = store.reader(stored, Order::BySubject, Age::Old);
+            for (first, component) in rooted {
+                reader.for_each(Span::key(equivalences[first.equivalence].predicate, first.term), |entry| {
+                    let old = Object { component, old_component: Some(first.term), object: entry.value() };
+                    entry.is_live().then(|| objects.push(exchange, component.partition(), old));
+                });
+            }
+        }
+    }
+    exchange.complete(objects).into_pile()
 }
 
 /// The partitions that may have triples with this subject.
@@ -160,13 +227,20 @@ fn link_new_triples(
     (objects, touched): &mut (Outbox<Object>, Outbox<Member>),
     exchange: &mut Exchange,
     work: &mut u64,
-) -> Vec<(Member, Member)> {
-    let mut forest = Forest::new();
-
+) -> Pile<Link<Member>> {
+    let (mut forest, mut links, room) = (Forest::new(), Pile::default(), room(exchange));
     let mut bring = |member: Member, object: Id, exchange: &mut Exchange| {
         objects.push(exchange, member.partition(), Object { component: member, old_component: None, object });
         if equivalences[member.equivalence].was_closed {
             holders(member.term, store).for_each(|holder| touched.push(exchange, holder, member));
+        }
+    };
+    let mut empty = |forest: &mut Forest<Member>,
+                     bring: &mut dyn FnMut(Member, Id, &mut Exchange),
+                     exchange: &mut Exchange| {
+        for (member, root) in mem::replace(forest, Forest::new()).into_roots() {
+            bring(member, member.term, exchange);
+            links.extend(exchange, (member != root).then_some((member, root)));
         }
     };
     for (equivalence, &Equivalence { predicate, was_closed, .. }) in equivalences.iter().enumerate() {
@@ -181,12 +255,13 @@ fn link_new_triples(
                     true => bring(subject, object.term, exchange),
                     false => {}
                 }
+                if forest.len() > room {
+                    empty(&mut forest, &mut bring, exchange);
+                }
             });
         }
     }
-    let mut links = forest.into_roots();
-    links.iter().for_each(|&(member, _)| bring(member, member.term, exchange));
-    links.retain(|(member, root)| member != root);
+    empty(&mut forest, &mut bring, exchange);
     links
 }
 

@@ -13,11 +13,12 @@
 
 use std::collections::BTreeSet;
 
-use tessera_rules::{BuiltIn, Operand};
+use hashbrown::HashMap;
+use tessera_rules::{BuiltIn, Operand, SortKey};
 use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::join::{Texts, fetch_texts};
+use super::join::fetch_texts;
 use crate::{
     algorithms::{consolidate, for_each_key},
     dataflow::{Any, Exchange},
@@ -63,13 +64,38 @@ pub(crate) fn update(
     work
 }
 
+/// As much of a literal as an index lists.
+#[derive(Default)]
+struct Listed {
+    keys: [u64; 2],
+    prefix: SortKey,
+}
+
+impl Listed {
+    fn of(index: RangeIndex, literal: &Operand) -> Self {
+        if !index.is_by_prefix {
+            return Self { keys: keys(literal), ..Self::default() };
+        }
+        let text = text(literal);
+        Self { prefix: text[..text.len().min(LEVELS as usize * LEVEL_BYTES)].into(), ..Self::default() }
+    }
+}
+
 /// Lists some `subjects` of each of the worker's partitions. Returns the work.
 fn add(index: RangeIndex, subjects: &[&[Id]], store: &mut Store, exchange: &mut Exchange) -> u64 {
     let objects = Vec::from_iter(
         subjects.iter().zip(store.stored()).map(|(subjects, stored)| objects(index, subjects, stored)),
     );
     let literals = objects.iter().flatten().flat_map(|[starts, ends, _]| starts.iter().chain(ends));
-    let texts = fetch_texts(literals.copied().collect(), store, exchange);
+    let (literals, mut texts) = (Vec::from_iter(literals.copied()), HashMap::new());
+    fetch_texts(literals.clone(), store, exchange).for_each(
+        &literals,
+        |&it| it,
+        store,
+        |&id, literal| {
+            texts.entry(id).or_insert_with(|| Listed::of(index, literal));
+        },
+    );
     let mut work = texts.len();
     for (place, (subjects, objects)) in subjects.iter().zip(objects).enumerate() {
         let mut entries = Vec::new();
@@ -132,7 +158,7 @@ fn list(
     index: RangeIndex,
     subject: Id,
     [starts, ends, groups]: &[Vec<Id>; 3],
-    texts: &Texts,
+    texts: &HashMap<Id, Listed>,
     entries: &mut Vec<Entry>,
 ) {
     let groups = groups.iter().copied().map(Some).chain(index.group.is_none().then_some(None));
@@ -142,11 +168,11 @@ fn list(
         entries.extend(groups.clone().map(entry));
     };
     if index.is_by_prefix {
-        for text in starts.iter().map(|literal| text(&texts[literal])) {
-            (0..=last_level(&text)).for_each(|level| add(level, prefix_key(&text, level, 0)));
+        for text in starts.iter().map(|literal| &texts[literal].prefix) {
+            (0..=last_level(text)).for_each(|level| add(level, prefix_key(text, level, 0)));
         }
     } else if let (Some(start), Some(end)) =
-        (starts.iter().map(|it| keys(&texts[it])[0]).min(), ends.iter().map(|it| keys(&texts[it])[1]).max())
+        (starts.iter().map(|it| texts[it].keys[0]).min(), ends.iter().map(|it| texts[it].keys[1]).max())
     {
         add(end.saturating_sub(start).checked_ilog(4).map_or(0, |log| log + 1).into(), start);
     }
@@ -195,7 +221,7 @@ fn keys(literal: &Operand) -> [u64; 2] {
     BuiltIn::EqualTo.range(0, literal).map(|key| first_bytes(&key, 0) >> (u64::BITS - Id::BITS))
 }
 
-fn text(literal: &Operand) -> tessera_rules::SortKey {
+fn text(literal: &Operand) -> SortKey {
     let [text, _] = BuiltIn::StartsWith.range(0, literal);
     text
 }

@@ -168,6 +168,24 @@ fn a_limited_formula_stops_at_a_text_of_over_16_mib() {
 }
 
 #[test]
+fn a_pattern_whose_classes_are_too_many_is_not_given_to_the_library() {
+    use tessera_expression::{PatternError, compile_within};
+    let cases = [
+        (r"\W".repeat(2000), Err(PatternError::TooLarge)),
+        (r"[a\pL]".repeat(2000), Err(PatternError::TooLarge)),
+        ("(?i)".to_owned() + &"[ -\u{1E943}]".repeat(2000), Err(PatternError::TooLarge)),
+        (format!("(?i:{})", "[[^a]b]".repeat(2000)), Err(PatternError::TooLarge)),
+        (r"\W".repeat(2000) + r"\p{Unknown}", Err(PatternError::Invalid)),
+        (r"\W".repeat(300), Ok(())),
+        ("(?i)".to_owned() + &r"[a-z]\d[^,]".repeat(2000), Ok(())),
+    ];
+    for (pattern, expected) in cases {
+        let outcome = compile_within(&pattern, false, 1 << 20, |_, _| Ok(()));
+        assert_eq!(outcome.map(drop), expected, "{pattern:.20}");
+    }
+}
+
+#[test]
 fn patterns_are_those_of_xpath() {
     // (pattern, flags, a text that it matches, and one that it does not)
     let cases = [

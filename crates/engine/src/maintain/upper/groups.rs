@@ -6,10 +6,12 @@
 //! A large group stores its [`GroupState`], as the label of a hidden term, and updates it as members come and go. If
 //! there are only a few groups, all of them do. Any other group is aggregated from scratch when it changes, and so is one
 //! that loses its least or greatest value.
+//!
+//! The owners take their groups in as many buckets as it takes for each to fit the memory.
 
 use std::{fmt::Write, mem, sync::Arc};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, hash_map};
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Accumulator, Aggregate, Value};
 use tessera_rdf::{Interner, Kind};
@@ -17,15 +19,20 @@ use tessera_store::{Entry, Flags, Id, Order, Segment, SortedRun, Span};
 
 use super::State;
 use crate::{
-    algorithms::for_each_key,
-    dataflow::{Any, Item},
+    algorithms::{for_each_key, hash_words},
+    dataflow::{Any, Channel, Exchange, Item, Pile, Sum},
     execution::Error,
     load::number_made_terms,
     maintain::{Context, Triples},
-    operators::{Candidates, MemberCount, Members, fetch_texts},
+    operators::{CandidateOutbox, Candidates, MemberCount, Members, fetch_texts},
     plan::{Groups, Joins},
     state::Store,
 };
+
+/// What a group takes while its result is stored, beside the memory that its state points to.
+const GROUP_BYTES: usize = 256;
+/// That memory is needed so many times: also as a result, as a label of twice the size, and while those are numbered.
+const STATE_COPIES: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct GroupState {
@@ -66,37 +73,129 @@ struct Departure {
     times: u64,
 }
 
-impl Item for GroupState {}
+impl Item for GroupState {
+    fn heap_bytes(&self) -> usize {
+        self.accumulator.bytes() - size_of::<Accumulator>()
+    }
+}
 
-impl Item for Departure {}
+impl Item for Departure {
+    fn heap_bytes(&self) -> usize {
+        self.value.as_ref().map_or(0, Value::text_bytes)
+    }
+}
+
+/// Items by the keys of their groups.
+struct Keyed<T> {
+    items: Pile<(Id, T)>,
+    /// What working on all of them at once would take. Once they are at their owners, that is for the items of all workers.
+    bytes: u64,
+}
+
+impl<T: Item> Keyed<T> {
+    fn new() -> Self {
+        Self { items: Pile::default(), bytes: 0 }
+    }
+
+    fn push(&mut self, exchange: &mut Exchange, item: (Id, T)) {
+        self.bytes += (GROUP_BYTES + STATE_COPIES * item.heap_bytes()) as u64;
+        self.items.push(exchange, item);
+    }
+
+    /// Sends each item to the owner of its key, and returns those that have come here.
+    fn into_owners(self, exchange: &mut Exchange) -> Self {
+        let items = self.items.into_items().map(|item| (item.0.partition(), item));
+        let outbox = exchange.outbox_of(const { Channel::new("parts of groups") }, items);
+        let (arrivals, bytes) = exchange.complete((outbox, Sum(self.bytes)));
+        Self { items: arrivals.into_pile(), bytes }
+    }
+
+    fn into_buckets(self, buckets: usize, exchange: &mut Exchange) -> Vec<Pile<(Id, T)>> {
+        self.items.into_buckets(buckets, |(key, _)| hash_words(5, [key.bits(), 5]), exchange)
+    }
+}
+
+/// How many buckets every worker needs, if the groups of all take so many `bytes`. Takes an exchange unless those are few.
+fn buckets_for(bytes: u64, exchange: &mut Exchange) -> usize {
+    let execution = exchange.execution;
+    if bytes <= execution.tuning.wave_bytes as u64 {
+        return 1;
+    }
+    let own =
+        bytes * execution.partitions_of(exchange.index()).count() as u64 / execution.owners.len() as u64;
+    let needed = own.div_ceil(exchange.budget.portion_bytes.max(GROUP_BYTES) as u64);
+    exchange.all_gather([needed]).into_iter().fold(1, u64::max) as usize
+}
+
+/// Merges each of the `parts` into the state of its group, which it begins if there is none.
+fn merge_into(states: &mut HashMap<Id, GroupState>, parts: Pile<(Id, GroupState)>) {
+    for (key, part) in parts.into_items() {
+        match states.entry(key) {
+            hash_map::Entry::Occupied(state) => state.into_mut().merge(part),
+            hash_map::Entry::Vacant(place) => _ = place.insert(part),
+        }
+    }
+}
+
+/// The states of the members that have come to some groups, and the members that have left them.
+type Changes = (Pile<(Id, GroupState)>, Pile<(Id, Departure)>);
 
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) -> Result<(), Error> {
+        let mut results = None;
         if self.complete_in.is_none() {
             let members = self.join_all(&groups.clauses, worker);
-            let mut states = self.reduce(members, groups, worker);
-            let is_own = |key: &Id| worker.store.partition(key.partition()).is_some() && states.is_empty();
-            states.extend(groups.only_key.filter(is_own).map(|key| (key, GroupState::new(groups))));
-            self.store(&[], states, groups, worker);
-            return Ok(());
+            let mut parts = self.reduce(members, groups, worker);
+            let own_key = groups.only_key.filter(|key| worker.store.partition(key.partition()).is_some());
+            parts.items.extend(worker.exchange, own_key.map(|key| (key, GroupState::new(groups))));
+            let buckets = buckets_for(parts.bytes, worker.exchange);
+            for parts in parts.into_buckets(buckets, worker.exchange) {
+                let mut states = HashMap::new();
+                merge_into(&mut states, parts);
+                results = results
+                    .into_iter()
+                    .chain([replace(&[], states, buckets, groups, worker)])
+                    .reduce(Candidates::with);
+            }
+        } else if let Some(changes) = self.changes(&groups.clauses, worker) {
+            let mut departures = Keyed::new();
+            if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker)? {
+                for_each_value(lost.members, groups, worker, |key, value, times, exchange| {
+                    let value = value.map(|it| it.borrowed().into_owned());
+                    departures.push(exchange, (key, Departure { value, times }));
+                });
+                departures = departures.into_owners(worker.exchange);
+            }
+            let gained = self.gained(&groups.clauses, &changes, worker);
+            let arrivals = self.reduce(gained, groups, worker);
+            let buckets = buckets_for(arrivals.bytes + departures.bytes, worker.exchange);
+            let arrivals = arrivals.into_buckets(buckets, worker.exchange);
+            for changes in arrivals.into_iter().zip(departures.into_buckets(buckets, worker.exchange)) {
+                let more = self.update(changes, buckets, groups, worker)?;
+                results = results.into_iter().chain(more).reduce(Candidates::with);
+            }
         }
-        let Some(changes) = self.changes(&groups.clauses, worker) else { return Ok(()) };
-        let mut departures = Vec::new();
-        if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker)? {
-            for_each_value(lost.members, groups, worker, |key, value, times| {
-                departures
-                    .push((key, Departure { value: value.map(|it| it.borrowed().into_owned()), times }));
-            });
-            departures = to_owners(departures, worker);
+        if let Some(results) = results {
+            self.file(results, worker);
         }
-        let gained = self.gained(&groups.clauses, &changes, worker);
-        let arrivals = self.reduce(gained, groups, worker);
+        Ok(())
+    }
 
-        let mut keys = Vec::from_iter(arrivals.iter().map(|it| it.0).chain(departures.iter().map(|it| it.0)));
+    /// The candidates that bring the groups of one of so many `buckets` up to date, unless no worker has any.
+    fn update(
+        &mut self,
+        (parts, departures): Changes,
+        buckets: usize,
+        groups: &Groups,
+        worker: &mut Context,
+    ) -> Result<Option<Candidates>, Error> {
+        let (mut arrivals, departures) = (HashMap::new(), Vec::from_iter(departures.into_items()));
+        merge_into(&mut arrivals, parts);
+        let mut keys = Vec::from_iter(arrivals.keys().copied().chain(departures.iter().map(|it| it.0)));
         keys.sort_unstable_by_key(|&key| (key.partition(), key));
         keys.dedup();
         if !worker.exchange.complete(Any(!keys.is_empty())) {
-            return Ok(());
+            return Ok(None);
         }
         let mut states = read_states(&keys, groups, worker);
         for (key, more) in arrivals {
@@ -115,70 +214,74 @@ impl State {
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
         let members = self.join_again(&joins, &given, worker)?;
         states.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
-        states.extend(self.reduce(members, groups, worker));
-        self.store(&keys, Vec::from_iter(states), groups, worker);
-        Ok(())
+        merge_into(&mut states, self.reduce(members, groups, worker).items);
+        Ok(Some(replace(&keys, states, buckets, groups, worker)))
     }
 
-    /// The states of the members that a join has `found`, at the owners of their keys.
+    /// The states of the members that a join has `found`, at the owners of their keys. A group's may be in several parts.
     fn reduce(
         &mut self,
         found: Option<Candidates>,
         groups: &Groups,
         worker: &mut Context,
-    ) -> Vec<(Id, GroupState)> {
-        let Some(mut found) = found else { return Vec::new() };
-        let (members, mut states) = (mem::take(&mut found.members), Vec::<(Id, GroupState)>::new());
+    ) -> Keyed<GroupState> {
+        let (mut parts, mut latest) = (Keyed::new(), None::<(Id, GroupState)>);
+        let Some(mut found) = found else { return parts };
+        let members = mem::take(&mut found.members);
         // The remaining candidates are the columns of keys that are tuples.
         self.file(found, worker);
-        for_each_value(members, groups, worker, |key, value, times| {
-            if states.last().is_none_or(|last| last.0 != key) {
-                states.push((key, GroupState::new(groups)));
+        for_each_value(members, groups, worker, |key, value, times, exchange| {
+            if let Some(part) = latest.take_if(|latest| latest.0 != key) {
+                parts.push(exchange, part);
             }
-            let (_, state) = states.last_mut().expect("one was just added");
+            let (_, state) = latest.get_or_insert_with(|| (key, GroupState::new(groups)));
             state.members += times;
             state.accumulator.add(value, times);
         });
-        let mut states = to_owners(states, worker);
-        states.sort_by_key(|&(key, _)| key);
-        states.dedup_by(|later, kept| {
-            let is_same = later.0 == kept.0;
-            if is_same {
-                kept.1.merge(mem::replace(&mut later.1, GroupState::new(groups)));
-            }
-            is_same
-        });
-        states
+        latest.into_iter().for_each(|part| parts.push(worker.exchange, part));
+        parts.into_owners(worker.exchange)
     }
+}
 
-    /// Stores the results of the `states`, in place of all that is stored for the `keys`.
-    fn store(&mut self, keys: &[Id], states: Vec<(Id, GroupState)>, groups: &Groups, worker: &mut Context) {
-        let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
-        let tuning = &worker.store.execution.tuning;
-        let are_few = states.len() <= tuning.few_groups_max;
-        for (key, state) in states {
-            let exists = state.members > 0 || groups.only_key.is_some();
-            if let Some(result) = state.accumulator.result().filter(|_| exists) {
-                text.clear();
-                result.write(&mut text);
-                triples.push((groups.results, key, texts.intern(&text)));
-            }
-            if state.members >= tuning.stored_state_members_min || (are_few && exists) {
-                triples.push((groups.states, key, texts.intern(state.to_label().as_bytes())));
-            }
+/// The candidates that put the results of the `states`, which are those of one of so many `buckets`, in place of all that is stored for
+/// the `keys`.
+fn replace(
+    keys: &[Id],
+    states: HashMap<Id, GroupState>,
+    buckets: usize,
+    groups: &Groups,
+    worker: &mut Context,
+) -> Candidates {
+    let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
+    let tuning = &worker.store.execution.tuning;
+    let are_few = states.len() * buckets <= tuning.few_groups_max;
+    // In order, so that the same input gives the same ids.
+    let mut states = Vec::from_iter(states);
+    states.sort_unstable_by_key(|&(key, _)| key);
+    for (key, state) in states {
+        let exists = state.members > 0 || groups.only_key.is_some();
+        if let Some(result) = state.accumulator.result().filter(|_| exists) {
+            text.clear();
+            result.write(&mut text);
+            triples.push((groups.results, key, texts.intern(&text)));
         }
-        let ids = number_made_terms(texts.terms(), worker.store, worker.exchange);
-        let entry = |(relation, key, text): (Id, Id, u32)| Entry::new(relation, key, ids[text as usize]);
-        let mut new = Vec::from_iter(triples.into_iter().map(entry));
-        new.retain(|entry| !groups.are_cliques || entry.key() != entry.value());
-        new.sort_unstable();
-
-        let old = [groups.results, groups.states].map(|relation| stored(relation, keys, worker.store));
-        self.file_each(worker, |_, propose| {
-            let gone = old.into_iter().flatten().filter(|entry| new.binary_search(entry).is_err());
-            gone.map(|entry| entry.with(Flags::RETIRED)).chain(new.iter().copied()).for_each(propose);
-        });
+        if state.members >= tuning.stored_state_members_min || (are_few && exists) {
+            triples.push((groups.states, key, texts.intern(state.to_label().as_bytes())));
+        }
     }
+    let ids = number_made_terms(texts.terms(), worker.store, worker.exchange);
+    let entry = |(relation, key, text): (Id, Id, u32)| Entry::new(relation, key, ids[text as usize]);
+    let mut new = Vec::from_iter(triples.into_iter().map(entry));
+    new.retain(|entry| !groups.are_cliques || entry.key() != entry.value());
+    new.sort_unstable();
+
+    let old = [groups.results, groups.states].map(|relation| stored(relation, keys, worker.store));
+    let gone = old.into_iter().flatten().filter(|entry| new.binary_search(entry).is_err());
+    let mut outbox = CandidateOutbox::new(&worker.store.layout, worker.exchange);
+    for candidate in gone.map(|entry| entry.with(Flags::RETIRED)).chain(new.iter().copied()) {
+        outbox.push(worker.exchange, candidate);
+    }
+    outbox.deliver(worker.exchange)
 }
 
 /// Calls `take` with each key and value among the `members` at this worker, and with how many distinct members have them.
@@ -186,7 +289,7 @@ fn for_each_value(
     members: Members,
     groups: &Groups,
     worker: &mut Context,
-    mut take: impl FnMut(Id, Option<&Value>, u64),
+    mut take: impl FnMut(Id, Option<&Value>, u64, &mut Exchange),
 ) {
     let is_count = groups.function == Aggregate::Count;
     let mut portions = members.into_portions(groups.width(), worker.exchange);
@@ -199,22 +302,22 @@ fn for_each_value(
     for portion in portions {
         let counts = portion.into_counts(groups.width());
         worker.statistics.work += counts.len() as u64;
-        let values = || counts.iter().map(|count| count.value).collect();
-        let texts = (!is_count).then(|| fetch_texts(values(), worker.store, worker.exchange));
-        for MemberCount { key, value, times } in counts {
-            let value = match &texts {
-                None => Some(Value::Boolean(true)),
-                Some(_) if value.kind() == Kind::Blank && !groups.are_cliques => None,
-                Some(texts) => Some(Value::parse(&texts[&value])),
-            };
-            take(key, value.as_ref(), times);
+        if is_count {
+            counts.iter().for_each(|it| take(it.key, Some(&Value::Boolean(true)), it.times, worker.exchange));
+            continue;
         }
+        let texts =
+            fetch_texts(counts.iter().map(|count| count.value).collect(), worker.store, worker.exchange);
+        texts.for_each(
+            &counts,
+            |count| count.value,
+            worker.store,
+            |&MemberCount { key, value, times }, text| {
+                let value = (value.kind() != Kind::Blank || groups.are_cliques).then(|| Value::parse(text));
+                take(key, value.as_ref(), times, worker.exchange);
+            },
+        );
     }
-}
-
-/// Sends each of `items` to the owner of its key, and returns those that have come here.
-fn to_owners<T: Item>(items: Vec<(Id, T)>, worker: &mut Context) -> Vec<(Id, T)> {
-    worker.exchange.shuffle(items.into_iter().map(|item| (item.0.partition(), item)))
 }
 
 /// The live triples of `relation` under this worker's `keys`, which are sorted within each partition. They have no flags.
@@ -236,7 +339,16 @@ fn read_states(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id
     let entries = stored(groups.states, keys, worker.store);
     let labels =
         fetch_texts(entries.iter().map(|entry| entry.value()).collect(), worker.store, worker.exchange);
-    entries.iter().map(|entry| (entry.key(), GroupState::from_label(&labels[&entry.value()]))).collect()
+    let mut states = HashMap::new();
+    labels.for_each(
+        &entries,
+        |entry| entry.value(),
+        worker.store,
+        |entry, label| {
+            states.insert(entry.key(), GroupState::from_label(label));
+        },
+    );
+    states
 }
 
 /// The `keys` as [`Joins::of_keys`] wants them.

@@ -4,12 +4,16 @@
 //! between different trees are the next, smaller problem. Once that is small, each worker finishes it.
 
 mod links;
+mod roots;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use indexmap::IndexSet;
 use petgraph::unionfind::UnionFind;
 
-pub(crate) use self::links::{FoundLinks, Known, Link, Links, Vertex};
+pub(crate) use self::{
+    links::{FoundLinks, Known, Link, Links, Vertex},
+    roots::{Roots, StoredVertex},
+};
 use crate::{algorithms::hash_words, dataflow::Exchange};
 
 type Parents<V> = HashMap<V, V>;
@@ -105,9 +109,18 @@ impl<V: Vertex> Forest<V> {
         self.sets.union(a, b);
     }
 
-    /// Each vertex with its component's root.
+    /// How many vertices it has.
+    pub fn len(&self) -> usize {
+        self.vertices.len()
+    }
+
+    /// Each vertex with its component's root, which is the least in the [`scrambled`] order.
     pub fn into_roots(self) -> Vec<(V, V)> {
-        let roots = self.sets.into_labeling().into_iter().map(|root| self.vertices[root]);
+        let (sets, mut least) = (self.sets.into_labeling(), Vec::from_iter(self.vertices.iter().copied()));
+        for (&set, &vertex) in sets.iter().zip(&self.vertices) {
+            least[set] = std::cmp::min_by_key(least[set], vertex, |&it| scrambled(it));
+        }
+        let roots = sets.into_iter().map(|set| least[set]);
         self.vertices.iter().copied().zip(roots).collect()
     }
 }

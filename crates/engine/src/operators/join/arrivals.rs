@@ -7,9 +7,11 @@ use super::{
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, StepId},
-    texts, tuples,
+    texts::{self, Fetched},
+    tuples,
 };
 use crate::{
+    algorithms::Sets,
     dataflow::Delivery,
     operators::rows::{self, Rows},
     plan::Operator,
@@ -39,18 +41,35 @@ impl Join<'_, '_, '_> {
     fn match_rows(&mut self, messages: &mut [Rows<StepId>], sites: &[Site]) {
         let step_id = messages[0].purpose;
         let (plan, layout) = (self.plans[step_id.plan], step_id.row(self.plans));
-        let step = &plan.steps[step_id.step];
-        let ((mut cells, sets), width) = (rows::combine(layout, messages), rows::width(layout));
-        let literals = texts::needed(plan, layout, &cells);
-        self.texts[1].clear();
-        texts::read(&literals, self.store, &mut self.texts[1]);
+        let (cells, sets) = rows::combine(layout, messages);
+        self.texts.own = Fetched::default();
+        self.texts.own.add_own(&texts::needed(plan, layout, &cells), self.store);
+        if layout.texts.is_empty() || self.texts.brought.fit() && self.texts.own.fit() {
+            return self.match_slice(step_id, &cells, &sets, sites);
+        }
+        let mut left = &cells[..];
+        while !left.is_empty() && !self.is_exhausted() {
+            let literals = rows::groups(layout, left).map(|group| texts::of_rows(plan, layout, group));
+            let (groups, loaded) =
+                texts::load_slice(&[&self.texts.brought, &self.texts.own], literals, self.store);
+            let length = rows::groups(layout, left).take(groups).map(<[_]>::len).sum();
+            self.texts.loaded = loaded;
+            self.match_slice(step_id, left.split_off(..length).expect("they are its groups"), &sets, sites);
+            self.texts.loaded.clear();
+        }
+    }
+
+    /// Matches sorted rows whose texts are at hand.
+    fn match_slice(&mut self, step_id: StepId, cells: &[u128], sets: &Sets, sites: &[Site]) {
+        let (plan, layout) = (self.plans[step_id.plan], step_id.row(self.plans));
+        let (step, width) = (&plan.steps[step_id.step], rows::width(layout));
         if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
             site.count(cells.len() / width);
-            let texts = Vec::from_iter(
-                literals.iter().map(|&it| (it, self.text(it).expect("it was fetched").clone())),
-            );
-            self.index_rows.texts.extend(texts);
-            return self.index_rows.cells.append(&mut cells);
+            for literal in texts::of_rows(plan, layout, cells) {
+                let text = self.texts.get(literal).expect("it was fetched");
+                self.index_rows.texts.add(literal, text, self.store);
+            }
+            return self.index_rows.cells.extend_from_slice(cells);
         }
         for site in sites {
             let mut matcher = Matcher::new(step_id.plan, plan, site);
@@ -63,7 +82,7 @@ impl Join<'_, '_, '_> {
                     let owner = (self.store, site.partition.index);
                     Some((
                         columns[0].subject,
-                        tuples::number((layout, columns), plan.registers.clone(), &cells, owner),
+                        tuples::number((layout, columns), plan.registers.clone(), cells, owner),
                     ))
                 }
                 Operator::Evaluate(evaluation) => evaluation.output.map(|output| {
@@ -73,7 +92,7 @@ impl Join<'_, '_, '_> {
                         functions::make_terms(
                             (layout, evaluation),
                             plan.registers.clone(),
-                            &cells,
+                            cells,
                             site,
                             text,
                         ),
@@ -81,7 +100,7 @@ impl Join<'_, '_, '_> {
                 }),
                 _ => None,
             };
-            for (place, group) in rows::groups(layout, &cells).enumerate() {
+            for (place, group) in rows::groups(layout, cells).enumerate() {
                 if self.is_exhausted() {
                     break;
                 }
@@ -89,7 +108,7 @@ impl Join<'_, '_, '_> {
                     rows::unpack(layout, group, registers);
                     made.iter().for_each(|(register, ids)| registers[*register] = ids[place]);
                 };
-                matcher.resume(step_id, fill, |values| values.unpack(layout, group, &sets), self);
+                matcher.resume(step_id, fill, |values| values.unpack(layout, group, sets), self);
             }
             matcher.finish(self);
         }

@@ -148,12 +148,24 @@ pub(super) fn make_terms<'t>(
 ) -> Vec<Id> {
     let (here, mut own, mut outputs) = (site.partition.index, Interner::default(), Vec::new());
     let (mut inputs, mut values, mut result) = (Vec::new(), Vec::new(), Vec::new());
+    // Gives their ids to the terms in `own`, which the outputs from `first` on refer to.
+    let number = |own: &mut Interner, outputs: &mut [Id], first: &mut usize| {
+        let ids = site.store.make_terms(here, own.terms());
+        let unnumbered = outputs[*first..].iter_mut().filter(|it| **it != Id::MAX && it.partition() == here);
+        unnumbered.for_each(|it| *it = ids[it.sequence() as usize]);
+        own.clear();
+        *first = outputs.len();
+    };
+    let mut first = 0;
     for group in rows::groups(layout, cells) {
         rows::unpack(layout, group, &mut registers);
         let now = evaluation.inputs.iter().map(|&input| registers[input]);
         if let Some(&latest) = outputs.last().filter(|_| now.clone().eq(inputs.iter().copied())) {
             outputs.push(latest);
             continue;
+        }
+        if own.terms().text_bytes() > site.store.texts_bytes_max {
+            number(&mut own, &mut outputs, &mut first);
         }
         inputs.splice(.., now);
         result.clear();
@@ -173,10 +185,6 @@ pub(super) fn make_terms<'t>(
             |owner| Id::new(Kind::Iri, owner, if owner == here { own.intern(&result) } else { 0 });
         outputs.push(owner.map_or(Id::MAX, &mut place));
     }
-    let ids = site.store.make_terms(here, own.terms());
-    outputs
-        .iter_mut()
-        .filter(|it| **it != Id::MAX && it.partition() == here)
-        .for_each(|it| *it = ids[it.sequence() as usize]);
+    number(&mut own, &mut outputs, &mut first);
     outputs
 }

@@ -4,30 +4,57 @@
 //! The sorted list is also an interval tree. Its middle row is the root, and each half is a subtree. Each node knows
 //! which range in its subtree ends last. So a search takes logarithmic time for each row that it finds.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use tessera_rules::{Operand, SortKey};
 use tessera_store::{Id, gallop};
 
-use super::texts::Texts;
+use super::texts::{self, Fetched, Texts};
 use crate::{
     algorithms::hash_words,
     dataflow::Address,
     operators::rows,
-    plan::{Bound, IndexKey, RowLayout},
+    plan::{Bound, IndexKey, Plan, RowLayout},
+    state::Store,
 };
 
 /// The rows that have come for an index, and the texts of their literals.
 #[derive(Default)]
 pub(super) struct IndexRows {
     pub cells: Vec<u128>,
-    pub texts: Texts,
+    pub texts: Fetched,
 }
 
 impl IndexRows {
     /// About how many cells would fill as much memory as its index.
     pub fn size(&self) -> usize {
         2 * self.cells.len() + 20 * self.texts.len()
+    }
+
+    /// Into how many parts the rows must be dealt, so that the texts of each fit.
+    pub fn parts_needed(&self, layout: &RowLayout, store: &Store) -> u64 {
+        self.texts.bytes().div_ceil(store.texts_bytes_max).min(self.cells.len() / rows::width(layout)) as u64
+    }
+
+    /// The rows of one `part` of so many, and their texts.
+    pub fn take_part(
+        &mut self,
+        (part, parts): (u64, u64),
+        plan: &Plan,
+        layout: &RowLayout,
+        store: &Store,
+    ) -> (Vec<u128>, Texts) {
+        if parts == 1 && self.texts.fit() {
+            return (mem::take(&mut self.cells), mem::take(&mut self.texts.held));
+        }
+        let hash = |row: &[u128]| hash_words(4, row.iter().flat_map(|&it| [it as u64, (it >> 64) as u64, 4]));
+        let rows = self.cells.chunks_exact(rows::width(layout)).filter(|row| hash(row) % parts == part);
+        let cells = Vec::from_iter(rows.flatten().copied());
+        let literals = texts::needed(plan, layout, &cells);
+        let mut texts =
+            Texts::from_iter(literals.iter().filter_map(|it| Some((*it, self.texts.held.get(it)?.clone()))));
+        self.texts.load(literals, store, &mut texts);
+        (cells, texts)
     }
 }
 
@@ -51,7 +78,7 @@ pub(super) struct JoinIndex {
 }
 
 impl JoinIndex {
-    pub fn new(IndexRows { mut cells, texts }: IndexRows, layout: &RowLayout, key: &IndexKey) -> Self {
+    pub fn new(mut cells: Vec<u128>, texts: Texts, layout: &RowLayout, key: &IndexKey) -> Self {
         rows::sort(&mut cells, rows::width(layout));
         let width = layout.registers.len();
         let mut rows =
@@ -59,7 +86,7 @@ impl JoinIndex {
         let limit = |bound: Bound, end: usize, row| {
             let column =
                 layout.registers.iter().position(|&it| it == bound.indexed).expect("it is compared later");
-            std::mem::take(&mut bound.operator.range(bound.side, &texts[&rows::column(row, column)])[end])
+            mem::take(&mut bound.operator.range(bound.side, &texts[&rows::column(row, column)])[end])
         };
         if let Some(bound) = key.bounds[0] {
             rows.iter_mut().for_each(|(start, row)| *start = limit(bound, 0, row));

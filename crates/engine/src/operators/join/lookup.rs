@@ -88,6 +88,9 @@ const ANY: Id = Id::MAX;
 /// A list with this many entries is read only once to be counted.
 const LONG_LIST: usize = 64;
 
+/// A step keeps the readers of at most so many predicates. Each holds a block of every segment.
+const READERS_MAX: usize = 256;
+
 /// `None` if nothing can match.
 #[inline(always)]
 pub(super) fn wanted(probe: &Probe, registers: &[Id]) -> Option<Pattern> {
@@ -197,7 +200,10 @@ impl<'a> Lookup<'a> {
         let is_broadcast = probe.age != Age::Delta && probe.given[1];
         let tables = if is_broadcast { site.broadcast.tables_of(predicate) } else { &[] };
         let reader = self.readers.remove(&predicate).flatten();
-        if let Some((predicate, reader, _)) = self.current.replace((predicate, reader, tables)) {
+        if let Some((predicate, reader @ Some(_), _)) = self.current.replace((predicate, reader, tables)) {
+            if self.readers.len() == READERS_MAX {
+                self.readers.clear();
+            }
             self.readers.insert(predicate, reader);
         }
     }

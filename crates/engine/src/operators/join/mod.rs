@@ -12,7 +12,7 @@
 //! quota. It is then run several times, each time for one *bucket* of the values of its carried set.
 //!
 //! A plan that searches an index runs by itself, after the plan that builds it. An index that outgrows the memory is searched
-//! as far as it has got, and then begun anew.
+//! as far as it has got, and then begun anew. If only its texts do, it is searched in several parts.
 
 mod ahead;
 mod arrivals;
@@ -42,13 +42,14 @@ pub(crate) use self::{
     doubling::Doubling,
     lookup::JoinInput,
     sink::ROWS,
-    texts::{Texts, fetch_texts},
+    texts::fetch_texts,
 };
 use self::{
     costs::Costs,
     index::{IndexRows, JoinIndex},
     lookup::{JoinProgress, Site},
     sink::{Sink, StepId},
+    texts::RowTexts,
     values::SetValues,
 };
 use super::{
@@ -101,6 +102,7 @@ pub(crate) fn join(
         texts: Default::default(),
         indexing: None,
         index_rows: IndexRows::default(),
+        index_needs_parts: false,
         index: JoinIndex::default(),
         costs: Costs::new(work, plans.len()),
         rows_made: 0,
@@ -164,11 +166,12 @@ struct Join<'a, 'd, 'e> {
     pause_at_size: usize,
     candidates: Candidates,
     doubling: &'a mut Doubling,
-    /// For the rows that are being matched: the texts that other workers sent, and those read here.
-    texts: [Texts; 2],
+    texts: RowTexts,
     /// The plan that is building an index, and the one that searches it.
     indexing: Option<[usize; 2]>,
     index_rows: IndexRows,
+    /// Whether some worker could not hold the texts of those rows, at the last exchange.
+    index_needs_parts: bool,
     index: JoinIndex,
     costs: Costs<'a>,
     /// Duplicates included, which are dropped before anything else counts them.
@@ -193,9 +196,22 @@ impl Join<'_, '_, '_> {
         let [builder, searcher] = self.indexing.expect("an index is being built");
         let step = self.plans[builder].steps.last().expect("it adds to the index");
         let Operator::AddToIndex { key, .. } = &step.operator else { unreachable!("it adds to the index") };
-        self.index = JoinIndex::new(mem::take(&mut self.index_rows), &step.row, key);
-        self.run(|number| number == searcher);
-        self.index = JoinIndex::default();
+        let mut rows = mem::take(&mut self.index_rows);
+        // All must have the same parts, since a match may search at another worker each time.
+        let parts = match self.index_needs_parts {
+            true => self
+                .exchange
+                .all_gather([rows.parts_needed(&step.row, self.store)])
+                .into_iter()
+                .fold(1, u64::max),
+            false => 1,
+        };
+        for part in 0..parts {
+            let (cells, texts) = rows.take_part((part, parts), self.plans[builder], &step.row, self.store);
+            self.index = JoinIndex::new(cells, texts, &step.row, key);
+            self.run(|number| number == searcher);
+            self.index = JoinIndex::default();
+        }
     }
 
     /// Trades rows and candidates with all workers, and finishes the rows that come. Returns whether any worker `is_paused`.
@@ -215,10 +231,12 @@ impl Join<'_, '_, '_> {
             Any(self.is_exhausted()),
             Any(self.derivations.size() >= self.pause_at_size),
             Any(self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)),
+            Any(!self.index_rows.texts.fit()),
         );
         let ((candidates, members), (mut rows, cells, requests), votes) =
             self.exchange.complete(((candidates, members), (ROWS, cells, requests.port()), votes));
-        let (any_paused, any_exhausted, any_flooding, any_index_full) = votes;
+        let (any_paused, any_exhausted, any_flooding, any_index_full, index_needs_parts) = votes;
+        self.index_needs_parts = index_needs_parts;
 
         self.is_given_up |= any_exhausted;
         self.peak_cells = self.peak_cells.max(cells);
@@ -230,7 +248,8 @@ impl Join<'_, '_, '_> {
         }
         if cells > 0 {
             let brought = requests.map(|it| texts::answer(it, self.store, self.exchange)).unwrap_or_default();
-            let (sites, paused_texts) = (self.sites, mem::replace(&mut self.texts, [brought, Texts::new()]));
+            let (sites, paused_texts) =
+                (self.sites, mem::replace(&mut self.texts, RowTexts { brought, ..RowTexts::default() }));
             for (site, (_, own)) in sites.iter().zip(rows.by_partition()) {
                 self.carry_on(own, std::slice::from_ref(site));
             }
@@ -312,7 +331,7 @@ impl Sink for Join<'_, '_, '_> {
     }
 
     fn text(&self, literal: Id) -> Option<&Operand> {
-        self.texts.iter().chain([&self.index.texts]).find_map(|texts| texts.get(&literal))
+        self.texts.get(literal).or_else(|| self.index.texts.get(&literal))
     }
 
     fn index(&self) -> &JoinIndex {

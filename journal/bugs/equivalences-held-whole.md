@@ -1,0 +1,13 @@
+# A symmetric and transitive property was closed in memory
+
+**How it showed.** `engine-memory-symmetric-transitive`: 8 million pairs took 2.3 GiB at `--memory 1GiB`.
+
+**Cause.** `equality/equivalence` held all new links, their forest, the roots and the objects of all components at once.
+
+**Fix.** Each of those lists is now a `Pile`, which waits in a file as messages do. If the links are more than `Budget::links` allows, `operators/components/roots` takes them in
+portions, and stores each vertex's parent in a sorted run. The objects are then worked on in buckets that keep each component together. One component is still held whole,
+which is the square root of its pairs.
+
+**Tests.** `memory::a_symmetric_and_transitive_property_is_closed_in_portions`. The random histories with tiny budgets take two links at a time.
+
+**Cost.** Links that do not fit take a few more exchanges for each portion. Those that fit take none.
