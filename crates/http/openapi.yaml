@@ -591,11 +591,12 @@ paths:
                 last_seen: { type: integer, description: The last version that clients of the old cluster may have seen. }
                 history: { $ref: "#/components/schemas/History" }
                 accept_data_loss: { type: boolean, description: "Lets a cluster that has lost history go on, even if the backup does not have all of it." }
+                rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: "The rules to publish under, with their texts, in the place of the backup's or the cluster's." }
       responses:
         "200":
           description: The batches that the cluster still awaits.
           content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
-        "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, or the backup lacks some of the lost history." }
+        "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, this one has published under other rules, or the backup lacks some of the lost history." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore/batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch"]
@@ -783,6 +784,23 @@ components:
         cluster: { type: [integer, "null"], description: The cluster that it was read from. }
         revision: { type: integer, description: "Of two histories of one cluster, the later has the higher revision." }
         rules: { $ref: "#/components/schemas/RuleSets", description: Those of the next version. }
+        rule_changes:
+          type: array
+          items:
+            type: object
+            required: [number, hash]
+            properties:
+              number: { type: integer }
+              hash: { type: string, pattern: "^[0-9a-f]{32}$", description: Of the new rules. }
+              rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Only a salvage has them. }
+        purges:
+          type: array
+          items:
+            type: object
+            required: [version, id]
+            properties:
+              version: { type: integer }
+              id: { type: integer, description: Tells it from a purge of the same version on another side of a fork. }
         versions:
           type: array
           items:

@@ -15,10 +15,38 @@ pub struct History {
     pub revision: u64,
     /// The rules of the next version.
     pub rules: Vec<RuleSet>,
+    /// The changes that have led to them. A backup made by 0.2 has none.
+    #[serde(default)]
+    pub rule_changes: Vec<RuleChange>,
+    /// The purges of its cluster. A backup made by 0.2 has none.
+    #[serde(default)]
+    pub purges: Vec<PastPurge>,
     /// The versions, oldest first.
     pub versions: Vec<PastVersion>,
     /// Every saved batch, withdrawn or not.
     pub batches: Vec<PastBatch>,
+}
+
+/// A change of rules in a [`History`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleChange {
+    /// Its place in the order of changes, from 1.
+    pub number: u64,
+    /// Tells the new rules from any others. 32 hexadecimal digits.
+    #[serde(with = "hex")]
+    pub hash: [u8; 16],
+    /// Those rules, if a salvage has found them.
+    #[serde(default)]
+    pub rules: Option<Vec<RuleSet>>,
+}
+
+/// A purge in a [`History`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastPurge {
+    /// Its version.
+    pub version: u64,
+    /// Tells it from a purge of the same version on another side of a fork.
+    pub id: u64,
 }
 
 /// A version in a [`History`].
@@ -79,4 +107,7 @@ pub struct Restore {
     /// Lets a cluster that has lost history go on, even if the backup does not have all of it.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// The rules to publish under, in the place of the backup's or the cluster's.
+    #[serde(default)]
+    pub rules: Option<Vec<RuleSet>>,
 }

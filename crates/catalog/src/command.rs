@@ -127,6 +127,16 @@ pub enum Command {
     ReleaseChecked { node: NodeId, files: Vec<(FileId, Vec<NodeId>)> },
     /// A disk needs the room of the large steps that start before this version.
     FreeLargeSteps { before: u64 },
+    /// [`Restore`](Self::Restore), with the backup's [changes](crate::Catalog::changes), and any `rules` in the place of its own.
+    RestoreWithChanges {
+        backup: String,
+        last_seen: u64,
+        history: History,
+        parts: Option<JobId>,
+        accept_loss: bool,
+        changes: Vec<Event>,
+        rules: Option<Rules>,
+    },
 }
 
 impl Command {

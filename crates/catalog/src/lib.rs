@@ -7,6 +7,7 @@
 
 mod batches;
 mod change_log;
+mod changes;
 mod changesets;
 mod checkpoints;
 mod command;

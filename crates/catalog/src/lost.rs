@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_api::Purged;
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RunState, Version};
+use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RulesId, RunState, Version};
 
 const EXAMPLES_MAX: usize = 5;
 
@@ -29,6 +29,12 @@ pub enum Event {
     Rewritten { batch: String, version: u64 },
     /// An upload wrote chunks, and no record is left to say whether it became a batch.
     Uploaded { job: JobId },
+    /// The rules were changed to these. The changes are numbered from 1.
+    RulesChanged { number: u64, rules: RulesId },
+    /// A purge was made. The id of the next job tells it from one of the same version on another side of a fork.
+    Purged { version: u64, next_job: JobId },
+    /// A version was published under these rules. It is reported only if the rest of its record is known.
+    PublishedUnder { version: u64, rules: RulesId },
 }
 
 /// What nodes have reported.
@@ -38,8 +44,9 @@ pub struct LostHistory {
     pub events: BTreeSet<Event>,
     /// The addresses of the nodes that know of it.
     pub known_to: BTreeSet<String>,
-    /// What an operator has chosen to go on without.
-    given_up: BTreeSet<Event>,
+    /// What raises no alarm, though no other record tells of it: the [changes](Catalog::changes), and what an operator
+    /// has chosen to go on without.
+    pub(crate) settled: BTreeSet<Event>,
 }
 
 impl Event {
@@ -57,7 +64,17 @@ impl Event {
 
     /// The version that was published, if one was.
     pub fn version(&self) -> Option<u64> {
-        if let Self::Published { version, .. } = self { Some(*version) } else { None }
+        match self {
+            Self::Published { version, .. }
+            | Self::PublishedUnder { version, .. }
+            | Self::Purged { version, .. } => Some(*version),
+            _ => None,
+        }
+    }
+
+    /// The number of the change and the new rules, if they were changed.
+    pub fn change_of_rules(&self) -> Option<(u64, RulesId)> {
+        if let Self::RulesChanged { number, rules } = self { Some((*number, *rules)) } else { None }
     }
 }
 
@@ -66,7 +83,11 @@ impl fmt::Display for Event {
         match self {
             Self::Saved { batch, .. } => write!(formatter, "batch {batch}"),
             Self::Withdrawn { batch } => write!(formatter, "the withdrawal of {batch}"),
-            Self::Published { version, .. } => write!(formatter, "version {version}"),
+            Self::Published { version, .. } | Self::PublishedUnder { version, .. } => {
+                write!(formatter, "version {version}")
+            }
+            Self::RulesChanged { .. } => write!(formatter, "a change of rules"),
+            Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
             Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
         }
@@ -104,8 +125,13 @@ impl Catalog {
                     && self.saved_or_awaited(batch).and_then(Batch::purged_in) > Some(restore.last_seen)
             }),
             Event::Uploaded { job } => !self.never_opened(*job),
+            Event::PublishedUnder { version, rules } => {
+                self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
+                    || self.version(*version).is_some_and(|record| record.rules == *rules)
+            }
+            Event::RulesChanged { .. } | Event::Purged { .. } => false,
         };
-        !is_known && !self.lost.given_up.contains(event)
+        !is_known && !self.lost.settled.contains(event)
     }
 
     /// Whether a disk may hold the last copy of a batch that the catalog has no files for.
@@ -134,7 +160,7 @@ impl Catalog {
     }
 
     /// Restores into a cluster that has lost history. What only the backup has takes effect in the first version
-    /// above `last_seen`, in its own order, after all of the cluster's. The cluster keeps its rules and its records.
+    /// above `last_seen`, in its own order, after all of the cluster's. The cluster keeps its records.
     pub(crate) fn restore_lost(
         &mut self,
         backup: &str,
@@ -191,8 +217,8 @@ impl Catalog {
         if !left.is_empty() && !accept_loss {
             return Err(Refusal::StillLost(summary(left.iter())));
         }
-        let given_up = self.lost.given_up.iter().cloned().chain(left).collect();
-        self.lost = Arc::new(LostHistory { given_up, ..LostHistory::default() });
+        let settled = self.lost.settled.iter().cloned().chain(left).collect();
+        self.lost = Arc::new(LostHistory { settled, ..LostHistory::default() });
         // Their chunks have been taken back or given up, and may be collected.
         self.skipped_jobs.clear();
         Ok(())

@@ -14,7 +14,7 @@ use tessera_api::Purged;
 use crate::change_log::ChangeLog;
 use crate::refusal::require;
 use crate::{
-    Batch, Catalog, Chunk, Content, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
+    Batch, Catalog, Chunk, Content, Event, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
     Report, RunState, planted,
 };
 
@@ -225,7 +225,9 @@ impl Catalog {
         self.change_log = ChangeLog::starting_at(version);
         self.drop_unused_chunks();
         self.erase_reports();
-        self.last_purge = LastPurge { version, next_job: JobId(self.next_job) };
+        let next_job = JobId(self.next_job);
+        self.last_purge = LastPurge { version, next_job };
+        self.settle(Event::Purged { version, next_job });
     }
 
     pub(crate) fn erased(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {

@@ -94,6 +94,10 @@ pub enum Refusal {
         "without node {0}, only half of the voters or fewer would be up; start or remove those that are down first"
     )]
     NeededForQuorum(NodeId),
+    #[error(
+        "the restore has published version {0} under other rules; change them with `tessera admin rules`"
+    )]
+    RestoredUnderOtherRules(u64),
 }
 
 impl Refusal {
@@ -114,6 +118,7 @@ impl Refusal {
                 | Self::VersionDropped(_)
                 | Self::NotEmpty
                 | Self::OtherRestore { .. }
+                | Self::RestoredUnderOtherRules(_)
                 | Self::StillLost(_)
                 | Self::HasBatches(_)
                 | Self::Invalid(_)

@@ -18,7 +18,7 @@ pub type RuleSets = OrdMap<RulesId, Rules>;
 
 /// A hash of the names and texts of some rule files, so it means the same on both sides of a history that has forked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RulesId([u8; 16]);
+pub struct RulesId(pub [u8; 16]);
 
 impl RulesId {
     /// The id of `rules`.

@@ -138,6 +138,14 @@ impl Catalog {
                 let history = self.whole_history(history, *parts)?;
                 self.begin_restore(backup, *last_seen, history, *accept_loss)?
             }
+            C::RestoreWithChanges { backup, last_seen, history, parts, accept_loss, changes, rules } => {
+                let history = self.whole_history(history, *parts)?;
+                self.restore_with_changes(
+                    (backup, *last_seen, history, *accept_loss),
+                    changes,
+                    rules.as_ref(),
+                )?
+            }
             C::RestorePart { job, part } => self.add_part(*job, part)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),

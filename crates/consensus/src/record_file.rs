@@ -57,6 +57,11 @@ impl RecordFile {
         &self.path
     }
 
+    /// The length and the hash of all that was written.
+    pub fn written(&self) -> (u64, u64) {
+        (self.bytes, self.hash.digest())
+    }
+
     /// Whether the disk still has exactly what was written, under the same name.
     pub fn is_intact(&self) -> bool {
         let check = || {

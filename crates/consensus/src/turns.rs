@@ -71,6 +71,7 @@ impl Ordering {
             C::Withdraw { .. }
             | C::Purge { .. }
             | C::Restore { .. }
+            | C::RestoreWithChanges { .. }
             | C::CancelRun { .. }
             | C::SetRules { .. }
             | C::SetCopies { .. }

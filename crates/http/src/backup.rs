@@ -14,8 +14,10 @@ use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use futures::stream;
 use tessera_api as api;
-use tessera_catalog::Refusal;
-use tessera_ingest::backup::{RECORDS_PER_PART, describe_batch, describe_history, records_of};
+use tessera_catalog::{Refusal, RuleSets};
+use tessera_ingest::backup::{
+    RECORDS_PER_PART, changes_of, describe_batch, describe_changes, describe_history, records_of, rule_files,
+};
 use tessera_ingest::{Uploads, backup};
 use tessera_node::Node;
 use tokio::task::spawn_blocking;
@@ -39,7 +41,8 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
         return Err(Refusal::Restoring.into());
     }
     let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
-    let history = describe_history(&catalog.rules, versions, std::iter::empty());
+    let mut history = describe_history(&catalog.rules, versions, std::iter::empty());
+    describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     let text = serde_json::to_string(&api::History {
         cluster: Some(catalog.cluster),
         revision: catalog.revision,
@@ -86,12 +89,14 @@ async fn begin_restore(
     let (node, body) =
         (&uploads.node, reader(&uploads.node, body).take(uploads.node.config.memory_bytes / 2));
     let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
-    let api::Restore { backup, last_seen, history, accept_data_loss } = read?;
+    let api::Restore { backup, last_seen, history, accept_data_loss, rules } = read?;
+    let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
     let advice =
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
-    check_rules(node, history.rules.clone()).await.map_err(|problem| problem.advising(advice))?;
-    Ok(Json(backup::begin_restore(node, backup, last_seen, history, accept_data_loss).await?))
+    let chosen = rules.as_ref().unwrap_or(&history.rules).clone();
+    check_rules(node, chosen).await.map_err(|problem| problem.advising(advice))?;
+    Ok(Json(backup::begin_restore(node, backup, last_seen, history, accept_data_loss, changes, rules).await?))
 }
 
 /// The catalog of a history takes more memory than its text, so one that is cut off here could not have been held.

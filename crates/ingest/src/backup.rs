@@ -9,7 +9,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
 use tessera_api as api;
-use tessera_catalog::{Batch, Command, History, Purpose, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
@@ -40,9 +40,42 @@ pub fn describe_history<'a>(
         cluster: None,
         revision: 0,
         rules: rule_sets(rules),
+        rule_changes: Vec::new(),
+        purges: Vec::new(),
         versions: versions.collect(),
         batches,
     }
+}
+
+/// Adds the changes of rules and the purges, with the rules that are `known`.
+pub fn describe_changes<'a>(
+    history: &mut api::History,
+    changes: impl Iterator<Item = &'a Event>,
+    known: &RuleSets,
+) {
+    for event in changes {
+        match *event {
+            Event::RulesChanged { number, rules: id } => {
+                let rules = known.get(&id).map(rule_sets);
+                history.rule_changes.push(api::RuleChange { number, hash: id.0, rules })
+            }
+            Event::Purged { version, next_job } => {
+                history.purges.push(api::PastPurge { version, id: next_job.0 })
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The same as the catalog has them.
+pub fn changes_of(history: &api::History) -> Vec<Event> {
+    let of_rules = history
+        .rule_changes
+        .iter()
+        .map(|it| Event::RulesChanged { number: it.number, rules: RulesId(it.hash) });
+    let purges =
+        history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
+    of_rules.chain(purges).collect()
 }
 
 /// One of those records.
@@ -67,6 +100,8 @@ pub async fn begin_restore(
     last_seen: u64,
     mut history: History,
     accept_loss: bool,
+    changes: Vec<Event>,
+    rules: Option<Rules>,
 ) -> Result<Vec<String>, Error> {
     if backup.len() > NAME_BYTES_MAX {
         return Err(Error::bad_input(format!("a backup's name has at most {NAME_BYTES_MAX} bytes")));
@@ -80,7 +115,16 @@ pub async fn begin_restore(
         node.propose(Command::RestorePart { job: job.id(), part }).await?;
     }
     let parts = job.as_ref().map(|job| job.id());
-    node.propose(Command::Restore { backup, last_seen, history, parts, accept_loss }).await?;
+    node.propose(Command::RestoreWithChanges {
+        backup,
+        last_seen,
+        history,
+        parts,
+        accept_loss,
+        changes,
+        rules,
+    })
+    .await?;
     Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect())
 }
 
@@ -98,6 +142,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         }
         versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
     }
+    rule_sets.extend(history.rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
     let batches = history.batches.into_iter().map(
         |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
             super::check_id(&batch)?;
@@ -161,7 +206,8 @@ fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {
     rules.iter().map(|file| api::RuleSet { name: file.name.clone(), text: Some(file.text.clone()) }).collect()
 }
 
-fn rule_files(sets: Vec<api::RuleSet>) -> Rules {
+/// Rules as the catalog has them.
+pub fn rule_files(sets: Vec<api::RuleSet>) -> Rules {
     Arc::new(
         sets.into_iter().map(|set| RuleFile { name: set.name, text: set.text.unwrap_or_default() }).collect(),
     )

@@ -167,3 +167,20 @@ fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
     refused(&cluster, &["salvage", &format!("{disk}/2"), "--to", &place], 2, "a purge of batch more");
     assert_eq!(files(format!("{place}/chunks")), chunks);
 }
+
+#[test]
+fn a_cluster_that_lacks_only_a_change_of_rules_buries_no_backup() {
+    let (cluster, _, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    let poorer = restored(&place);
+    cluster.tessera(&["admin", "rules", "rdfs"]);
+    back_up(&cluster, &[&place]);
+    refused(&poorer, &["backup", &place, "--keep", "1"], 2, "a change of rules");
+    poorer.tessera(&["admin", "rules", "owl-rl"]);
+    refused(&poorer, &["backup", &place, "--keep", "1"], 2, "a change of rules");
+
+    // One that was restored with the change may go on to other rules.
+    let heir = restored(&place);
+    heir.tessera(&["admin", "rules", "owl-rl"]);
+    back_up(&heir, &[&place, "--keep", "1"]);
+}

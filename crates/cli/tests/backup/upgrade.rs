@@ -5,7 +5,7 @@ use std::process::Command;
 
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
-use crate::{FACTS, TESSERA, back_up, exported, files, get, refused, save};
+use crate::{FACTS, TESSERA, back_up, crash_at, exported, files, get, refused, save};
 
 fn rule(pattern: &str) -> String {
     format!("RULE {{ ?s <a:q> ?o }} WHERE {{ ?s <a:p> ?o FILTER(REGEX(STR(?o), '{pattern}')) }}")
@@ -66,4 +66,19 @@ fn a_backup_whose_rules_are_no_longer_accepted_restores_with_mended_ones() {
         let found = retried(|| new.send(0, "POST", "/admin/mentions", "application/json", &asked)).json();
         assert_eq!(found["records"].as_array().unwrap().len(), records, "{term}: {found}");
     }
+}
+
+#[test]
+fn the_rules_of_a_repeated_restore_apply_unless_it_has_published_under_others() {
+    let [cluster, new] = [1, 1].map(|nodes| Cluster::start(TESSERA, nodes));
+    let place = cluster.directory().join("backup").display().to_string();
+    save(&cluster, "facts", FACTS);
+    back_up(&cluster, &[&place]);
+    let restore = |rules| ["restore", &place, "--last-seen", "1", "--rules", rules];
+    crash_at(&new, "restore-after-batch", &restore("")[..4]);
+    for _ in 0..2 {
+        new.tessera(&restore("rdfs"));
+        assert_eq!(get(&new, "/versions/2")["rules"], serde_json::json!(["rdfs"]));
+    }
+    refused(&new, &restore("owl-rl"), 2, "under other rules");
 }

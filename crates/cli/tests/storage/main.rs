@@ -1,6 +1,7 @@
 //! Batches, their copies and the running of nodes, against real processes.
 
 mod access;
+mod alarm;
 mod batches;
 mod catalog;
 mod closures;

@@ -10,6 +10,7 @@ use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Batch, Catalog, Event, JobId, Label, Rules, RulesId, Version};
 
+use super::end::End;
 use crate::checked;
 use crate::record_file::{self, RecordFile};
 use crate::recovery::Rank;
@@ -27,6 +28,8 @@ pub enum Item {
     Rules(Rules),
     /// Rules that published versions refer to.
     RuleSet(Rules),
+    /// A change of rules or a purge.
+    Change(Event),
 }
 
 /// What a history file consists of.
@@ -46,6 +49,7 @@ pub fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
 /// The file holds `earlier`, and then the items of `catalog`.
 pub struct HistoryFile {
     paths: [PathBuf; 2],
+    end: End,
     /// Both copies, or `None` while they have to be written anew.
     file: Option<[RecordFile; 2]>,
     is_damaged: bool,
@@ -69,6 +73,9 @@ impl HistoryFile {
         });
         let (first, second) = (first?, second?);
         let is_whole = first == second && !first.is_empty() && !first.contains(&None);
+        let end = End::beside(&paths[0]);
+        let is_in_doubt =
+            end.is_in_doubt() || !(is_whole || paths.iter().any(|path| end.is_reached_by(path)));
         // The last records are of the group that the node followed last. Those of a lost history may rank higher.
         let last = [&first, &second].map(|records| records.iter().flatten().next_back().map(|it| it.at.0));
         let followed = last.into_iter().flatten().max();
@@ -82,12 +89,11 @@ impl HistoryFile {
             (Some(record.at.0.cluster) == cluster, Some(record.at.0) == followed, record.at)
         });
         let at = earlier.last().map(|record| record.at);
-        let is_in_doubt = !is_whole;
-        if is_in_doubt && (cluster.is_some() || at.is_some()) {
+        if !is_whole && (cluster.is_some() || at.is_some()) {
             tracing::warn!("a copy of the history file is missing, damaged or behind the other");
         }
         let (foreign, catalog) = Default::default();
-        Ok(Self { paths, file: None, is_damaged: false, is_in_doubt, earlier, foreign, catalog, at })
+        Ok(Self { paths, end, file: None, is_damaged: false, is_in_doubt, earlier, foreign, catalog, at })
     }
 
     /// If records may be missing, the jobs whose chunks are named by those that the catalog did not have.
@@ -102,7 +108,7 @@ impl HistoryFile {
     /// The same records, to be compared with a group that the node does not follow. It must never be written.
     pub fn detached(&self) -> Self {
         let (paths, earlier, catalog) = (Default::default(), self.earlier.clone(), self.catalog.clone());
-        Self { paths, file: None, earlier, foreign: Vec::new(), catalog, ..*self }
+        Self { paths, end: End::default(), file: None, earlier, foreign: Vec::new(), catalog, ..*self }
     }
 
     pub fn has_batches(&self) -> bool {
@@ -123,7 +129,7 @@ impl HistoryFile {
         self.is_in_doubt |= earlier.iter().any(is_foreign);
         self.foreign.extend(earlier.extract_if(.., |it| is_foreign(it)));
         earlier.retain(|it| !it.item.is_in(&replica.catalog));
-        let events = earlier.iter().flat_map(|record| record.item.events());
+        let events = earlier.iter().flat_map(|record| record.item.events(&replica.catalog));
         let mut lacking = Vec::from_iter(events.filter(|event| replica.catalog.lacks(event)));
         if let Some(forked_at) = lacking.iter().filter_map(Event::version).min() {
             lacking.extend(earlier.iter().filter_map(|it| it.item.rewriting(forked_at, &replica.catalog)));
@@ -138,7 +144,8 @@ impl HistoryFile {
         let changes = records(replica.rank(), &self.catalog, &replica.catalog);
         self.at = changes.last().map(|record| record.at).or(self.at);
         // The records that a purge supersedes hold prefixes, which it must erase.
-        if self.catalog.last_purge != replica.catalog.last_purge {
+        // And a file that was written in doubt has to say that it no longer is.
+        if self.catalog.last_purge != replica.catalog.last_purge || self.is_in_doubt {
             self.file = None;
         }
         (self.catalog, self.is_in_doubt) = (replica.catalog.clone(), false);
@@ -148,7 +155,8 @@ impl HistoryFile {
         match &mut self.file {
             Some(_) if changes.is_empty() => Ok(()),
             Some(copies) => {
-                copies.iter_mut().try_for_each(|copy| copy.append(&changes)).inspect_err(|_| self.file = None)
+                let appended = copies.iter_mut().try_for_each(|copy| copy.append(&changes));
+                appended.map(|()| self.end.note(&copies[0])).inspect_err(|_| self.file = None)
             }
             None => self.rewrite(),
         }
@@ -172,9 +180,17 @@ impl HistoryFile {
             tracing::error!(to = %path.display(), "moved the records of another cluster out of the way");
         }
         self.foreign.clear();
+        // The new copies will be alike, but have no more than the old ones.
+        if self.is_in_doubt {
+            self.end.note_doubt()?;
+        }
         let records = self.records();
         let [first, second] = self.paths.each_ref().map(|path| RecordFile::create(path, &records));
-        (self.file, self.is_damaged) = (Some([first?, second?]), false);
+        let copies = [first?, second?];
+        if !self.is_in_doubt {
+            self.end.note(&copies[0]);
+        }
+        (self.file, self.is_damaged) = (Some(copies), false);
         Ok(())
     }
 
@@ -191,6 +207,7 @@ impl Item {
             Self::Version(record) => catalog.versions.get(&record.version) == Some(record),
             Self::Rules(rules) => catalog.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
+            Self::Change(event) => !catalog.lacks(event),
         }
     }
 
@@ -202,10 +219,19 @@ impl Item {
         (differs && batch.has_lost_triples()).then(|| Event::Rewritten { batch: id.clone(), version })
     }
 
-    fn events(&self) -> Vec<Event> {
+    fn events(&self, catalog: &Catalog) -> Vec<Event> {
         match self {
             Self::Batch(id, batch, _) => Event::of_batch(id, batch),
-            Self::Version(record) => vec![Event::of_version(record)],
+            Self::Version(record) => {
+                let (published, Version { version, rules, .. }) = (Event::of_version(record), &**record);
+                let under = Event::PublishedUnder { version: *version, rules: *rules };
+                vec![if catalog.version(*version).map(Event::of_version) == Some(published.clone()) {
+                    under
+                } else {
+                    published
+                }]
+            }
+            Self::Change(event) => vec![event.clone()],
             Self::Rules(_) | Self::RuleSet(_) => Vec::new(),
         }
     }
@@ -221,7 +247,10 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
     let versions = changed(&before.versions, &now.versions).map(|(_, it)| Item::Version(it.clone()));
     let rules = (before.rules != now.rules || before.is_created() != now.is_created())
         .then(|| Item::Rules(now.rules.clone()));
-    batches.chain(rule_sets).chain(versions).chain(rules).map(|item| Record { at, item }).collect()
+    let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
+    let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
+    let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules);
+    items.map(|item| Record { at, item }).collect()
 }
 
 /// Skips what the two maps share, so it costs little if little has changed.

@@ -1,13 +1,14 @@
 //! Every node, voter or not, appends to a file of its own what the catalog has committed and could not recompute:
-//! the records of batches and versions, and the rules. That is all that a backup knows, apart from the triples.
+//! the records of batches and versions, the rules, their changes and the purges. That is all that a backup knows, apart from the triples.
 //!
 //! - A client is told of a change only once several machines have it in that file, so `tessera salvage` needs no catalog.
 //! - Recovery does not go on from a log that ends before what some node's file has seen committed.
 //! - After each restart and each recovery a node compares its file with the catalog, and reports what that lacks.
 //!   Until then it answers no read and collects no file. It also reports to any group of its cluster that it meets and cannot join.
-//! - The node may be the only one that knows, so it keeps the file twice. If the two are not whole and alike, it also
+//! - The node may be the only one that knows, so it keeps the file twice. If neither is known to be whole, it also
 //!   reports the chunks on its disk of which neither they nor the catalog know.
 
+mod end;
 mod file;
 mod progress;
 mod report;

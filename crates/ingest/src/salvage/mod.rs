@@ -14,14 +14,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tessera_api as api;
-use tessera_catalog::{Batch, Label, RuleSets, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Event, Label, RuleSets, Rules, RulesId, Version};
 use tessera_consensus::history;
 use tessera_consensus::history::Item;
 use tessera_consensus::recovery::{Epoch, Rank};
 
 pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::backup::describe_history;
+use crate::backup::{describe_changes, describe_history};
 
 /// What some data directories of one cluster know.
 #[derive(Default)]
@@ -34,6 +34,8 @@ pub struct Disks {
     forked_at: Option<u64>,
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
+    /// The changes of rules and the purges.
+    changes: BTreeSet<Event>,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
     purges: BTreeMap<u64, BTreeSet<u64>>,
     /// The records in files that know of a purge, by its version. They are not from before it, even if it has not rewritten them.
@@ -78,7 +80,11 @@ impl Disks {
                         Entry::Vacant(entry) => drop(entry.insert(Some(record))),
                         Entry::Occupied(mut entry) => drop(entry.get_mut().take_if(|known| *known != record)),
                     },
-                    Item::Rules(rules) => drop(disks.rules.insert(at, rules)),
+                    Item::Rules(rules) => {
+                        disks.rule_sets.insert(RulesId::of(&rules), rules.clone());
+                        disks.rules.insert(at, rules);
+                    }
+                    Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }
             }
@@ -129,19 +135,27 @@ impl Disks {
     pub fn history<T>(&self, copied: &BTreeMap<String, Copied<T>>) -> anyhow::Result<api::History> {
         let batches: BTreeMap<_, _> = copied.keys().map(|id| (id, latest(&self.batches[id]))).collect();
         let of_versions = || self.rule_sets.get(&self.versions.values().flatten().next_back()?.rules);
-        let rules = self.rules.values().next_back().or_else(of_versions);
+        let rules = self.rules_of_last_change().or(self.rules.values().next_back()).or_else(of_versions);
         let rules = rules.context("no history file says what the rules were")?;
         let empty = Version { rules: RulesId::of(rules), ..Version::default() };
         let first = self.versions.get(&0).and_then(|record| self.with_rules(record.as_deref()?));
         let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
         let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
         let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
+        describe_changes(&mut history, self.changes.iter(), &self.rule_sets);
         for batch in &mut history.batches {
             let Copied { chunks, triples, .. } = &copied[&batch.batch];
             batch.chunks = chunks.len();
             batch.purged = batch.purged.map(|purged| api::Purged { triples_left: *triples, ..purged });
         }
         Ok(history)
+    }
+
+    /// Unless both sides of a fork have changed the rules. If only the lost side has, its records may rank lower.
+    fn rules_of_last_change(&self) -> Option<&Rules> {
+        let changes = Vec::from_iter(self.changes.iter().filter_map(Event::change_of_rules));
+        let (_, last) = changes.last().filter(|_| changes.is_sorted_by(|one, next| one.0 < next.0))?;
+        self.rule_sets.get(last)
     }
 
     /// `None` if the record of its rules is damaged on every disk.

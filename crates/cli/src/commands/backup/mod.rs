@@ -123,7 +123,7 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
     Ok(last)
 }
 
-/// A history that lacks a batch, a withdrawal or a purge of the last backup must not bury it under a newer one.
+/// A history that lacks a batch, a withdrawal, a purge or the rules of the last backup must not bury it under a newer one.
 fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it)).collect();
     for earlier in &last.batches {
@@ -140,7 +140,22 @@ fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
             earlier.batch
         )));
     }
+    if !has_had_rules_of(last, history) {
+        return Err(bad_input(
+            "the last backup there has a change of rules that this cluster has not; back up to another place",
+        ));
+    }
     Ok(())
+}
+
+/// Whether `history` has the rules of `last`, or has gone on from them.
+fn has_had_rules_of(last: &History, history: &History) -> bool {
+    let changes =
+        |of: &History| HashSet::<_>::from_iter(of.rule_changes.iter().map(|it| (it.number, it.hash)));
+    let (earlier, now) = (changes(last), changes(history));
+    // Release 0.2 kept no record of changes.
+    let has_published = || history.versions.iter().any(|it| it.rules.as_ref() == Some(&last.rules));
+    history.rules == last.rules || earlier.is_subset(&now) && (earlier != now || has_published())
 }
 
 /// The last of these backups whose manifest is sound.

@@ -62,12 +62,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ))
     })?;
 
-    let Manifest { mut history, chunks } = manifest;
-    if !args.rules.is_empty() {
-        history.rules = rule_sets(&args.rules)?;
-    }
-    let restore =
-        Restore { backup: backup.clone(), last_seen, history, accept_data_loss: args.accept_data_loss };
+    let Manifest { history, chunks } = manifest;
+    let rules = (!args.rules.is_empty()).then(|| rule_sets(&args.rules)).transpose()?;
+    let restore = Restore {
+        backup: backup.clone(),
+        last_seen,
+        history,
+        accept_data_loss: args.accept_data_loss,
+        rules,
+    };
     let awaited = client.begin_restore(&restore)?;
     let (progress, done) = (Progress::start(), AtomicUsize::new(0));
     progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
