@@ -12,3 +12,4 @@ It bounds the whole triple, since that is what must fit a line. `STRDT` and the 
 `rules/tests/parse.rs` and `srl.rs`.
 
 **Cost.** The 16 MiB are now for a triple, and not for each term. Rules with such a literal are refused, and so is a `COPY` or `MOVE` of a graph in which 0.2 left one.
+A longer triple that 0.2 saved fits no patch: `erase` says so, and works after a `DELETE WHERE`.

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -18,6 +19,8 @@ use crate::{Budget, Chunk, Error, Format, Pieces, Scope};
 
 const CATALOG: &str = "catalog-v001.xml";
 const START_BYTES: usize = 256 << 10;
+/// Bounds a catalog's text, and also the paths that are made of it: each element repeats the bases of those around it.
+const CATALOG_BYTES_MAX: usize = 32 << 20;
 const OWL: &[u8] = b"<http://www.w3.org/2002/07/owl#";
 const TYPE: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
@@ -160,14 +163,22 @@ struct Catalog {
 impl Catalog {
     fn beside(file: &Path) -> Result<Option<Self>, Error> {
         let path = file.with_file_name(CATALOG);
-        let Some(text) = path.is_file().then(|| std::fs::read(&path)) else { return Ok(None) };
-        let text = text.map_err(|error| Error::from(error).in_file(&path.to_string_lossy()))?;
+        if !path.is_file() {
+            return Ok(None);
+        }
+        let mut text = Vec::new();
+        let read =
+            File::open(&path).and_then(|it| it.take(CATALOG_BYTES_MAX as u64 + 1).read_to_end(&mut text));
+        read.map_err(|error| Error::from(error).in_file(&path.to_string_lossy()))?;
         let unusable = |error| Error::unusable(format!("{error}. Mend it, or pass --no-imports"));
         let catalog = Self::parse(&text, file.parent().unwrap_or(Path::new("")));
         catalog.map(Some).map_err(|error| unusable(error).in_file(&path.to_string_lossy()))
     }
 
-    fn parse(text: &[u8], folder: &Path) -> Result<Self, quick_xml::Error> {
+    fn parse(text: &[u8], folder: &Path) -> Result<Self, Box<dyn std::error::Error>> {
+        let too_large =
+            || format!("it takes over {} MiB, with its bases written out", CATALOG_BYTES_MAX >> 20);
+        let mut room = CATALOG_BYTES_MAX.checked_sub(text.len()).ok_or_else(too_large)?;
         let (mut catalog, mut events) = (Self::default(), quick_xml::Reader::from_reader(text));
         events.config_mut().expand_empty_elements = true;
         let mut folders = vec![folder.to_owned()];
@@ -183,6 +194,7 @@ impl Catalog {
             };
             let outer = folders.last().expect("tags are balanced");
             let folder = outer.join(local_path(&attribute(&tag, "xml:base")?));
+            room = room.checked_sub(size_of::<PathBuf>() + folder.as_os_str().len()).ok_or_else(too_large)?;
             match tag.local_name().into_inner() {
                 b"uri" => {
                     let place = (folder.clone(), attribute(&tag, "uri")?);

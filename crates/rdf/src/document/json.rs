@@ -40,6 +40,7 @@ pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
     })?;
     check_kind(&document)?;
     json_gaps::check(&document)?;
+    json_gaps::check_integers(&text)?;
     // Written anew, so that the parser sees just what was checked: of a repeated key, only the last.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
     let parser = || JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");

@@ -5,12 +5,15 @@
 //! - It ignores the container that a property's own context gives that same property.
 //! - It does not make a graph of every value of a `@graph` container.
 //! - It makes a double of a number of 21 digits, which should be an integer.
+//! - It makes no list of a `@set` where a list is due.
+//! - An integer beyond 64 bits reaches it as a double, and so perhaps rounded.
 //!
 //! Scopes are not followed, so a few documents are refused that would have been read well.
 
 use hashbrown::HashSet;
 use serde_json::Value;
 
+use super::text::Position;
 use crate::Error;
 
 pub fn check(document: &Value) -> Result<(), Error> {
@@ -27,6 +30,13 @@ pub fn check(document: &Value) -> Result<(), Error> {
     if let Some(term) = features.redefined.intersection(&features.keys).min() {
         return refuse(format!("a property that its own context defines anew (`{term:.100}`) is not read"));
     }
+    let is_keyword = |term, keyword| term == keyword || features.aliases.contains(&(term, keyword));
+    let sets = features.nested.iter().filter(|(_, inner)| is_keyword(inner, "@set")).map(|(outer, _)| *outer);
+    if let Some(term) =
+        sets.filter(|term| features.of_lists.contains(term) || is_keyword(term, "@list")).min()
+    {
+        return refuse(format!("a @set in a list (`{term:.100}`) is not read"));
+    }
     let is_type =
         |term| features.strings.contains(term) || features.has_type_maps && features.keys.contains(term);
     let is_any_local = features.has_propagate_false || features.scoped.iter().any(is_type);
@@ -38,6 +48,30 @@ pub fn check(document: &Value) -> Result<(), Error> {
         )),
         _ => Ok(()),
     }
+}
+
+/// Refuses the integers that would lose digits. `text` is valid JSON.
+pub fn check_integers(text: &str) -> Result<(), Error> {
+    let digits = |number: &str| {
+        let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.replace(['-', '.'], "").trim_matches('0').to_owned()
+    };
+    let tokens = regex::Regex::new(r#""(?:[^"\\]|\\.)*"|[-0-9][-+.0-9eE]{15,}"#).expect("a valid pattern");
+    for token in tokens.find_iter(text) {
+        if let (Err(_), Err(_), Ok(double)) =
+            (token.as_str().parse::<i64>(), token.as_str().parse::<u64>(), token.as_str().parse::<f64>())
+            && (2f64.powi(53)..1e21).contains(&double.abs())
+            && digits(token.as_str()) != digits(&format!("{double:e}"))
+        {
+            let mut position = Position::default();
+            position.advance(&text.as_bytes()[..token.start()]);
+            let number = token.as_str();
+            return Err(
+                position.error(format!("{number:.100} would be rounded. Write it as a string with a @type"))
+            );
+        }
+    }
+    Ok(())
 }
 
 fn one_or_many(value: &Value) -> &[Value] {
@@ -53,9 +87,14 @@ struct Features<'a> {
     scoped: HashSet<&'a str>,
     /// Those among them that this context defines anew.
     redefined: HashSet<&'a str>,
-    /// The terms whose container is `@index`, and `@graph`.
+    /// The terms whose container is `@index`, `@graph`, and `@list`.
     indexed: HashSet<&'a str>,
     of_graphs: HashSet<&'a str>,
+    of_lists: HashSet<&'a str>,
+    /// Each term that stands for a keyword, with that keyword.
+    aliases: HashSet<(&'a str, &'a str)>,
+    /// Outside contexts: each key, with each key of an object below it.
+    nested: HashSet<(&'a str, &'a str)>,
     /// Outside contexts: all keys, those whose values are objects, and all strings.
     keys: HashSet<&'a str>,
     maps: HashSet<&'a str>,
@@ -73,6 +112,8 @@ impl<'a> Features<'a> {
                 self.has_type_maps |= key == "@container" && text == "@type";
                 if !is_in_context {
                     self.strings.insert(text);
+                } else if text.starts_with('@') {
+                    self.aliases.insert((key, text));
                 }
             }
             Value::Number(number) => {
@@ -85,6 +126,7 @@ impl<'a> Features<'a> {
                 let containers = one_or_many(&value["@container"]);
                 if !is_in_context {
                     self.maps.insert(key);
+                    self.nested.extend(entries.keys().map(|inner| (key, inner.as_str())));
                 } else if entries.contains_key("@context") {
                     self.scoped.insert(key);
                     if one_or_many(&value["@context"]).iter().any(|context| context.get(key).is_some()) {
@@ -96,6 +138,13 @@ impl<'a> Features<'a> {
                 }
                 if is_in_context && containers.iter().any(|it| it == "@graph") {
                     self.of_graphs.insert(key);
+                }
+                if is_in_context && containers.iter().any(|it| it == "@list") {
+                    self.of_lists.insert(key);
+                }
+                if is_in_context && let Some(keyword) = value["@id"].as_str().filter(|it| it.starts_with('@'))
+                {
+                    self.aliases.insert((key, keyword));
                 }
                 for (key, value) in entries {
                     self.visit(key, value, is_in_context || key == "@context");

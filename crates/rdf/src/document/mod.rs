@@ -12,8 +12,11 @@ mod statements;
 mod text;
 mod turtle;
 mod xml;
+mod xml_doctype;
 mod xml_entities;
 mod xml_grammar;
+mod xml_literal;
+mod xml_rewrite;
 
 use std::io::Read;
 use std::sync::Arc;

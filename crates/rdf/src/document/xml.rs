@@ -4,30 +4,44 @@
 //! line numbers. So a scanner reads each tag or text first, and then hands it on.
 //!
 //! The scanner also does what XML asks for and the parser leaves out. Line ends become LF, white space in attributes becomes
-//! spaces, and a text stays one across comments and CDATA. What the parser would drop is refused by the [`Grammar`].
+//! spaces, and a text stays one across comments and CDATA. The [`Rewriter`] refuses or mends what else the parser would misread.
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use oxrdf::GraphName;
+use oxrdf::vocab::rdf;
+use oxrdf::{GraphName, Literal, Term};
 use oxrdfxml::{RdfXmlParseError, RdfXmlParser};
 use quick_xml::NsReader;
 use quick_xml::events::Event;
 
 use super::text::{Position, Quads};
-use super::xml_entities::{Entities, with_double_quotes};
-use super::xml_grammar::Grammar;
-use crate::Error;
+use super::xml_doctype;
+use super::xml_rewrite::{NO_LANGUAGE, Rewriter};
 use crate::line_ends::LineFeeds;
+use crate::{Error, check_terms, to_text};
 
 pub fn quads<'a>(text: impl Read + Send + 'a) -> Quads<'a> {
     let (mut scanner, shared) = Scanner::new(text);
-    scanner.grammar = Some(Default::default());
+    scanner.rewriter = Some(Default::default());
     Box::new(RdfXmlParser::new().for_reader(scanner).map(move |triple| {
-        triple.map(|triple| triple.in_graph(GraphName::DefaultGraph)).map_err(|error| match error {
+        let mut triple = triple.map_err(|error| match error {
             RdfXmlParseError::Syntax(error) => shared.position().error(error),
             RdfXmlParseError::Io(error) => error.into(),
-        })
+        })?;
+        match &triple.object {
+            Term::Literal(literal) if literal.language() == Some(NO_LANGUAGE) => {
+                triple.object = Literal::new_simple_literal(literal.value()).into();
+            }
+            // It would be refused later too, but without its line.
+            Term::Literal(literal)
+                if literal.language().is_none() && literal.datatype() == rdf::LANG_STRING =>
+            {
+                check_terms(&[&to_text(literal)]).map_err(|why| shared.position().error(why))?;
+            }
+            _ => {}
+        }
+        Ok(triple.in_graph(GraphName::DefaultGraph))
     }))
 }
 
@@ -53,8 +67,9 @@ pub struct Scanner<R> {
     handed_on: usize,
     open_elements: usize,
     has_root: bool,
-    /// For RDF/XML, with the entities that its namespaces may be written with.
-    grammar: Option<(Grammar, Entities)>,
+    has_doctype: bool,
+    /// For RDF/XML.
+    rewriter: Option<Rewriter>,
     shared: Shared,
 }
 
@@ -69,7 +84,8 @@ impl<R: Read> Scanner<R> {
             handed_on: 0,
             open_elements: 0,
             has_root: false,
-            grammar: None,
+            has_doctype: false,
+            rewriter: None,
             shared: shared.clone(),
         };
         (scanner, shared)
@@ -94,15 +110,21 @@ impl<R: Read> Scanner<R> {
             Event::Eof if self.open_elements > 0 => return Err(position.error("the document is cut short")),
             Event::Eof if !self.has_root => return Err(position.error("the document has no element")),
             Event::Eof => return Ok(false),
+            Event::DocType(_) if self.has_root || self.has_doctype => {
+                return Err(position.error("a DOCTYPE is out of place"));
+            }
+            Event::DocType(ref doctype) => {
+                let doctype =
+                    str::from_utf8(doctype).map_err(|error| position.error(error))?.replace('\r', "");
+                self.output =
+                    xml_doctype::rewritten(&doctype).map_err(|why| position.error(why))?.into_bytes();
+                self.has_doctype = true;
+            }
             _ => {}
         }
         write_event(&event, &mut self.output);
-        if let Some((grammar, entities)) = &mut self.grammar {
-            match event {
-                Event::DocType(_) => entities.declare(&String::from_utf8_lossy(&self.output)),
-                _ => grammar.check(&event, &self.events, entities),
-            }
-            .map_err(|message| position.error(message))?;
+        if let Some(rewriter) = &mut self.rewriter {
+            rewriter.take(&event, &self.events, &mut self.output).map_err(|why| position.error(why))?;
         }
         Ok(true)
     }
@@ -121,10 +143,7 @@ fn write_event(event: &Event<'_>, output: &mut Vec<u8>) {
             _ => write(&[&[byte]]),
         }),
         Event::Decl(declaration) => write(&[b"<?", declaration, b"?>"]),
-        Event::DocType(doctype) => {
-            write(&[b"<!DOCTYPE ", with_double_quotes(&String::from_utf8_lossy(doctype)).as_bytes(), b">"]);
-        }
-        Event::Comment(_) | Event::PI(_) | Event::Eof => {}
+        Event::DocType(_) | Event::Comment(_) | Event::PI(_) | Event::Eof => {}
     }
     // By now an LF follows each CR.
     if output.contains(&b'\r') {

@@ -7,44 +7,46 @@ use quick_xml::escape::{resolve_xml_entity, unescape_with};
 
 /// The entities that a document has declared.
 #[derive(Default)]
-pub struct Entities(HashMap<String, String>);
+pub struct Entities {
+    values: HashMap<String, String>,
+    /// Those that are otherwise in an attribute, where line ends and tabs become spaces.
+    spaced: HashMap<String, String>,
+}
 
 impl Entities {
-    /// Takes those of a `doctype` that has passed the scanner.
+    /// Takes those of a `doctype` that the scanner has written anew.
     pub fn declare(&mut self, doctype: &str) -> Result<(), String> {
-        for (name, rest) in entities(doctype) {
-            // An external entity is never opened, and so stays undeclared.
-            if let Some((value, _)) = rest.trim_start().strip_prefix('"').and_then(|it| it.split_once('"')) {
-                let value = self.unescape(value.as_bytes())?.into_owned();
-                self.0.insert(name.to_owned(), value);
+        for declaration in doctype.split("<!ENTITY ").skip(1) {
+            let (name, rest) = declaration.split_once(" \"").ok_or("an entity has no value")?;
+            let written = rest.split('"').next().unwrap_or_default().as_bytes();
+            let value = self.unescape(written)?.into_owned();
+            if value.contains(['\n', '\t']) {
+                self.spaced.insert(name.to_owned(), self.attribute_value(written)?);
             }
+            self.values.insert(name.to_owned(), value);
         }
         Ok(())
     }
 
     pub fn unescape<'t>(&self, written: &'t [u8]) -> Result<Cow<'t, str>, String> {
-        let entity = |name: &str| resolve_xml_entity(name).or(self.0.get(name).map(String::as_str));
         let written = str::from_utf8(written).map_err(|error| error.to_string())?;
-        unescape_with(written, entity).map_err(|error| error.to_string())
+        unescape_with(written, |name| self.value(name)).map_err(|error| error.to_string())
     }
-}
 
-/// Rewrites `<!ENTITY name 'value'>`, since the parser knows only the other quotes.
-pub fn with_double_quotes(doctype: &str) -> String {
-    let rewrite = |declaration: &str| {
-        let (name, rest) =
-            declaration.split_once('\'').filter(|it| it.0.starts_with("!ENTITY") && !it.0.contains('"'))?;
-        let (value, rest) = rest.split_once('\'')?;
-        Some(format!("{name}\"{}\"{rest}", value.replace('"', "&#34;")))
-    };
-    doctype.split_inclusive('<').map(|part| rewrite(part).unwrap_or_else(|| part.to_owned())).collect()
-}
+    /// What the value of an attribute stands for. Its line ends are LF and CR LF.
+    pub fn attribute_value(&self, written: &[u8]) -> Result<String, String> {
+        let written = str::from_utf8(written).map_err(|error| error.to_string())?;
+        let written = written.replace('\r', "").replace(['\n', '\t'], " ");
+        let entity = |name: &str| self.spaced.get(name).map(String::as_str).or(self.value(name));
+        unescape_with(&written, entity).map(Cow::into_owned).map_err(|error| error.to_string())
+    }
 
-/// Each entity's name, and the rest of its declaration.
-fn entities(doctype: &str) -> impl Iterator<Item = (&str, &str)> {
-    doctype.split('<').filter_map(|declaration| {
-        let declaration = declaration.strip_prefix("!ENTITY")?.trim_start();
-        let declaration = declaration.strip_prefix('%').unwrap_or(declaration).trim_start();
-        declaration.split_once(|character: char| character.is_ascii_whitespace())
-    })
+    /// Whether any stands for another text in an attribute.
+    pub fn has_spaced(&self) -> bool {
+        !self.spaced.is_empty()
+    }
+
+    fn value(&self, name: &str) -> Option<&str> {
+        resolve_xml_entity(name).or(self.values.get(name).map(String::as_str))
+    }
 }

@@ -35,13 +35,14 @@ struct Attributes {
 }
 
 impl Grammar {
-    /// Takes the `event` that the `reader` has just read.
+    /// Takes the `event` that the `reader` has just read. Says whether it begins a property whose content is an XML literal.
     pub fn check<R>(
         &mut self,
         event: &Event<'_>,
         reader: &NsReader<R>,
         entities: &Entities,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
+        let mut has_literal = false;
         if let Event::Start(tag) | Event::Empty(tag) = event {
             let attributes = || Attributes::of(tag, reader, entities);
             let is_envelope = || {
@@ -57,12 +58,13 @@ impl Grammar {
                 }
                 Some(Content::Xml) => Content::Xml,
             };
+            has_literal = content == Content::Xml && self.0.last() != Some(&Content::Xml);
             self.0.push(content);
         }
         if let Event::End(_) | Event::Empty(_) = event {
             self.0.pop();
         }
-        Ok(())
+        Ok(has_literal)
     }
 }
 

@@ -103,3 +103,10 @@ fn a_term_of_a_context_may_be_defined_by_its_own_name() {
     let document = format!(r#"{{"@context": {{{terms} "@vocab": "http://e/"}}, "@id": "e:s", "t7": "e:o"}}"#);
     assert_eq!(read(document, Format::JsonLd).unwrap(), ["<e:s> <http://e/t7> <e:o>"]);
 }
+
+#[test]
+fn some_self_is_self() {
+    let read =
+        |how| read(format!("Prefix: : <e:> Ontology: Class: A SubClassOf: p {how}"), Format::Manchester);
+    assert_eq!(read("some Self").unwrap(), read("Self").unwrap());
+}

@@ -39,3 +39,17 @@ fn a_file_that_cannot_be_read_is_not_taken_to_import_nothing() {
         assert!(error.to_string().contains(unreadable), "{error}");
     }
 }
+
+#[test]
+fn a_catalog_whose_bases_would_fill_the_memory_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let main = folder.path().join("main.nt");
+    std::fs::write(&main, "").unwrap();
+    let nested = "<group xml:base='aaaaaaaaa'>".repeat(4000) + &"</group>".repeat(4000);
+    let wide = format!("<group xml:base='{}'>{}</group>", "a".repeat(20_000), "<rewriteURI/>".repeat(4000));
+    for catalog in [nested, wide] {
+        std::fs::write(folder.path().join("catalog-v001.xml"), catalog).unwrap();
+        let error = Imports::of(std::slice::from_ref(&main), &[]).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains("32 MiB"), "{error}");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod curators;
 mod imports;
+mod obo;
 mod xml;
 
 use std::path::{Path, PathBuf};
@@ -214,6 +215,14 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
         (r#""q": {"@id": "e:q", "@context": {"q": "e:r"}}"#, r#""q": 1"#, "defines anew (`q`)"),
         ("", r#""undefined": {"e:p": 1}"#, "`undefined` has data below it"),
         ("", r#""e:p": 2e20"#, "2e20 is not read"),
+        ("", r#""e:p": 89014103211118510721"#, ":1:25: 89014103211118510721 would be rounded"),
+        ("", r#""e:p": [1, -9007199254740993.0]"#, "would be rounded"),
+        (r#""l": {"@id": "e:l", "@container": "@list"}"#, r#""l": {"@set": [1]}"#, "a @set in a list (`l`)"),
+        (
+            r#""l": {"@id": "e:l", "@container": "@list"}, "s": "@set""#,
+            r#""l": [{"s": [1]}]"#,
+            "a @set in a list",
+        ),
         (r#""@base": null"#, r#""@id": "c", "e:p": 1"#, "`c` is not a valid IRI"),
         ("", r#""@id": "http://e/a b", "e:p": 1"#, "not a valid IRI"),
         (r#""@vocab": "http://e/""#, r#""first name": 1"#, "not a valid IRI"),
@@ -231,6 +240,11 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
     let cases = [
         (&*typed, &*plain, "<e:o> <e:outer>"),
         (&typed, r#""@id": "e:s", "@type": "T", "p": 1"#, "<e:s> <e:inner>"),
+        (
+            "",
+            r#""e:p": [18446744073709551615, 1.5e19, "\" 89014103211118510721"]"#,
+            "\"18446744073709551615\"",
+        ),
         ("", r#""@id": "e:s", "undefined": {"too": 1}, "e:p": 1"#, "<e:s> <e:p>"),
         (r#""none": null"#, r#""@id": "e:s", "none": {"e:p": "a b:"}, "e:p": 1"#, "<e:s> <e:p>"),
     ];

@@ -59,3 +59,82 @@ fn text_is_what_xml_says_it_is() {
         assert!(triples.iter().any(|it| it.ends_with(&format!(" \"{expected}\""))), "{triples:?}");
     }
 }
+
+#[test]
+fn only_the_first_real_declaration_of_an_entity_counts() {
+    let bodies = [
+        "<C xmlns='e:' xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' r:about='&n;s'/>",
+        "<Ontology><Declaration><Class IRI='&n;s'/></Declaration></Ontology>",
+    ];
+    let (new, old) = ("<!ENTITY n 'e:new&#38;#38;'>", "<!ENTITY n 'e:old'>");
+    for body in bodies {
+        let read =
+            |subset: &str| read(format!("\n<!DOCTYPE d SYSTEM 'a[b' [{subset}]>{body}"), Format::RdfXml);
+        for subset in [
+            format!("{new} <!-- {old} -->"),
+            format!("<!-- it's {old} --><?pi {old} ?> {new}"),
+            format!("{new}\r\n{old}"),
+            format!("{new} <!ENTITY % n 'e:old'> <!ENTITY m \"{old}\">"),
+            format!("<!ELEMENT C (a|b)> <!ATTLIST C a CDATA #IMPLIED> {new}"),
+        ] {
+            assert!(read(&subset).unwrap().concat().contains("<e:new&s> "), "{body}: {subset}");
+        }
+        for (more, why) in
+            [("<!ATTLIST C xml:lang CDATA 'de'>", "ATTLIST"), ("<!ENTITY % p ''> %p;", "parameter")]
+        {
+            let error = read(&format!("{new}{more}")).expect_err(more).to_string();
+            assert!(error.contains(":2:") && error.contains(why), "{error}");
+        }
+    }
+}
+
+#[test]
+fn an_xml_literal_is_canonical_and_keeps_its_comments() {
+    let cases = [
+        ("", ""),
+        (" ", " "),
+        ("a<!-- b\r\n -->c<?d  e?><![CDATA[<&>]]>&e;&#13;'", r"a<!-- b\n -->c<?d e?>&lt;&amp;&gt;e:&#xD;'"),
+        (
+            "<e:a r:z='1' y = '\"&e;\n' xmlns:f='f:'><e:b xml:lang=''/></e:a >",
+            r#"<e:a xmlns:e=\"e:\" xmlns:r=\"http://www.w3.org/1999/02/22-rdf-syntax-ns#\" y=\"&quot;e: \" r:z=\"1\"><e:b xml:lang=\"\"></e:b></e:a>"#,
+        ),
+        ("<a xmlns='f:'><b xmlns=''/></a><c/>", r#"<a xmlns=\"f:\"><b xmlns=\"\"></b></a><c></c>"#),
+    ];
+    for (content, expected) in cases {
+        let triples =
+            described(&format!("<e:p r:parseType='Literal' xml:lang='en'>{content}</e:p><e:q>a</e:q>"));
+        let literal =
+            format!("<e:s> <e:p> \"{expected}\"^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#XMLLiteral>");
+        assert_eq!(triples.unwrap(), [&literal, "<e:s> <e:q> \"a\""]);
+    }
+    assert_eq!(described("<e:p r:parseType='Literal'/><e:q>a</e:q>").unwrap().len(), 2);
+}
+
+#[test]
+fn a_language_can_be_taken_back_and_a_base_be_relative() {
+    let triples = described(
+        "<e:p xml:base='http://e/a/' xml:lang='en'><r:Description r:about='n' xml:base='b/' e:a='1'>\
+        <e:b xml:lang=''>2</e:b><e:c xml:base='../c/' xml:lang='' r:resource='o' e:d='3'/><e:e r:resource='o'/><e:f>4</e:f>\
+        </r:Description></e:p>",
+    );
+    let turtle = "BASE <http://e/a/b/> PREFIX e: <e:> e:s e:p <n> . <../c/o> e:d '3' . \
+        <n> e:a '1'@en ; e:b '2' ; e:c <../c/o> ; e:e <o> ; e:f '4'@en .";
+    assert_eq!(triples.unwrap(), read(turtle, Format::Turtle).unwrap());
+    assert!(described("<e:p xml:base='http://e/'>a</e:p><e:q xml:base='b/' r:resource='o'/>").is_err());
+}
+
+#[test]
+fn an_inner_base_of_owl_xml_holds_within_its_element() {
+    let text = "<Ontology xml:base='http://e/a/'><SubClassOf xml:base='b/'><Class xml:base='http://f/' IRI='A'/>\
+        <Class IRI='B'/></SubClassOf><Declaration><Class IRI='C'/></Declaration></Ontology>";
+    let same = "Ontology(SubClassOf(<http://f/A> <http://e/a/b/B>) Declaration(Class(<http://e/a/C>)))";
+    assert_eq!(read(text, Format::OwlXml).unwrap(), read(same, Format::Functional).unwrap());
+}
+
+#[test]
+fn the_line_ends_of_an_entity_are_spaces_in_an_attribute() {
+    let text = "<!DOCTYPE d [<!ENTITY a '1\n2&#38;#10;'> <!ENTITY b '&a;\t'>]>\
+        <r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:e='e:' r:about='e:s' e:p='&b;'>\
+        <e:q>&b;</e:q></r:Description>";
+    assert_eq!(read(text, Format::RdfXml).unwrap(), [r#"<e:s> <e:p> "1 2\n ""#, r#"<e:s> <e:q> "1\n2\n\t""#]);
+}

@@ -76,6 +76,17 @@ impl<R: Read> OwlXml<R> {
     /// Reads the rest of an element, and adds what it stands for to its `siblings`.
     fn element(&mut self, tag: Tag, depth: usize, siblings: &mut Vec<Node>) -> Result<(), Fault> {
         check_depth(depth)?;
+        let Some(base) = tag.attributes.get("xml:base") else { return self.content(tag, depth, siblings) };
+        let inner = self.base.as_ref().map_or_else(|| Iri::parse(base.clone()), |outer| outer.resolve(base));
+        let outer = self
+            .base
+            .replace(inner.map_err(|error| fault(format!("xml:base gives no absolute IRI: {error}")))?);
+        let outcome = self.content(tag, depth, siblings);
+        self.base = outer;
+        outcome
+    }
+
+    fn content(&mut self, tag: Tag, depth: usize, siblings: &mut Vec<Node>) -> Result<(), Fault> {
         let (mut text, mut children) = (String::new(), Vec::new());
         while let Some(child) = self.next_tag(&mut text)? {
             self.element(child, depth + 1, &mut children)?;

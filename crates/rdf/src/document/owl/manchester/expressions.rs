@@ -156,6 +156,7 @@ impl Parser<'_> {
         let is_data = matches!(&property, Node::Term(name) if self.data_properties.contains(name));
         let sort = if is_data { "Data" } else { "Object" };
         let operator = match self.tokens.take() {
+            "some" if self.tokens.skip("Self") => return Ok(call(sort, "HasSelf", vec![property])),
             "some" => return Ok(call(sort, "SomeValuesFrom", vec![property, self.primary(sort, depth)?])),
             "only" => return Ok(call(sort, "AllValuesFrom", vec![property, self.primary(sort, depth)?])),
             "value" => return Ok(call(sort, "HasValue", vec![property, self.term()?])),

@@ -6,28 +6,44 @@ use crate::document::owl::axioms::{Fault, fault};
 pub struct Stanza<'a> {
     pub kind: &'a str,
     pub text: &'a str,
+    /// How many lines of the file come before it.
+    pub lines_before: u64,
+    /// The later stanzas of the same kind and id, whose lines count as its own.
+    pub repeats: Vec<Stanza<'a>>,
 }
 
 impl<'a> Stanza<'a> {
     /// The stanza that `text` begins with.
-    pub fn first_of(text: &'a str) -> Self {
+    pub fn first_of(text: &'a str, lines_before: u64) -> Self {
         let is_heading = |line: &str| line.trim_start().starts_with('[');
         let mut lines = text.split_inclusive('\n');
         let first = lines.next().unwrap_or_default();
         let rest_bytes: usize = lines.take_while(|line| !is_heading(line)).map(str::len).sum();
         let kind = first.trim_start().strip_prefix('[').and_then(|rest| rest.split(']').next());
-        Self { kind: kind.unwrap_or_default(), text: &text[..first.len() + rest_bytes] }
+        Self {
+            kind: kind.unwrap_or_default(),
+            text: &text[..first.len() + rest_bytes],
+            lines_before,
+            repeats: Vec::new(),
+        }
     }
 
-    /// Each line that is no heading or comment, with its number in the stanza, from 0.
-    pub fn lines(&self) -> impl Iterator<Item = (u64, &'a str)> + use<'a> {
-        let lines = (0..).zip(self.text.lines().map(str::trim));
+    /// Each line that is no heading or comment, with its number in the file, from 0.
+    pub fn lines(&self) -> impl Iterator<Item = (u64, &'a str)> {
+        let parts = [self].into_iter().chain(&self.repeats);
+        let lines = parts.flat_map(|part| (part.lines_before..).zip(part.text.lines().map(str::trim)));
         lines.filter(|(_, line)| !line.is_empty() && !line.starts_with(['!', '[']))
     }
 
     /// What follows `tag:` in each line that has that tag.
-    pub fn values(&self, tag: &'a str) -> impl Iterator<Item = Values<'a>> + use<'a> {
-        self.lines().filter_map(move |(_, line)| Some(Values(line.strip_prefix(tag)?.strip_prefix(':')?)))
+    pub fn values(&self, tag: &'a str) -> impl Iterator<Item = Values<'a>> {
+        self.numbered_values(tag).map(|(_, values)| values)
+    }
+
+    pub fn numbered_values(&self, tag: &'a str) -> impl Iterator<Item = (u64, Values<'a>)> {
+        let values =
+            move |line: &'a str| Some(Values(line.strip_prefix(tag)?.trim_start().strip_prefix(':')?));
+        self.lines().filter_map(move |(number, line)| Some((number, values(line)?)))
     }
 
     /// The first word after the first `tag:`.
@@ -36,7 +52,7 @@ impl<'a> Stanza<'a> {
     }
 
     pub fn says(&self, tag: &'a str) -> bool {
-        self.word(tag).is_some_and(|word| word == "true")
+        self.values(tag).any(|mut values| values.word().is_some_and(|word| word == "true"))
     }
 }
 
@@ -115,7 +131,7 @@ impl Values<'_> {
     }
 
     /// `{name="value", ...}`, if it is there.
-    pub fn qualifiers(&mut self) -> Result<Vec<(String, String)>, Fault> {
+    fn qualifiers(&mut self) -> Result<Vec<(String, String)>, Fault> {
         let mut qualifiers = Vec::new();
         if !self.skip('{') {
             return Ok(qualifiers);
@@ -128,6 +144,15 @@ impl Values<'_> {
             self.skip(',');
         }
         Ok(qualifiers)
+    }
+
+    /// The qualifiers at the end of the line. Only a comment may follow them.
+    pub fn end(mut self) -> Result<Vec<(String, String)>, Fault> {
+        let qualifiers = self.qualifiers()?;
+        match self.0.trim_start() {
+            rest if rest.is_empty() || rest.starts_with('!') => Ok(qualifiers),
+            rest => Err(fault(format!("expected the end of the line, and not `{rest}`"))),
+        }
     }
 
     fn skip(&mut self, sign: char) -> bool {

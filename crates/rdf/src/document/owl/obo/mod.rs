@@ -1,15 +1,18 @@
 //! [OBO 1.2 and 1.4](https://owlcollab.github.io/oboformat/doc/obo-syntax.html), translated to OWL as the OWL API does.
 //!
 //! The text is held whole and read twice, since a `[Typedef]` at its end says what `part_of` means at its start.
+//! Stanzas of the same kind and id are read as one, at the place of the first.
 
 mod lines;
 mod names;
+mod repeats;
 mod stanza;
 
 use std::io::{Cursor, Read};
 
-use self::lines::{Stanza, Values};
+use self::lines::Stanza;
 use self::names::Names;
+use self::repeats::Repeats;
 use super::functional::Functional;
 use crate::Error;
 use crate::document::owl::axioms::{Fault, Node, Reader};
@@ -23,10 +26,13 @@ pub struct Obo {
     /// Where the next stanza begins.
     offset: usize,
     lines_before: u64,
-    /// The line that is being read, counted from there.
+    /// The line that is being read, from 0.
     line: u64,
     names: Names,
-    /// The header's `owl-axioms`: what OBO cannot say, in functional syntax.
+    repeats: Repeats,
+    /// The header's `owl-axioms` that are still to be read, with their lines and the next one last: what OBO cannot say, in
+    /// functional syntax.
+    unread: Vec<(u64, String)>,
     embedded: Option<Functional<Cursor<String>>>,
 }
 
@@ -38,7 +44,7 @@ impl Obo {
         let text =
             String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
         // Any `word: text` is a line of a header, and so is many an error message.
-        let header = Stanza::first_of(&text);
+        let header = Stanza::first_of(&text, 0);
         let has_stanzas =
             text.lines().any(|line| HEADINGS.iter().any(|it| line.trim_start().starts_with(it)));
         if !has_stanzas
@@ -46,48 +52,57 @@ impl Obo {
         {
             return Err(Error::unusable("it is no ontology: OBO has a `format-version:` or a [Term]"));
         }
-        let (mut names, mut rest, mut position) = (Names::new(), &*text, Position::default());
-        while !rest.is_empty() {
-            let stanza = Stanza::first_of(rest);
-            names.learn(&stanza).map_err(|fault| fault.at(position))?;
-            position.advance(stanza.text.as_bytes());
-            rest = &rest[stanza.text.len()..];
+        let (mut names, repeats) = (Names::new(), Repeats::of(&text));
+        for (offset, stanza) in repeats::stanzas(&text) {
+            let position = Position { lines_before: stanza.lines_before, bytes_before_in_line: 0 };
+            if let Some(stanza) = repeats.joined(&text, offset, stanza) {
+                names.learn(&stanza).map_err(|fault| fault.at(position))?;
+            }
         }
-        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, embedded: None })
+        let unread = header.numbered_values("owl-axioms").filter(|_| header.kind.is_empty());
+        let mut unread = Vec::from_iter(unread.map(|(line, values)| (line, values.rest())));
+        unread.reverse();
+        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, repeats, unread, embedded: None })
     }
 
     fn next_embedded(&mut self) -> Result<Option<Vec<Node>>, Fault> {
-        let Some(embedded) = &mut self.embedded else { return Ok(None) };
-        let mut axioms = embedded.next_axioms()?;
-        match &mut axioms {
-            Some(axioms) => axioms.retain(|axiom| !axiom.is_call_of("Ontology")),
-            None => self.embedded = None,
+        loop {
+            if let Some(embedded) = &mut self.embedded
+                && let Some(mut axioms) = embedded.next_axioms()?
+            {
+                axioms.retain(|axiom| !axiom.is_call_of("Ontology"));
+                return Ok(Some(axioms));
+            }
+            self.embedded = None;
+            let Some((line, written)) = self.unread.pop() else { return Ok(None) };
+            (self.line, self.embedded) = (line, Some(Functional::new(Cursor::new(written))));
         }
-        Ok(axioms)
     }
 }
 
 impl Reader for Obo {
     fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
-        if let Some(axioms) = self.next_embedded()? {
+        if self.offset > 0
+            && let Some(axioms) = self.next_embedded()?
+        {
             return Ok(Some(axioms));
         }
-        let stanza = Stanza::first_of(&self.text[self.offset..]);
+        let (offset, stanza) = (self.offset, Stanza::first_of(&self.text[self.offset..], self.lines_before));
         if stanza.text.is_empty() {
             return Ok(None);
         }
-        let axioms = stanza::axioms(&stanza, &self.names, &mut self.line)?;
-        if let ("", Some(Values(written))) = (stanza.kind, stanza.values("owl-axioms").next()) {
-            self.embedded = Some(Functional::new(Cursor::new(Values(written).rest())));
-        }
+        self.line = self.lines_before;
         self.offset += stanza.text.len();
         self.lines_before += stanza.text.lines().count() as u64;
-        self.line = 0;
+        let Some(stanza) = self.repeats.joined(&self.text, offset, stanza) else {
+            return Ok(Some(Vec::new()));
+        };
+        let axioms = stanza::axioms(&stanza, &self.names, &mut self.line)?;
+        self.line = stanza.lines_before;
         Ok(Some(axioms))
     }
 
     fn position(&self) -> Position {
-        let lines_before = if self.embedded.is_some() { 0 } else { self.lines_before + self.line };
-        Position { lines_before, bytes_before_in_line: 0 }
+        Position { lines_before: self.line, bytes_before_in_line: 0 }
     }
 }

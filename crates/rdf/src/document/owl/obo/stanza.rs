@@ -31,7 +31,7 @@ struct Translation<'a> {
 /// Keeps `line` at the number of the line that is being read.
 pub fn axioms(stanza: &Stanza<'_>, names: &Names, line: &mut u64) -> Result<Vec<Node>, Fault> {
     let mut translation = Translation::begin(stanza, names)?;
-    for (number, text) in stanza.lines().filter(|(_, text)| !text.starts_with("owl-axioms:")) {
+    for (number, text) in stanza.lines() {
         *line = number;
         let (tag, values) = text.split_once(':').ok_or_else(|| fault("expected `tag: value`"))?;
         translation.line(tag.trim_end(), Values(values))?;
@@ -109,14 +109,16 @@ impl<'a> Translation<'a> {
         let (names, subject) = (self.names, self.subject.clone());
         let next = |values: &mut Values<'_>| names.node(&values.id()?);
         let (keyword, arguments) = match (self.kind, tag) {
-            (StanzaKind::Header, "ontology" | "data-version" | "idspace") => return Ok(()),
+            (StanzaKind::Header, "ontology" | "data-version" | "idspace" | "owl-axioms") => return Ok(()),
+            (kind, "id") if kind != StanzaKind::Header => return self.id_line(values),
             (StanzaKind::Header, "import") => ("Import", vec![ontology_iri(&values.id()?)?]),
             (StanzaKind::Header, "subsetdef" | "synonymtypedef") => return self.define_property(tag, values),
-            (StanzaKind::Class, "is_a" | "relationship" | "intersection_of" | "union_of") => {
+            (
+                StanzaKind::Class,
+                "is_a" | "relationship" | "intersection_of" | "union_of" | "equivalent_to" | "disjoint_from",
+            ) => {
                 return self.class_line(tag, values);
             }
-            (StanzaKind::Class, "equivalent_to") => ("EquivalentClasses", vec![subject, next(&mut values)?]),
-            (StanzaKind::Class, "disjoint_from") => ("DisjointClasses", vec![subject, next(&mut values)?]),
             (StanzaKind::Individual, "instance_of") => ("ClassAssertion", vec![next(&mut values)?, subject]),
             (StanzaKind::Individual, "relationship") => {
                 ("ObjectPropertyAssertion", vec![next(&mut values)?, subject, next(&mut values)?])
@@ -141,14 +143,29 @@ impl<'a> Translation<'a> {
             }
             _ => return self.annotation_line(tag, values),
         };
-        let annotations = self.annotations(values.qualifiers()?)?;
+        let qualifiers = values.end()?;
+        check_unconditional(tag, &qualifiers)?;
+        let annotations = self.annotations(qualifiers)?;
         self.axioms.push(Node::call(keyword, annotations.into_iter().chain(arguments)));
         Ok(())
     }
 
-    /// A line that says what a class is below, or is made of.
+    /// Another id means that a heading is missing, and that the lines after it are about something else.
+    fn id_line(&mut self, values: Values<'_>) -> Result<(), Fault> {
+        let mut rest = values;
+        let (id, _) = (self.names.node(&rest.id()?)?, rest.end()?);
+        match (id, &self.subject) {
+            (Node::Term(id), Node::Term(own)) if id == *own => self.annotation_line("id", values),
+            _ => Err(fault("the stanza has another `id:` already. Look for a missing heading")),
+        }
+    }
+
+    /// A line that relates a class to another, or says what it is made of.
     fn class_line(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
-        let (first, second, qualifiers) = (values.id()?, values.word(), values.qualifiers()?);
+        let first = values.id()?;
+        let may_have_two =
+            matches!(tag, "relationship" | "intersection_of" | "union_of") && !first.ends_with(',');
+        let (second, qualifiers) = (may_have_two.then(|| values.word()).flatten(), values.end()?);
         let qualifier = |name: &str| qualifiers.iter().find(|it| it.0 == name).map(|it| it.1.as_str());
         let (names, mut annotations) = (self.names, self.annotations(qualifiers.clone())?);
         let class = match &second {
@@ -161,18 +178,24 @@ impl<'a> Translation<'a> {
             None => names.node(&first)?,
         };
         if let Some(index) = ["intersection_of", "union_of"].iter().position(|it| *it == tag) {
+            check_unconditional(tag, &qualifiers)?;
             self.definitions[index].0.push(class);
             self.definitions[index].1.append(&mut annotations);
             return Ok(());
         }
-        let mut subject = self.subject.clone();
-        if let (Some(relation), Some(filler)) = (qualifier("gci_relation"), qualifier("gci_filler")) {
-            subject = Node::call(
-                "ObjectIntersectionOf",
-                [subject, restriction(names, relation, filler, |_| None)?],
-            );
-        }
-        self.axioms.push(Node::call("SubClassOf", annotations.into_iter().chain([subject, class])));
+        let subject = match (self.subject.clone(), qualifier("gci_relation"), qualifier("gci_filler")) {
+            (subject, None, None) => subject,
+            (subject, Some(relation), Some(filler)) => {
+                Node::call("ObjectIntersectionOf", [subject, restriction(names, relation, filler, |_| None)?])
+            }
+            _ => return Err(fault("a condition needs both gci_relation and gci_filler")),
+        };
+        let keyword = match tag {
+            "equivalent_to" => "EquivalentClasses",
+            "disjoint_from" => "DisjointClasses",
+            _ => "SubClassOf",
+        };
+        self.axioms.push(Node::call(keyword, annotations.into_iter().chain([subject, class])));
         Ok(())
     }
 
@@ -214,7 +237,7 @@ impl<'a> Translation<'a> {
                 text => string(text),
             },
         };
-        annotations.extend(self.annotations(values.qualifiers()?)?);
+        annotations.extend(self.annotations(values.end()?)?);
         self.add_annotation(annotations, property, value);
         Ok(())
     }
@@ -236,9 +259,10 @@ impl<'a> Translation<'a> {
         let (parent, described_by) =
             if tag == "subsetdef" { ("SubsetProperty", "comment") } else { ("SynonymTypeProperty", "name") };
         self.axioms.push(declaration("AnnotationProperty", property.clone()));
-        self.axioms
-            .push(Node::call("SubAnnotationPropertyOf", [property.clone(), self.names.property(parent)?]));
-        if let Some(scope) = values.word() {
+        let (scope, annotations) = (values.word(), self.annotations(values.end()?)?);
+        let properties = [property.clone(), self.names.property(parent)?];
+        self.axioms.push(Node::call("SubAnnotationPropertyOf", annotations.into_iter().chain(properties)));
+        if let Some(scope) = scope {
             self.annotate(&property, "scope", self.names.property(&scope)?)?;
         }
         self.annotate(&property, described_by, string(description))
@@ -275,6 +299,14 @@ impl<'a> Translation<'a> {
             Ok(Node::call("Annotation", label.into_iter().chain([self.names.property("xref")?, string(id)])))
         };
         xrefs.into_iter().map(annotation).collect()
+    }
+}
+
+/// For a line that cannot have a condition. Without it, the line would say too much.
+fn check_unconditional(tag: &str, qualifiers: &[(String, String)]) -> Result<(), Fault> {
+    match qualifiers.iter().find(|(name, _)| name == "gci_relation" || name == "gci_filler") {
+        Some((name, _)) => Err(fault(format!("this `{tag}:` cannot have a {name}"))),
+        None => Ok(()),
     }
 }
 
