@@ -4,29 +4,41 @@
 //! is neither in nor outside any datatype, and differs from nothing. Unlike in SPARQL, decimals, floats and doubles
 //! have no value in common, and numbers are exact at any size.
 
+use std::str::FromStr;
 use std::sync::LazyLock;
 
-use oxsdatatypes::{
-    Date, DateTime, DayTimeDuration, Duration, GDay, GMonth, GMonthDay, GYear, GYearMonth, Time,
-    YearMonthDuration,
-};
-use regex::RegexSet;
+use regex::{Regex, RegexSet};
 use tessera_expression::{INTEGERS, Value};
 
-/// The kinds of string, each with its pattern. In names, any character beyond ASCII passes.
+use crate::calendar::Temporal;
+
+/// The characters that may begin a name in XML, but for the colon, and those that may only follow.
+const NAME_START: &str = r"A-Z_a-z\xC0-\xD6\xD8-\xF6\xF8-\u02FF\u0370-\u037D\u037F-\u1FFF\u200C\u200D\u2070-\u218F\u2C00-\u2FEF\u3001-\uD7FF\uF900-\uFDCF\uFDF0-\uFFFD\u{10000}-\u{EFFFF}";
+const NAME_REST: &str = r"\-.0-9\xB7\u0300-\u036F\u203F\u2040";
+/// No version of XML has these, so no string does.
+const NO_CHARACTERS: [char; 3] = ['\0', '\u{FFFE}', '\u{FFFF}'];
+
+/// The kinds of string, each with its pattern. As in XML Schema, `\i` and `\c` stand for the characters of names.
 const STRINGS: [(&str, &str); 6] = [
     ("normalizedString", r"^[^\t\r\n]*$"),
     ("token", r"^([^ \t\r\n]+( [^ \t\r\n]+)*)?$"),
     ("language", r"^[a-zA-Z]{1,8}(-[a-zA-Z0-9]{1,8})*$"),
-    ("NMTOKEN", r"^[-.:_a-zA-Z0-9[:^ascii:]]+$"),
-    ("Name", r"^[:_a-zA-Z[:^ascii:]][-.:_a-zA-Z0-9[:^ascii:]]*$"),
-    ("NCName", r"^[_a-zA-Z[:^ascii:]][-._a-zA-Z0-9[:^ascii:]]*$"),
+    ("NMTOKEN", r"^[\c:]+$"),
+    ("Name", r"^[\i:][\c:]*$"),
+    ("NCName", r"^[\i][\c]*$"),
 ];
-static PATTERNS: LazyLock<RegexSet> =
-    LazyLock::new(|| RegexSet::new(STRINGS.map(|(_, pattern)| pattern)).expect("regular expressions"));
+static PATTERNS: LazyLock<RegexSet> = LazyLock::new(|| {
+    let spelled = |it: &str| it.replace(r"\c", &[NAME_START, NAME_REST].concat()).replace(r"\i", NAME_START);
+    RegexSet::new(STRINGS.map(|(_, pattern)| spelled(pattern))).expect("regular expressions")
+});
 
-/// The library's dates and durations overflow with more digits in a row than this.
-const DIGITS_MAX: usize = 12;
+/// The bits that a last, incomplete group has to spare must be zero.
+static BASE64: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=|[A-Za-z0-9+/][AQgw]==)?$";
+    Regex::new(pattern).expect("a regular expression")
+});
+
+const SPACES: [char; 4] = [' ', '\t', '\r', '\n'];
 
 /// What a literal stands for. Two are equal if they are the same value.
 #[derive(PartialEq)]
@@ -40,19 +52,11 @@ pub(crate) enum DataValue {
         whole: String,
         fraction: String,
     },
-    /// `None` is NaN, which is one value.
-    Float(Option<f32>),
-    Double(Option<f64>),
+    /// Its bits. NaN is one value, and the zeros are two.
+    Float(u32),
+    Double(u64),
     Boolean(bool),
-    DateTime(DateTime),
-    Date(Date),
-    Time(Time),
-    Year(GYear),
-    YearMonth(GYearMonth),
-    Month(GMonth),
-    MonthDay(GMonthDay),
-    Day(GDay),
-    Duration(Duration),
+    Temporal(Temporal),
     Hex(String),
     Base64(String),
     Uri(String),
@@ -65,39 +69,41 @@ impl DataValue {
     pub fn of(literal: &Value) -> Option<Self> {
         let (text, datatype) = (&*literal.lexical()?, literal.datatype()?);
         match literal {
-            Value::String { language, .. } if language.is_empty() => return Some(Self::String(text.into())),
+            Value::String { language, .. } if language.is_empty() => {
+                return Some(if text.contains(NO_CHARACTERS) {
+                    Self::IllTyped
+                } else {
+                    Self::String(text.into())
+                });
+            }
             Value::String { language, .. } => return Some(Self::Text(text.into(), language.to_string())),
             _ => {}
         }
         let datatype = datatype.strip_prefix("http://www.w3.org/2001/XMLSchema#")?;
-        let trimmed = text.trim_matches([' ', '\t', '\r', '\n']);
+        let trimmed = text.trim_matches(SPACES);
         let value = match datatype {
             "decimal" => Self::decimal(trimmed),
             _ if INTEGERS.iter().any(|it| it.0 == datatype) => {
                 Self::decimal(trimmed).filter(|_| !text.contains('.'))
             }
             _ if STRINGS.iter().any(|it| it.0 == datatype) => Some(Self::String(text.into())),
-            "float" => trimmed.parse().ok().map(|it: f32| Self::Float((!it.is_nan()).then_some(it))),
-            "double" => trimmed.parse().ok().map(|it: f64| Self::Double((!it.is_nan()).then_some(it))),
+            "float" => Self::floating(trimmed).map(|it: f32| Self::Float(it.to_bits())),
+            "double" => Self::floating(trimmed).map(|it: f64| Self::Double(it.to_bits())),
             "boolean" => trimmed.parse().ok().map(|it: oxsdatatypes::Boolean| Self::Boolean(it.into())),
             "hexBinary" => (trimmed.len().is_multiple_of(2)
                 && trimmed.bytes().all(|it| it.is_ascii_hexdigit()))
             .then(|| Self::Hex(trimmed.to_ascii_uppercase())),
-            "base64Binary" => Some(Self::Base64(text.split_ascii_whitespace().collect())),
+            "base64Binary" => {
+                Some(text.replace(SPACES, "")).filter(|it| BASE64.is_match(it)).map(Self::Base64)
+            }
             "anyURI" => Some(Self::Uri(trimmed.into())),
-            _ if text.split(|it: char| !it.is_ascii_digit()).any(|it| it.len() > DIGITS_MAX) => return None,
-            "dateTime" | "dateTimeStamp" => trimmed.parse().ok().map(Self::DateTime),
-            "date" => trimmed.parse().ok().map(Self::Date),
-            "time" => trimmed.parse().ok().map(Self::Time),
-            "gYear" => trimmed.parse().ok().map(Self::Year),
-            "gYearMonth" => trimmed.parse().ok().map(Self::YearMonth),
-            "gMonth" => trimmed.parse().ok().map(Self::Month),
-            "gMonthDay" => trimmed.parse().ok().map(Self::MonthDay),
-            "gDay" => trimmed.parse().ok().map(Self::Day),
-            "duration" | "yearMonthDuration" | "dayTimeDuration" => trimmed.parse().ok().map(Self::Duration),
-            _ => return None,
+            _ => Temporal::of(trimmed, datatype)?.map(Self::Temporal),
         };
-        Some(value.filter(|value| value.is_in_xsd(datatype)).unwrap_or(Self::IllTyped))
+        Some(
+            value
+                .filter(|value| value.is_in_xsd(datatype) && !text.contains(NO_CHARACTERS))
+                .unwrap_or(Self::IllTyped),
+        )
     }
 
     fn decimal(text: &str) -> Option<Self> {
@@ -110,9 +116,17 @@ impl DataValue {
         is_valid.then(|| Self::Decimal { is_negative, whole: whole.into(), fraction: fraction.into() })
     }
 
+    /// Rust also takes words such as `nan` and `Infinity`.
+    fn floating<T: FromStr>(text: &str) -> Option<T> {
+        let is_valid = ["INF", "+INF", "-INF", "NaN"].contains(&text) || !text.contains(['n', 'N']);
+        text.parse().ok().filter(|_| is_valid)
+    }
+
     /// Whether both are values, and not the same.
     pub fn differs_from(&self, other: &Self) -> bool {
-        self != other && *self != Self::IllTyped && *other != Self::IllTyped
+        let is_known =
+            |it: &Self| !matches!(it, Self::IllTyped | Self::Temporal(Temporal { is_exact: false, .. }));
+        self != other && is_known(self) && is_known(other)
     }
 
     /// Whether it is in the `datatype` with that prefixed name. It is in none that is not known.
@@ -132,23 +146,10 @@ impl DataValue {
             | (Self::Float(_), "float")
             | (Self::Double(_), "double")
             | (Self::Boolean(_), "boolean")
-            | (Self::DateTime(_), "dateTime")
-            | (Self::Date(_), "date")
-            | (Self::Time(_), "time")
-            | (Self::Year(_), "gYear")
-            | (Self::YearMonth(_), "gYearMonth")
-            | (Self::Month(_), "gMonth")
-            | (Self::MonthDay(_), "gMonthDay")
-            | (Self::Day(_), "gDay")
-            | (Self::Duration(_), "duration")
             | (Self::Hex(_), "hexBinary")
             | (Self::Base64(_), "base64Binary")
             | (Self::Uri(_), "anyURI") => true,
-            (Self::DateTime(time), "dateTimeStamp") => time.timezone().is_some(),
-            (&Self::Duration(length), "yearMonthDuration") => {
-                YearMonthDuration::try_from(length).is_ok_and(|it| Duration::from(it) == length)
-            }
-            (&Self::Duration(length), "dayTimeDuration") => DayTimeDuration::try_from(length).is_ok(),
+            (Self::Temporal(value), _) => value.is_in(name),
             (Self::String(text), _) => PATTERNS.matches(text).iter().any(|kind| STRINGS[kind].0 == name),
             (Self::Decimal { is_negative, whole, fraction }, _) => {
                 let size = format!("0{whole}").parse().unwrap_or(i128::MAX);

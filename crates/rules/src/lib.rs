@@ -9,6 +9,7 @@
 //! ```
 
 mod atom;
+mod calendar;
 mod constructs;
 mod cost;
 mod datatypes;
