@@ -21,6 +21,24 @@ fn prove_under(files: &[RuleFile], ontology: &str, fact: &str) -> Proof {
     proof
 }
 
+#[test]
+fn a_class_has_a_name_only_by_the_links_that_give_it_one() {
+    let fixed = ":p a owl:FunctionalProperty . :x :p";
+    // (ontology, fact, a term that the proof needs)
+    let cases = [
+        ("owl:Nothing = _:a . _:a = _:b . _:b = :None".to_owned(), "owl:Nothing", "<x:None>"),
+        (format!("{fixed} owl:Nothing, :None"), "owl:Nothing", "<x:None>"),
+        ("_:a rdfs:subClassOf owl:Nothing ; = _:b . _:b = :A".to_owned(), ":A", "<x:A>"),
+        (format!("_:a rdfs:subClassOf owl:Nothing . {fixed} _:a, :A"), ":A", "<x:p>"),
+    ];
+    for (ontology, class, needed) in cases {
+        let fact = format!("{class} <urn:tessera:violates> <urn:tessera:el-unsatisfiable>");
+        let proof =
+            prove(&["owl-el", "owl-rl"], &format!("[] rdfs:subClassOf owl:Nothing . {ontology}"), &fact);
+        assert!(proof.steps.iter().any(|step| step.fact.contains(&needed.to_owned())), "{ontology}");
+    }
+}
+
 fn axioms(proof: &Proof) -> Vec<String> {
     let texts = proof
         .steps

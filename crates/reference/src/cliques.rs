@@ -1,10 +1,12 @@
-//! Which terms are equal: a union-find in which the lowest number represents its clique.
+//! Which terms are equal: a union-find in which the IRI with the lowest number represents its clique, or else the blank node.
+
+use tessera_rdf::Kind;
 
 use crate::{Term, Triple};
 
 #[derive(Default)]
 pub(crate) struct Cliques {
-    /// For each term an equal one with a lower number, or itself.
+    /// For each term an equal one that comes first, or itself.
     parents: Vec<Term>,
 }
 
@@ -23,11 +25,13 @@ impl Cliques {
         term
     }
 
-    /// Makes two terms equal, and returns whether they were different before.
-    pub fn merge(&mut self, a: Term, b: Term) -> bool {
-        let (a, b) = (self.representative(a), self.representative(b));
-        self.parents[a.max(b) as usize] = a.min(b);
-        a != b
+    /// Makes two terms equal, and returns the representative that has ceased to be one, if any.
+    pub fn merge(&mut self, a: Term, b: Term, kinds: &[Kind]) -> Option<Term> {
+        let mut both = [self.representative(a), self.representative(b)];
+        both.sort_by_key(|&term| (kinds[term as usize], term));
+        let [winner, loser] = both;
+        self.parents[loser as usize] = winner;
+        (loser != winner).then_some(loser)
     }
 
     /// Whether the fact has a term that another represents. Once outdated, it stays so.

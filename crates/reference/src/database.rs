@@ -16,6 +16,8 @@ pub(crate) fn column_name(column: usize) -> String {
 pub(crate) struct Database {
     pub cliques: Cliques,
     equality: bool,
+    /// See [`RuleSet::equal_iris`](tessera_rules::RuleSet::equal_iris).
+    pub equal_iris: Option<Relation>,
     pub terms: Interner,
     kinds: Vec<Kind>,
     seen: HashSet<(u32, Triple)>,
@@ -68,8 +70,12 @@ impl Database {
             && relation == CLOSURE
             && self.cliques.representative(predicate) == SAME_AS
             && self.is_resource(object)
+            && let Some(loser) = self.cliques.merge(subject, object, &self.kinds)
         {
-            self.merged |= self.cliques.merge(subject, object);
+            self.merged = true;
+            if let Some(relation) = self.equal_iris.filter(|_| self.kinds[loser as usize] == Kind::Iri) {
+                self.add(relation, [subject, SAME_AS, object]);
+            }
         }
         let fact = fact.map(|term| self.cliques.representative(term));
         if self.seen.insert((relation as u32, fact)) {

@@ -59,7 +59,8 @@ impl Reasoner {
     /// A reasoner for `rules` just as they are written, with no triples yet.
     pub fn new(rules: &RuleSet) -> Self {
         let atoms = rules.rules.iter().flat_map(|rule| rule.body.iter().chain(&rule.head));
-        let known = Database::new(rules.equality, atoms.map(relation).max().unwrap_or(CLOSURE) + 1);
+        let mut known = Database::new(rules.equality, atoms.map(relation).max().unwrap_or(CLOSURE) + 1);
+        known.equal_iris = rules.equal_iris().map(helper);
         let mut reasoner = Self {
             rules: Vec::new(),
             lists: Vec::new(),
@@ -180,7 +181,11 @@ impl Reasoner {
 fn relation(atom: &[Slot; 3]) -> Relation {
     match atom[1] {
         Slot::Helper { relation: ASSERTED, .. } => INPUT,
-        Slot::Helper { relation, .. } => INPUT + 1 + relation as usize,
+        Slot::Helper { relation, .. } => helper(relation),
         _ => CLOSURE,
     }
+}
+
+fn helper(number: u32) -> Relation {
+    INPUT + 1 + number as usize
 }

@@ -39,7 +39,7 @@ impl RuleSet {
             if let Some(rule) = checked.find(|rule| rule.tells_terms_apart()) {
                 return Err(RuleError::TellsEqualTermsApart(rule.name.clone()));
             }
-            el = el.iter().flat_map(owl_el::under_equality).collect();
+            el = owl_el::under_equality(&el, &rules);
         }
         el.append(&mut rules);
         Ok(Self { rules: el, equality, upper: srl::upper_layer(&upper)? })

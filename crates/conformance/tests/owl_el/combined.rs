@@ -57,6 +57,29 @@ fn a_restriction_with_an_equal_is_not_taken_for_its_successor() {
     }
 }
 
+#[test]
+fn only_a_class_with_a_name_of_its_own_is_reported_as_unsatisfiable() {
+    // (further triples, whether anything is)
+    let cases = [
+        ("owl:Nothing = owl:Nothing", false),
+        ("owl:Nothing = _:none", false),
+        ("_:both = _:both", false),
+        ("_:both = _:other", false),
+        ("_:both = owl:Nothing", false),
+        (":p a owl:FunctionalProperty . :x :p _:both, owl:Nothing", false),
+        ("_:both = :Both", true),
+        ("owl:Nothing = _:none . _:none = :None", true),
+        (":p a owl:FunctionalProperty . :x :p _:both, :Both", true),
+        (":p a owl:FunctionalProperty . :x :p owl:Nothing, :None", true),
+    ];
+    let rules = rules(&["owl-el", "owl-rl"]);
+    for (more, is_reported) in cases {
+        let text = format!("_:both owl:intersectionOf (:A :B) ; rdfs:subClassOf owl:Nothing . {more}");
+        let closure = agreed_closure(&rules, &turtle(&text));
+        assert_eq!(closure.iter().any(|it| it.contains(":el-unsatisfiable>")), is_reported, "{more}");
+    }
+}
+
 /// The subclass pairs between two different classes of the random ontologies.
 fn pairs_of_classes(facts: &BTreeSet<String>) -> BTreeSet<&String> {
     let is_class = |name: &str| ontology::CLASSES.contains(&name);

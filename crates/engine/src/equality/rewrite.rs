@@ -4,6 +4,7 @@
 //! replacements, they replace subjects and predicates too. Otherwise they send the triples to the partitions that hold
 //! the entries by subject, which do that.
 
+use tessera_rdf::Kind;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use super::replacements::{Replacements, find_from};
@@ -41,8 +42,17 @@ pub(super) fn rewrite(
 
     let [mut retired, mut moved] = [RETIRED, MOVED].map(|channel| Outbox::new(channel, exchange));
     let candidates = CandidateOutbox::new(layout, exchange);
-    let mut rewriter =
-        Rewriter { replacements, are_all, same_as, predicate: None, candidates, exchange, statistics };
+    let equal_iris = store.execution.rules.equal_iris().map(Id::helper);
+    let mut rewriter = Rewriter {
+        replacements,
+        are_all,
+        same_as,
+        equal_iris,
+        predicate: None,
+        candidates,
+        exchange,
+        statistics,
+    };
     for stored in store.stored() {
         for_each_live(stored, Order::ByObject, &keys(stored.index, &hub_objects), |entry| {
             let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
@@ -72,6 +82,8 @@ struct Rewriter<'a, 'e> {
     replacements: &'a Replacements,
     are_all: bool,
     same_as: Id,
+    /// See [`RuleSet::equal_iris`](tessera_rules::RuleSet::equal_iris).
+    equal_iris: Option<Id>,
     /// The last one that was replaced, and what came of it.
     predicate: Option<(Id, Id)>,
     candidates: CandidateOutbox<'a>,
@@ -117,6 +129,10 @@ impl Rewriter<'_, '_> {
         }
         for subject in replacements.in_partition(stored.index) {
             let winner = replacements.of(subject);
+            // An IRI loses only to another.
+            if let Some(equal_iris) = self.equal_iris.filter(|_| subject.kind() == Kind::Iri) {
+                self.candidates.push(self.exchange, Entry::new(equal_iris, winner, winner).with(DIRECT));
+            }
             self.candidates.push(self.exchange, Entry::new(Id::ALIAS_OF, subject, winner));
             // Rewriting a `sameAs` triple gives this one too. But a link that was found along a functional predicate has no
             // such triple.

@@ -6,6 +6,8 @@
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::Pattern;
+use tessera_rdf::Kind;
+use tessera_rules::Test;
 use tessera_store::Id;
 
 use crate::atom::{Binding, NumberedAtom, Triple, is_fact, rename};
@@ -54,6 +56,8 @@ pub(super) struct Forward<'a> {
     /// A union-find by size. A term without a parent is the *leader* of those that are equal to it.
     parents: HashMap<Id, Id>,
     sizes: HashMap<Id, usize>,
+    /// For a leader, an IRI that is equal to it. A leader is itself an IRI if it can be.
+    other_iris: HashMap<Id, Id>,
     /// The first record of each triple in leaders.
     known: HashMap<Triple, usize>,
     scope: Relevance,
@@ -71,8 +75,9 @@ impl<'a> Forward<'a> {
     ) -> Self {
         let (goal, records) =
             (scope.goal, asserted.map(|triple| FactRecord { triple, inference: None }).collect());
-        let (links, parents, sizes, known) = Default::default();
-        let mut forward = Self { rules, records, links, parents, sizes, known, scope, tries_left };
+        let (links, parents, sizes, other_iris, known) = Default::default();
+        let mut forward =
+            Self { rules, records, links, parents, sizes, other_iris, known, scope, tries_left };
         for rule in rules.as_written.iter().filter(|rule| atoms(&rule.body).next().is_none()) {
             forward.conclude(rule, &[]);
         }
@@ -139,9 +144,11 @@ impl<'a> Forward<'a> {
         let [subject, predicate, object] = self.in_leaders(self.records[record].triple);
         let equates = self.rules.same_as.is_some_and(|same_as| self.leader(same_as) == predicate);
         if equates && object.is_resource() && subject != object {
-            let mut sides = [subject, object].map(|term| (*self.sizes.get(&term).unwrap_or(&1), term));
+            let mut sides = [subject, object]
+                .map(|term| (term.kind() == Kind::Iri, *self.sizes.get(&term).unwrap_or(&1), term));
             sides.sort_unstable();
-            let [(few, smaller), (many, larger)] = sides;
+            let [(are_iris, few, smaller), (_, many, larger)] = sides;
+            self.other_iris.extend(are_iris.then_some((larger, smaller)));
             self.parents.insert(smaller, larger);
             self.sizes.insert(larger, few + many);
             self.links.push(record);
@@ -212,12 +219,34 @@ impl<'a> Forward<'a> {
         }
     }
 
+    /// Puts equal terms in the place of those that would fail a test for being an IRI, or one that two IRIs differ.
+    fn choose_iris(&self, rule: &NumberedRule, binding: &mut Binding) {
+        let tests = || rule.body.iter().filter_map(Subgoal::test);
+        let wants_iri = |variable| tests().any(|test| *test == Test::Iri(variable));
+        for test in tests() {
+            if let Test::Iri(x) = *test {
+                binding[x] = binding[x].map(|it| if it.kind() == Kind::Iri { it } else { self.leader(it) });
+            }
+        }
+        for test in tests() {
+            if let Test::Different(x, y) = *test
+                && wants_iri(x)
+                && wants_iri(y)
+                && let Some(term) = binding[x].filter(|_| binding[x] == binding[y])
+                && let Some(&other) = self.other_iris.get(&self.leader(term))
+            {
+                (binding[x], binding[y]) = (Some(self.leader(term)), Some(other));
+            }
+        }
+    }
+
     fn conclude(&mut self, rule: &'a NumberedRule, premises: &[usize]) {
         // A variable takes the first of the equal terms that the premises have for it.
         let mut binding = rule.unbound.clone();
         for (atom, &premise) in atoms(&rule.body).zip(premises) {
             atom.bind(&mut binding, self.records[premise].triple);
         }
+        self.choose_iris(rule, &mut binding);
         if !rule.body.iter().filter_map(Subgoal::test).all(|test| self.scope.literals.passes(test, &binding))
         {
             return;

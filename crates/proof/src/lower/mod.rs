@@ -25,7 +25,7 @@ use self::steps::ShownSteps;
 use crate::atom::Triple;
 use crate::lookups::{FIRST_LIMIT, Lookups, hold};
 use crate::proof::{Fact, Verdict};
-use crate::rules::LowerRules;
+use crate::rules::{LowerRules, Subgoal};
 use crate::search::{Backward, ProofSearch};
 
 /// Bounds the forward reasoner. It makes no look-ups, so it would not notice that its client has left.
@@ -137,8 +137,13 @@ impl<'r> Guess<'r, '_> {
         let mut representatives = rules.representatives.clone();
         representatives
             .extend(asserted().chain([(self.goal, stored)]).flat_map(|(own, met)| own.into_iter().zip(met)));
-        let mut subgoals = rules.as_written.iter().flat_map(|rule| &rule.body);
-        let tests_values = subgoals.any(|subgoal| matches!(subgoal.test(), Some(Test::Values(_))));
+        let tests = || rules.as_written.iter().flat_map(|rule| &rule.body).filter_map(Subgoal::test);
+        // A blank node passes such a test only once it has been shown to be equal to an IRI.
+        if tests().any(|test| matches!(test, Test::Iri(_))) {
+            let named = representatives.iter().filter(|(own, met)| own.kind() != met.kind());
+            representatives.extend(Vec::from_iter(named.map(|(_, &met)| (met, met))));
+        }
+        let tests_values = tests().any(|test| matches!(test, Test::Values(_)));
         let literals =
             met().map(|[_, _, object]| object).filter(|object| tests_values && !object.is_resource());
         let scope = Relevance {
