@@ -203,3 +203,20 @@ fn the_upper_layer_gives_way_before_it_retires_most_of_its_facts() {
     let outcome = delete_among(&[RuleFile { name: "rooms.srl".into(), text: text.into() }], "", statements);
     assert!(outcome.gave_way && outcome.share_of_build < 0.05, "{}", outcome.share_of_build);
 }
+
+/// The retired triple could have been written with any of 3,000 predicates, and any of 3,000 subjects.
+#[test]
+fn a_deletion_does_not_try_every_spelling_of_a_triple_in_a_large_clique() {
+    for are_predicates in [false, true] {
+        let member = |it| {
+            format!(":m{it} = :note . :a {} 1", if are_predicates { format!(":m{it}") } else { ":p".into() })
+        };
+        let members = (0..3000).map(|it| (member(it), false));
+        let outcome = delete_among(&owl_horst(), "", members.chain([(":m5 :m6 'gone'".to_owned(), true)]));
+        assert!(
+            outcome.gave_way == are_predicates && outcome.statistics.work < 100_000,
+            "{:?}",
+            outcome.statistics
+        );
+    }
+}

@@ -15,7 +15,10 @@ use timely::communication::{
     Hooks,
     allocator::{
         Allocator, ProcessBuilder,
-        zero_copy::{initialize::initialize_networking_from_sockets, stream::Stream},
+        zero_copy::{
+            initialize::{CommsGuard, initialize_networking_from_sockets},
+            stream::Stream,
+        },
     },
 };
 
@@ -112,9 +115,20 @@ pub fn run<S: Stream + 'static>(
             mem::forget(connections);
             Err(error)
         }
-        None => panic::catch_unwind(AssertUnwindSafe(|| drop(connections)))
-            .map_err(|_| Error::Stopped("a connection broke".into())),
+        None => close(connections),
     }
+}
+
+/// Waits until the peers have all that was sent. The guard of a broken connection panics when it is dropped, and a second
+/// one that did so meanwhile would abort the process. So each is dropped by itself.
+fn close(mut connections: Vec<CommsGuard>) -> Result<(), Error> {
+    while let Some(guard) = connections.pop() {
+        if panic::catch_unwind(AssertUnwindSafe(|| drop(guard))).is_err() {
+            mem::forget(connections);
+            return Err(Error::Stopped("a connection broke".into()));
+        }
+    }
+    Ok(())
 }
 
 fn hooks() -> Hooks {

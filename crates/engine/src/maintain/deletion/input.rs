@@ -4,6 +4,7 @@
 //! representatives in place of the aliases, as a live triple. When a deletion retires the live one, the written one has
 //! to be loaded again. It is found under the same subject and predicate, or under their aliases.
 
+use hashbrown::HashSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
@@ -12,7 +13,8 @@ use super::{
 };
 use crate::{
     algorithms::for_each_key,
-    dataflow::{Address, Arrivals, Channel, Delivery, Exchange, Outbox},
+    dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
+    execution::Error,
     load::{Numbered, assert_triple, for_each_numbered},
     maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates},
@@ -45,8 +47,14 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
 
 /// Adds to the `candidates` the asserted triples that the `retired` ones stood for in the closure `before`, and what the
 /// changeset adds.
-pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candidates, worker: &mut Context) {
-    let mut arrivals = worker.has_aliases().then(|| find_written_terms(retired, before, worker.exchange));
+pub(super) fn reassert(
+    retired: &Triples,
+    before: &Store,
+    candidates: &mut Candidates,
+    worker: &mut Context,
+) -> Result<(), Error> {
+    let mut arrivals =
+        worker.has_aliases().then(|| find_written_terms(retired, before, worker)).transpose()?;
     let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
     let Context { store, exchange, statistics, .. } = worker;
     let of_partition = |(stored, since): (&Partition, &Partition)| {
@@ -84,29 +92,40 @@ pub(super) fn reassert(retired: &Triples, before: &Store, candidates: &mut Candi
     let mut outbox = CandidateOutbox::new(&layout, exchange);
     with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
     candidates.append(outbox.deliver(worker.exchange));
+    Ok(())
 }
 
 /// Sends the predicate and the subject of each retired triple, under all their aliases, to the partitions that hold such triples.
-fn find_written_terms(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Arrivals<Vec<(Id, Id)>> {
+/// Those spellings can be the square of a clique's size, so it fails if they are more than the allowance.
+fn find_written_terms(
+    retired: &Triples,
+    before: &Store,
+    worker: &mut Context,
+) -> Result<Arrivals<Vec<(Id, Id)>>, Error> {
+    let Context { exchange, allowance, statistics, .. } = worker;
     let holders = |order, term: Id| match before.is_spread(order, term) {
         true => Address::Everyone,
         false => Address::Partition(term.partition()),
     };
-    let (predicates, mut aliases) =
-        (Vec::from_iter(retired.counts.within(Span::FACTS).map(|it| it.0)), Vec::new());
-    before
-        .stored()
-        .for_each(|it| for_each_alias(it, &predicates, |at, alias| aliases.push((predicates[at], alias))));
-    let mut aliases = exchange.all_gather(aliases);
-    aliases.sort_unstable();
+    let aliases = aliases_of_predicates(retired, before, exchange);
+    allowance.top_up();
+    let mut is_exhausted = false;
+    let mut can_afford = |spellings: usize| {
+        is_exhausted |= spellings > 0 && allowance.spend(spellings as u64) == 0;
+        statistics.work += if is_exhausted { 0 } else { spellings as u64 };
+        !is_exhausted
+    };
 
     let (mut outbox, mut last) = (Outbox::new(SUBJECTS, exchange), None);
     retired.for_each(Span::FACTS, |entry| {
         let (predicate, subject) = (entry.predicate(), entry.key());
         if last.replace((predicate, subject)) != Some((predicate, subject)) {
-            let own = aliases[aliases.partition_point(|it| it.0 < predicate)..].iter();
-            for written in own.take_while(|it| it.0 == predicate).map(|it| it.1).chain([predicate]) {
-                outbox.push_to(exchange, holders(Order::ByObject, subject), (subject, written));
+            let own = &aliases[aliases.partition_point(|it| it.0 < predicate)..];
+            let own = &own[..own.partition_point(|it| it.0 == predicate)];
+            if can_afford(own.len()) {
+                for written in own.iter().map(|it| it.1).chain([predicate]) {
+                    outbox.push_to(exchange, holders(Order::ByObject, subject), (subject, written));
+                }
             }
         }
     });
@@ -119,11 +138,36 @@ fn find_written_terms(retired: &Triples, before: &Store, exchange: &mut Exchange
     for stored in before.stored() {
         for pairs in take_pairs(&mut arrivals, stored, &everywhere, before) {
             pairs.iter().filter(|it| it.0.partition() == stored.index).for_each(|it| send(it.1, it.0));
-            let subjects = Vec::from_iter(pairs.iter().map(|it| it.0));
-            for_each_alias(stored, &subjects, |at, alias| send(pairs[at].1, alias));
+            let by_subject = Vec::from_iter(pairs.chunk_by(|a, b| a.0 == b.0));
+            let subjects = Vec::from_iter(by_subject.iter().map(|pairs| pairs[0].0));
+            for_each_alias(stored, &subjects, |at, alias| {
+                if can_afford(by_subject[at].len()) {
+                    by_subject[at].iter().for_each(|it| send(it.1, alias));
+                }
+            });
         }
     }
-    exchange.complete(outbox)
+    let (written, is_exhausted) = exchange.complete((outbox, Any(is_exhausted)));
+    if is_exhausted { Err(Error::NeedsRebuild) } else { Ok(written) }
+}
+
+/// Each predicate of the retired triples with each of its aliases that some triple was written with, in order.
+fn aliases_of_predicates(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Vec<(Id, Id)> {
+    let (predicates, mut aliases) =
+        (Vec::from_iter(retired.counts.within(Span::FACTS).map(|it| it.0)), Vec::new());
+    before
+        .stored()
+        .for_each(|it| for_each_alias(it, &predicates, |at, alias| aliases.push((predicates[at], alias))));
+    let mut aliases = exchange.all_gather(aliases);
+    if !aliases.is_empty() {
+        let in_use =
+            before.stored().flat_map(|it| it.stored_reader(Order::BySubject).predicates(Span::FACTS));
+        let in_use = HashSet::<Id>::from_iter(in_use);
+        aliases = exchange.all_gather(aliases.into_iter().filter(|(_, alias)| in_use.contains(alias)));
+    }
+    aliases.sort_unstable();
+    aliases.dedup();
+    aliases
 }
 
 /// Hands over each alias that `stored` has of one of the sorted `terms`, with that term's position.

@@ -122,7 +122,7 @@ impl<'a> Deletion<'a> {
         worker.allowance.top_up();
         let plans = worker.plan(&joins, &retired, None);
         let mut candidates = worker.join(&plans, &retired, None)?;
-        input::reassert(&retired, &self.before.store, &mut candidates, worker);
+        input::reassert(&retired, &self.before.store, &mut candidates, worker)?;
         Ok(candidates)
     }
 }
