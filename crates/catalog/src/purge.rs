@@ -134,7 +134,9 @@ impl Catalog {
             Some(purge) if purge.through == through => return Ok(purge.run),
             Some(purge) => {
                 if self.running_purge().is_some() {
-                    self.end_attempt("the purge was extended to later batches");
+                    let reason = "the purge was extended to later batches";
+                    self.end_attempt(reason);
+                    self.note_lost_work(reason);
                     self.discard_checkpoint();
                 }
                 self.drop_purge();

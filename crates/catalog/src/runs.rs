@@ -124,6 +124,9 @@ impl Catalog {
         }
         let id = self.new_job_id();
         if afresh || self.run_mut().closure.is_none() {
+            if self.run_mut().closure.is_some() {
+                self.note_lost_work("no node that was up had some segment of its checkpoint");
+            }
             self.discard_checkpoint();
             let empty = ClosureFiles::empty(LayoutId(id.0), placement.homes.len(), self.rules.clone());
             self.layouts.insert(empty.layout, Arc::new(placement.clone()));
@@ -266,7 +269,16 @@ impl Catalog {
         self.check_unguarded()?;
         self.note_setback();
         self.end_attempt(reason);
+        self.note_lost_work(reason);
         Ok(())
+    }
+
+    /// Adds a reason for going back to the report of the last attempt, which may have ended for another.
+    pub(crate) fn note_lost_work(&mut self, reason: &str) {
+        let ended_by = self.report_mut().attempts.back_mut().and_then(|attempt| attempt.ended_by.as_mut());
+        if let Some(ended_by) = ended_by.filter(|it| !it.contains(reason)) {
+            *ended_by += &format!("; then its work was given up, since {reason}");
+        }
     }
 
     pub(crate) fn turn_to_rebuild(&mut self, id: JobId) -> Result<(), Refusal> {

@@ -156,6 +156,11 @@ impl Catalog {
         !self.irregular_files(closure).all(reachable)
     }
 
+    /// Whether some segment of a closure has no copy at all, so that no node can bring it back.
+    pub(crate) fn lacks_a_segment(&self, closure: &ClosureFiles) -> bool {
+        self.irregular_files(closure).any(|id| self.files.get(id).is_none_or(|file| file.holders.is_empty()))
+    }
+
     /// A partition that is whole on fewer machines than a publication needs.
     pub fn partition_short_of_copies(&self, closure: &ClosureFiles) -> Option<u32> {
         let is_short = |servers: Vec<NodeId>| self.machines(servers) < self.copies.segment;

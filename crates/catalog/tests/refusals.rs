@@ -7,7 +7,7 @@ use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Observation, Step};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
-    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RulesId, Upload, Version,
+    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Upload, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -300,6 +300,54 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
         assert!(matches!([step_after(0), step_after(minutes - 1)], [Step::Wait(_), Step::Wait(_)]));
         let Step::Propose(lift @ LiftGuard { .. }) = step_after(minutes) else { panic!("the guard stays") };
         catalog.apply(&lift).unwrap();
+    }
+}
+
+#[test]
+fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
+    // (seconds that its rounds took, how its holders stand, seconds after which it is given up)
+    for (took, health, patience) in
+        [(1, Health::Down, 30), (1, Health::Gone, 30), (200, Health::Gone, 200), (5000, Health::Down, 600)]
+    {
+        let (mut catalog, now, mut saved) = (running(), Instant::now(), checkpoint(false, &[0, 1]));
+        let Checkpoint { checkpoint, .. } = &mut saved else { unreachable!() };
+        checkpoint.rounds.push(Round { micros: took * 1_000_000, ..Round::default() });
+        let silence = |node| Silent { holder: holder(node), health };
+        let third = Profile { machine: "third".into(), ..profile(4, 0) };
+        let ready = Ready { holder: holder(4), missing: Vec::new() };
+        for command in [saved, Join { profile: third }, ready, silence(0), silence(1)] {
+            catalog.apply(&command).unwrap();
+        }
+        let mut coordinator = Coordinator::new(0, None, &catalog, now);
+        let starts_afresh = |seconds: &u64| {
+            let now = now + Duration::from_secs(*seconds);
+            coordinator.answering([2, 3, 4].map(NodeId).into());
+            let step =
+                coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None });
+            matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
+        };
+        assert_eq!((0..1000).find(starts_afresh), Some(patience));
+    }
+}
+
+#[test]
+fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
+    let mut afresh = start_attempt(1);
+    if let StartAttempt { afresh, .. } = &mut afresh {
+        *afresh = true;
+    }
+    let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
+    for (command, words) in [
+        (Withdraw { batch: "a".into(), if_match: None }, "a batch was withdrawn"),
+        (SetRules { rules }, "the rules were changed"),
+        (afresh, "no node that was up"),
+    ] {
+        let mut catalog = running();
+        for command in [checkpoint(false, &[0, 1]), Elected { term: 1 }, command] {
+            catalog.apply(&command).unwrap();
+        }
+        let reason = catalog.reports[&1].attempts[0].ended_by.as_ref().unwrap();
+        assert!(reason.starts_with("the coordinator changed") && reason.contains(words), "{reason}");
     }
 }
 

@@ -27,6 +27,10 @@ use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, polic
 /// recomputing the closure without them.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// If the run has a checkpoint to lose, the wait is as long as its rounds took, within these bounds. To give up sooner could cost
+/// more than the wait, and to wait longer would cost more than doing them again.
+const CHECKPOINT_PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
+
 /// The pause after attempts that got nowhere doubles up to the second of these.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(3));
 
@@ -191,10 +195,11 @@ impl Coordinator {
         let present = if has_machines(&quick) { quick } else { present };
         let nodes = self.avoided.choose(present, has_machines, observed.now);
 
-        let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
-        if !run.closure.as_ref().is_some_and(|closure| may_return && catalog.is_unreachable(closure)) {
+        if !run.closure.as_ref().is_some_and(|closure| catalog.is_unreachable(closure)) {
             self.tries.unreachable_since = None;
-        } else if observed.now - *self.tries.unreachable_since.get_or_insert(observed.now) < PATIENCE {
+        } else if observed.now - *self.tries.unreachable_since.get_or_insert(observed.now)
+            < patience(catalog, run)
+        {
             return None;
         }
         policy::next_attempt(catalog, &nodes, observed.at_ms)
@@ -212,6 +217,16 @@ impl RetryState {
         self.fruitless += 1;
         PAUSES.1.min(PAUSES.0 * (1 << (self.fruitless - 1).min(16)))
     }
+}
+
+/// How long to wait for the holders of a run's closure, which is out of reach.
+fn patience(catalog: &Catalog, run: &Run) -> Duration {
+    if run.round.is_some() && !catalog.lacks_a_segment(catalog.checkpointed()) {
+        let micros = catalog.reports[&run.id].rounds.iter().map(|round| round.micros).sum();
+        return Duration::from_micros(micros).clamp(CHECKPOINT_PATIENCE.0, CHECKPOINT_PATIENCE.1);
+    }
+    let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
+    if may_return { PATIENCE } else { Duration::ZERO }
 }
 
 /// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt

@@ -85,7 +85,7 @@ pub struct Args {
     /// Has no effect. It is still taken, so that the settings of 0.2 start a node
     #[arg(long, hide = true)]
     wait_for_voters: Option<String>,
-    /// How long a file stays after it has ceased to be needed
+    /// How long a file stays after it has ceased to be needed, unless the disk is short of room
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
     /// From how many nodes on a run that adds to a closure sends its messages through rows and columns. It must be the

@@ -120,6 +120,23 @@ fn a_runaway_stops_by_itself_and_names_its_cause() {
 }
 
 #[test]
+fn files_that_nothing_needs_do_not_wait_out_their_time_on_a_disk_that_is_short_of_room() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "1h".into()));
+    cluster.start_all();
+    let mut site = Site::of(cluster);
+    site.tessera(&["init", "--nodes", "1"]);
+    site.save("one", b"<e:a> <e:b> <e:c> .\n");
+    site.run(false);
+    let first = site.files(0);
+    (0..4).for_each(|_| drop(site.run(true)));
+    assert!(first.iter().all(|file| file.exists()));
+    site.kill(0);
+    site.start_node(0, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+    wait_until("the first version's files go", || first.iter().any(|file| !file.exists()));
+}
+
+#[test]
 fn a_purge_that_fills_the_disk_gives_advice_that_works_and_is_not_forgotten() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };

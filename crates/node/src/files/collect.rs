@@ -30,6 +30,11 @@ const STALLED_AFTER: Duration = Duration::from_secs(120);
 /// Other nodes' disks hold up a collection for no longer.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// A disk is short of room if it has less than this many times what its garbage takes. The garbage then waits no longer than
+/// the second, so that it is gone before a run is stopped for filling the disks.
+const ROOM_PER_GARBAGE_BYTE: u64 = 16;
+const DELAY_WHEN_SHORT: Duration = Duration::from_secs(2);
+
 /// Since when each file has been garbage.
 pub(super) type GarbageSince = HashMap<FileId, Instant>;
 
@@ -79,7 +84,10 @@ pub(super) fn collect(
     };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
-    for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
+    let garbage = Vec::from_iter(store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)));
+    let delay =
+        if delay > DELAY_WHEN_SHORT && store.is_short_of_room(&garbage) { DELAY_WHEN_SHORT } else { delay };
+    for id in garbage {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         let is_due = match is_chunk(catalog, id) {
             true => checked.contains(&id),
@@ -116,6 +124,11 @@ impl FileStore {
             trailer.ok().flatten().is_some_and(|(_, cluster)| cluster == catalog.cluster)
         };
         Ok(self.list()?.into_iter().filter(|id| self.is_unknown_chunk(catalog, *id) && is_ours(id)).collect())
+    }
+
+    fn is_short_of_room(&self, garbage: &[FileId]) -> bool {
+        let bytes = garbage.iter().filter_map(|id| self.path(FILES, *id).metadata().ok()).map(|it| it.len());
+        self.room_bytes().is_ok_and(|room| room / ROOM_PER_GARBAGE_BYTE < bytes.sum())
     }
 
     fn is_unknown_chunk(&self, catalog: &Catalog, id: FileId) -> bool {
