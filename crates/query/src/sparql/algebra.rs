@@ -255,6 +255,21 @@ pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
     Some(&used - &certain(inner))
 }
 
+/// The ends of `pattern`, if it is a path between variables with a part that may be empty. Such a part leads from any constant to itself, but
+/// between two variables only from the nodes of the graph.
+pub(super) fn ends_of_empty_path(pattern: &GraphPattern) -> HashSet<&Variable> {
+    let GraphPattern::Path { subject, path, object } = pattern else { return HashSet::new() };
+    let mut parts = Subtree::Path(path).descendants();
+    let may_be_empty =
+        parts.any(|(part, _)| matches!(part, Subtree::Path(Path::ZeroOrMore(_) | Path::ZeroOrOne(_))));
+    let is_constant = |end: &TermPattern| matches!(end, TermPattern::NamedNode(_) | TermPattern::Literal(_));
+    if may_be_empty && !is_constant(subject) && !is_constant(object) {
+        in_scope(pattern)
+    } else {
+        HashSet::new()
+    }
+}
+
 /// The variables whose values can be chosen beforehand, without changing the solutions of `pattern` that have
 /// those values. A LIMIT has none, since it must see all solutions.
 pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {

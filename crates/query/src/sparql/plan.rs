@@ -326,6 +326,10 @@ pub(super) struct Path {
     pub ends: [Place; 2],
     /// For walking away from each end.
     pub automata: [Automaton; 2],
+    /// The ends that have a value only from the row that an `EXISTS` tests. Those count as constants.
+    pub tested: Vec<Var>,
+    /// The ends that count as constants if the row of the [`Step::RowByRow`] binds them.
+    pub perhaps_tested: Vec<Var>,
     pub text: String,
 }
 

@@ -1,8 +1,8 @@
 //! Random patterns within `EXISTS`, against plain evaluation of the pattern with each row's values joined to all its leaves.
 
-use oxrdf::{Term, Variable};
+use oxrdf::{Literal, Term, Variable};
 use spareval::{QueryEvaluator, QueryResults};
-use spargebra::algebra::GraphPattern;
+use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::{Query, SparqlParser, term::GroundTerm};
 
 use crate::{
@@ -16,6 +16,19 @@ const ROWS: &str = "?x :p ?y OPTIONAL { ?y :q ?z }";
 
 #[test]
 fn exists_is_its_pattern_with_the_values_of_the_row() {
+    // What substitution means for these is not settled, and an empty path from a literal is `spareval`'s own matter.
+    compare(|draw| draw.group(2), &["MINUS", "BIND", "EXISTS", ")*", ")?", "DISTINCT *"], inject, 500);
+}
+
+type Substitute = fn(&mut GraphPattern, &[(&Variable, &Term)]);
+
+/// Compares over `compared_min` patterns that have nothing `unsettled`.
+fn compare(
+    draw_inside: fn(&mut Draw) -> String,
+    unsettled: &[&str],
+    substitute: Substitute,
+    compared_min: u32,
+) {
     let mut compared = 0;
     for seed in 0..120 {
         let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Never);
@@ -34,10 +47,8 @@ fn exists_is_its_pattern_with_the_values_of_the_row() {
             found.map(Result::unwrap)
         };
         let rows = Vec::from_iter(solutions(pattern_of(&format!("{{ {ROWS} }}")).unwrap()));
-        for inside in Vec::from_iter((0..20).map(|_| draw.group(2))) {
-            // What substitution means for these is not settled, and an empty path from a literal is `spareval`'s own matter.
-            let is_settled =
-                !["MINUS", "BIND", "EXISTS", ")*", ")?", "DISTINCT *"].iter().any(|it| inside.contains(it));
+        for inside in Vec::from_iter((0..20).map(|_| draw_inside(&mut draw))) {
+            let is_settled = !unsettled.iter().any(|it| inside.contains(it));
             let Some(pattern) = pattern_of(&inside) else { continue };
             let query = format!("SELECT ?x {{ {ROWS} FILTER EXISTS {inside} }}");
             if !is_settled {
@@ -46,7 +57,7 @@ fn exists_is_its_pattern_with_the_values_of_the_row() {
             }
             let passing = rows.iter().filter(|row| {
                 let mut pattern = pattern.clone();
-                inject(&mut pattern, &Vec::from_iter(row.iter()));
+                substitute(&mut pattern, &Vec::from_iter(row.iter()));
                 solutions(pattern).next().is_some()
             });
             let mut expected = Vec::from_iter(passing.map(|row| row["x"].to_string()));
@@ -60,7 +71,49 @@ fn exists_is_its_pattern_with_the_values_of_the_row() {
             compared += 1;
         }
     }
-    assert!(compared > 500, "{compared}");
+    assert!(compared > compared_min, "{compared}");
+}
+
+/// Here the row's values only restrict the matches, so a side has no variable that it does not bind.
+#[test]
+fn a_minus_in_an_exists_is_that_of_its_restricted_sides() {
+    fn side(draw: &mut Draw) -> String {
+        let [one, other] = [(); 2].map(|()| {
+            loop {
+                let depth = draw.0.u8(..2);
+                let group = draw.group(depth);
+                if !["BIND", "SELECT", "FILTER", ")*", ")?"].iter().any(|it| group.contains(it))
+                    && group.len() < 60
+                {
+                    break group;
+                }
+            }
+        });
+        let joint = ["UNION", "OPTIONAL", "MINUS", ""][draw.0.usize(..4)];
+        format!("{{ {one} {joint} {other} }}")
+    }
+    let inside = |draw: &mut Draw| format!("{{ {} MINUS {} }}", side(draw), side(draw));
+    compare(inside, &[], restrict, 2000);
+}
+
+fn restrict(pattern: &mut GraphPattern, row: &[(&Variable, &Term)]) {
+    use GraphPattern::*;
+    if let Join { left, right }
+    | Union { left, right }
+    | LeftJoin { left, right, .. }
+    | Minus { left, right } = pattern
+    {
+        return [left, right].into_iter().for_each(|side| restrict(side, row));
+    }
+    for &(variable, value) in row {
+        let value = match value.clone() {
+            Term::NamedNode(iri) => Expression::from(iri),
+            other => Literal::try_from(other).unwrap().into(),
+        };
+        let is_same = Expression::SameTerm(Box::new(variable.clone().into()), value.into());
+        let expr = Expression::Coalesce(vec![is_same, Literal::from(true).into()]);
+        *pattern = Filter { expr, inner: std::mem::take(pattern).into() };
+    }
 }
 
 fn pattern_of(group: &str) -> Option<GraphPattern> {

@@ -67,6 +67,94 @@ fn every_part_of_an_exists_sees_its_row() {
 }
 
 #[test]
+fn a_minus_in_an_exists_shares_what_both_its_sides_bind() {
+    let shards = Metered::build(&[chunk(":s :p :o . :t :q :o .")], 2, 1000);
+    // (the inside, whether it holds for :s)
+    let cases = [
+        ("?s :p ?b MINUS { ?s :p ?c }", false),
+        ("?a :p ?b MINUS { ?s :p ?c }", true),
+        ("{ ?a :p ?b } UNION { ?s :absent ?b } MINUS { ?s :p ?c }", true),
+        ("{ ?s :p ?b } UNION { ?a :absent ?b } MINUS { ?s :p ?c }", false),
+        ("?s :p ?b MINUS { { ?a :p ?c } UNION { ?s :absent ?c } }", true),
+        ("?a :q ?b OPTIONAL { ?s :q ?b } MINUS { ?s :p ?c }", true),
+        ("?a :q ?b OPTIONAL { ?s :p ?b } MINUS { ?s :p ?c }", false),
+        ("VALUES ?s { UNDEF } MINUS { ?s :p ?c }", true),
+        ("BIND(1 / 0 AS ?s) MINUS { ?s :p ?c }", true),
+        ("BIND(:s AS ?s) MINUS { ?s :p ?c }", false),
+        ("{ SELECT ?s { ?a :q ?b OPTIONAL { ?s :q ?b } } GROUP BY ?s } MINUS { ?s :p ?c }", true),
+        ("{ SELECT ?s { ?a :q ?b OPTIONAL { ?s :p ?b } } GROUP BY ?s } MINUS { ?s :p ?c }", false),
+    ];
+    for (inside, holds) in cases {
+        let query = format!("SELECT ?s {{ ?s :p :o FILTER EXISTS {{ {inside} }} }}");
+        check(&shards, &query, if holds { "s" } else { "" });
+    }
+}
+
+/// It is a constant there, and the empty path leads from any constant to itself.
+#[test]
+fn an_empty_path_in_an_exists_starts_from_a_term_that_the_graph_lacks() {
+    let shards = Metered::build(&[chunk(":a :p :b . :g { :a :p :b }")], 2, 1000);
+    let cases = [
+        ("?x :p* ?y", "a none p"),
+        ("?y :p? ?x FILTER(?y = ?x)", "a none p"),
+        ("?x :p* ?x", "a none p"),
+        ("?x (:q|:p*) ?y", "a none p"),
+        ("GRAPH :g { ?x :p* ?y }", "a none p"),
+        ("SELECT ?x { ?x :p* ?y }", "a none p"),
+        ("VALUES ?y { :none } ?y :p* ?x", "none"),
+        ("?x :p+ ?y", "a"),
+        // Between two variables it is only for the nodes of the graph.
+        ("?x :p*/:p* ?y", "a"),
+        ("VALUES ?y { :none } ?y :p* ?z", ""),
+    ];
+    for (inside, expected) in cases {
+        check(
+            &shards,
+            &format!("SELECT ?x {{ VALUES ?x {{ :a :none :p }} FILTER EXISTS {{ {inside} }} }}"),
+            expected,
+        );
+    }
+    check(&shards, "SELECT ?x { ?s ?x :b FILTER EXISTS { ?x :p* ?y } }", "p");
+    let rows = "VALUES (?n ?x) { (1 :none) (2 UNDEF) }";
+    check(
+        &shards,
+        &format!("SELECT ?n {{ {rows} FILTER EXISTS {{ VALUES ?x {{ :none }} ?x :p* ?y }} }}"),
+        "1",
+    );
+}
+
+#[test]
+fn groups_are_as_the_standard_has_them() {
+    let shards = Metered::build(&[chunk(":a :p 5 ; :q 1 . :b :p 3 . :c :p 4, 6 .")], 2, 1000);
+    let cases = [
+        // An alias can be used later in its SELECT.
+        ("(SUM(?n) AS ?a) (?a * 2 AS ?b) { ?s :p ?n }", "18 36"),
+        (
+            "(SUM(?n) AS ?a) (BOUND(?a) && EXISTS { ?x :q ?a } AS ?b) (IF(?b, 0, -$a) AS ?c) { ?s :q ?n }",
+            "1 true 0",
+        ),
+        ("?c { { SELECT (COUNT(*) AS ?a) ((?a) AS ?b) (?a + ?b AS ?c) { ?s :p ?n } } }", "8"),
+        // A variable that is not grouped is sampled.
+        ("?s { ?s :p ?n } GROUP BY ?s HAVING(?n = 5)", "a"),
+        ("?s { ?s :p ?n OPTIONAL { ?s :q ?m } } GROUP BY ?s HAVING(!BOUND(?m))", "b c"),
+        ("?s { ?s :p ?n } GROUP BY ?s ORDER BY ?n LIMIT 1", "b"),
+        ("?s { ?s :p ?n FILTER(?s != :c) } GROUP BY ?s ORDER BY DESC(?n) LIMIT 1", "a"),
+        ("?s (COALESCE(?n, 0) AS ?m) { ?s :q ?n } GROUP BY ?s", "a 1"),
+        ("?x { ?x :p ?y FILTER EXISTS { SELECT ?x { ?x :p ?n } GROUP BY ?x HAVING(?n = 3) } }", "b"),
+        // Only ORDER BY sees an alias.
+        ("?s (SUM(-?n) AS ?n) { ?s :p ?n } GROUP BY ?s HAVING(?n > 3) ORDER BY ?n LIMIT 1", "c -10"),
+        // No value comes before all others, as in ORDER BY.
+        ("(MAX(?m) AS ?max) (BOUND(?max) AS ?b) { ?s :p ?n OPTIONAL { ?s :q ?m } }", "1 true"),
+        ("(MAX(DISTINCT IF(?n = 6, 1 / 0, ?n)) AS ?max) { ?s :p ?n }", "5"),
+        ("(COALESCE(MIN(?m), :none) AS ?min) { ?s :p ?n OPTIONAL { ?s :q ?m } }", "none"),
+        ("(COALESCE(MAX(?m), :none) AS ?max) { ?s :p ?n }", "none"),
+    ];
+    for (query, expected) in cases {
+        check(&shards, &format!("SELECT {query}"), expected);
+    }
+}
+
+#[test]
 fn group_by_binds_the_alias_of_a_variable() {
     let shards = Metered::build(&[chunk(":a :p 1 . :b :p 1, 2 . :c :p 1, 2, 3 .")], 2, 1000);
     let cases = [

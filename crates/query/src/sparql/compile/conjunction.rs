@@ -8,6 +8,7 @@ use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::{Needed, PlanBuilder};
 use super::cost::{CHEAP, MANY_ROWS};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
+use super::rewrite::is_marker;
 use super::{ActiveGraph, Compiler};
 use crate::View;
 use crate::error::Result;
@@ -203,7 +204,11 @@ impl Compiler<'_> {
     }
 
     fn minus(&mut self, plan: &mut PlanBuilder, left: &GraphPattern, right: &GraphPattern) -> Result<()> {
-        let shared = self.variables(&in_scope(left) & &in_scope(right));
+        let mut shared = &in_scope(left) & &in_scope(right);
+        if shared.iter().any(|variable| is_marker(variable)) {
+            shared.retain(|variable| is_marker(variable));
+        }
+        let shared = self.variables(shared);
         let mut removed = plan.clause();
         if !certain(left).is_disjoint(&certain(right)) && !plan.must_evaluate_once(right) {
             self.append(&mut removed, right, &[])?;

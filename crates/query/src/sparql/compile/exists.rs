@@ -13,7 +13,7 @@ use super::Compiler;
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, certain, exposed};
+use crate::sparql::algebra::{Subtree, certain, ends_of_empty_path, exposed};
 use crate::sparql::plan::{Source, Step};
 use crate::sparql::row::Vars;
 
@@ -69,6 +69,7 @@ fn find_tested(plan: &[Step], variables: &mut Vars, joins: &mut Vec<usize>) -> b
             variables.extend(read);
             true
         }
+        Step::Path(path) => !path.perhaps_tested.is_empty(),
         // That one has a row of its own.
         Step::RowByRow { .. } => false,
         _ => {
@@ -99,6 +100,7 @@ fn can_be_joined(part: Subtree, variables: &HashSet<&Variable>) -> bool {
     let variables = variables & &visible(part);
     let holds_here = || match part {
         Subtree::Pattern(Slice { .. }) => false,
+        Subtree::Pattern(pattern) if !ends_of_empty_path(pattern).is_empty() => false,
         Subtree::Pattern(Values { .. } | Project { .. } | OrderBy { .. }) => true,
         Subtree::Pattern(pattern) => match exposed(pattern) {
             Some(exposed) => exposed.is_disjoint(&variables),

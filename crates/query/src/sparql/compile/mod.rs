@@ -19,6 +19,7 @@ mod modifiers;
 mod order;
 mod path;
 mod proposal;
+mod rewrite;
 mod search;
 mod service;
 mod statistics;
@@ -63,6 +64,7 @@ pub(super) fn compile(
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
+    let pattern = &rewrite::rewritten(pattern);
     let dataset = DatasetIds::look_up(given.or(dataset.as_ref()), closure)?;
     let mut parts = Subtree::Pattern(pattern).descendants();
     let has_graph = parts.any(|(part, _)| matches!(part, Subtree::Pattern(GraphPattern::Graph { .. })));

@@ -8,6 +8,7 @@ use tessera_expression::Aggregate as Function;
 
 use super::Compiler;
 use super::builder::{Needed, PlanBuilder};
+use super::rewrite::is_marker;
 use crate::Error;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, certain, in_scope};
@@ -156,7 +157,9 @@ impl Compiler<'_> {
                 }
                 AggregateExpression::CountSolutions { distinct: true } => (
                     AggregateFunction::Count,
-                    (&self.variables(in_scope(inner)) - &keys).into_iter().collect(),
+                    (&self.variables(in_scope(inner).into_iter().filter(|it| !is_marker(it))) - &keys)
+                        .into_iter()
+                        .collect(),
                     true,
                 ),
                 AggregateExpression::FunctionCall { name: AggregateFunction::Custom(name), .. } => {

@@ -61,9 +61,14 @@ impl Compiler<'_> {
                     plan.decode(variables.clone());
                     plan.maybe_decoded.extend(&variables);
                 }
+                let is_open = automata[0].nullable && from.variable().is_some() && to.variable().is_some();
+                let substituted = variables.intersection(&plan.substituted).filter(|_| is_open);
+                let (perhaps_tested, tested) = substituted.partition(|end| plan.rebound.contains(end));
                 plan.steps.push(Step::Path(Box::new(Path {
                     ends: [from, to],
                     automata,
+                    tested,
+                    perhaps_tested,
                     text: path.to_string(),
                 })));
                 plan.binds(variables);

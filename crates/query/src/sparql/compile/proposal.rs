@@ -11,7 +11,7 @@ use tessera_expression::{CompileOptions, Formula, ValueRange};
 use super::Compiler;
 use super::builder::PlanBuilder;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, certain, exposed};
+use crate::sparql::algebra::{Subtree, certain, ends_of_empty_path, exposed};
 use crate::sparql::plan::{Seek, Step};
 use crate::sparql::row::{Term, Var, Vars};
 
@@ -95,9 +95,9 @@ impl Compiler<'_> {
     fn is_join(&mut self, pattern: &GraphPattern, variables: &Vars) -> bool {
         variables.is_subset(&self.variables(certain(pattern)))
             && Subtree::Pattern(pattern).descendants().all(|(part, _)| match part {
-                Subtree::Pattern(inner) => {
-                    exposed(inner).is_some_and(|it| self.variables(it).is_disjoint(variables))
-                }
+                Subtree::Pattern(inner) => exposed(inner).is_some_and(|it| {
+                    self.variables(&it | &ends_of_empty_path(inner)).is_disjoint(variables)
+                }),
                 Subtree::Expression(_) | Subtree::Path(_) => true,
             })
     }

@@ -206,6 +206,10 @@ impl<'g, 'a> Groups<'g, 'a> {
     fn accumulate(&mut self, position: usize, arguments: &[Value], times: u64) -> Result<()> {
         let aggregate = &self.aggregates[position % self.aggregates.len()];
         if !aggregate.of_solutions && !arguments.iter().all(Value::is_bound) {
+            // No value comes last in falling order, so it is the greatest only if there is no other.
+            if aggregate.function == Function::Max {
+                return Ok(());
+            }
             return self.change(position, |accumulator| accumulator.add(None, 1));
         }
         if aggregate.function == Function::Count {

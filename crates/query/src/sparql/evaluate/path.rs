@@ -13,7 +13,7 @@ use crate::closure::search::SearchBounds;
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
 use crate::sparql::plan::{Automaton, Edge, EdgeLabel, Path, Place};
-use crate::sparql::row::{Row, Value};
+use crate::sparql::row::{Row, Value, Var};
 
 /// Where crossing an edge of the automaton leads from a node.
 type Crossings = HashMap<(usize, Id), Vec<Id>>;
@@ -61,8 +61,12 @@ impl Evaluator<'_> {
         let mut held = self.budget.hold(0)?;
         let crossings = self.explore(automaton, &starts, &mut held)?;
         // Between two variables, the empty path is only for terms that occur in the graph.
-        let needs_node = automaton.nullable && near.variable().is_some() && far.variable().is_some();
-        let nodes = if needs_node { self.nodes_among(starts, &crossings)? } else { HashSet::new() };
+        let is_open = automaton.nullable && near.variable().is_some() && far.variable().is_some();
+        let binds = |row: &Row, ends: &[Var]| ends.iter().any(|&end| row.values[end].is_bound());
+        let is_tested = self.tested.as_ref().is_some_and(|tested| binds(tested, &path.perhaps_tested));
+        let needs_node = |row: &Row| is_open && !is_tested && !binds(row, &path.tested);
+        let nodes =
+            if rows.iter().any(needs_node) { self.nodes_among(starts, &crossings)? } else { HashSet::new() };
         self.batched(sink, |out| {
             for row in &rows {
                 let start = near.value(row);
@@ -72,7 +76,7 @@ impl Evaluator<'_> {
                     .transpose()?
                     .unwrap_or_default();
                 let is = |set: &HashSet<Id>| start.key().is_some_and(|key| set.contains(&key));
-                if automaton.nullable && !is(&reached) && (!needs_node || is(&nodes)) {
+                if automaton.nullable && !is(&reached) && (!needs_node(row) || is(&nodes)) {
                     arrive(row, far, &start, out)?;
                 }
                 match far.value(row) {

@@ -1,4 +1,6 @@
-//! Makes up for two things that `spargebra` loses when it turns a query into algebra.
+//! Makes up for what `spargebra` loses or refuses when it turns a query into algebra.
+
+use std::collections::HashSet;
 
 use spargebra::Query;
 use spargebra::algebra::{Expression, GraphPattern};
@@ -6,11 +8,54 @@ use spargebra::algebra::{Expression, GraphPattern};
 use super::tokens::{Token, TokenKind, tokens};
 use super::unicode::decode_name;
 
+/// The parser also takes keywords that no space parts, so only the `end` of a word counts.
+fn is_word(token: &Token, end: &str) -> bool {
+    token.kind == TokenKind::Word && token.text.to_ascii_lowercase().ends_with(end)
+}
+
+/// Where each variable starts that the parser must be given inside a `COALESCE`, in order.
+pub(super) fn variables_to_wrap(query: &str) -> Vec<usize> {
+    let mut starts = [aliased_keys(query), used_aliases(query)].concat();
+    starts.sort_unstable();
+    starts
+}
+
+/// Where an expression of a `SELECT` uses the alias of an earlier one. If there are groups, the parser refuses that.
+fn used_aliases(query: &str) -> Vec<usize> {
+    // For each open brace, how many parentheses are open in it, and the aliases so far while a `SELECT` clause lasts.
+    let (mut levels, mut starts) = (vec![(0_usize, None::<HashSet<&str>>)], Vec::new());
+    let mut earlier = [Token { kind: TokenKind::Symbol, text: "", start: 0 }; 2];
+    for token in tokens(query).filter(|token| token.kind != TokenKind::Comment) {
+        let Some((parentheses, aliases)) = levels.last_mut() else { break };
+        match (token.kind, token.text) {
+            (_, "(") => *parentheses += 1,
+            (_, ")") => *parentheses = parentheses.saturating_sub(1),
+            (_, "{") => {
+                aliases.take_if(|_| *parentheses == 0);
+                levels.push((0, None));
+            }
+            (_, "}") => drop(levels.pop()),
+            (TokenKind::Word, word) if word.to_ascii_lowercase().starts_with("select") => {
+                *aliases = Some(HashSet::new())
+            }
+            (TokenKind::Variable, name)
+                if let Some(aliases) = aliases.as_mut().filter(|_| *parentheses > 0) =>
+            {
+                if is_word(&earlier[1], "as") {
+                    aliases.insert(&name[1..]);
+                } else if aliases.contains(&name[1..]) && !is_word(&earlier[0], "bound") {
+                    starts.push(token.start);
+                }
+            }
+            _ => {}
+        }
+        earlier = [earlier[1], token];
+    }
+    starts
+}
+
 /// Where each `?a` of `GROUP BY (?a AS ?b)` starts, in order. The parser drops the alias of a plain variable.
-pub(super) fn aliased_keys(query: &str) -> Vec<usize> {
-    let is_word = |token: &Token, end: &str| {
-        token.kind == TokenKind::Word && token.text.to_ascii_lowercase().ends_with(end)
-    };
+fn aliased_keys(query: &str) -> Vec<usize> {
     // For each open brace, whether there has been a `BY` in it. After that only `GROUP BY` can have an `AS`.
     let (mut has_by, mut keys) = (vec![false], Vec::new());
     // The last variable, and how many more parentheses were opened right before it than have been closed right after it.

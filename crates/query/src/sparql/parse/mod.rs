@@ -14,6 +14,7 @@
 //! | a prefixed name with such a character | an error | its IRI |
 //! | `TRUE` | an error | `true` |
 //! | `GROUP BY (?a AS ?b)` | `GROUP BY ?a` | `GROUP BY (COALESCE(?a) AS ?b)` |
+//! | `SELECT (SUM(?n) AS ?a) (-?a AS ?b)` | an error | `(-COALESCE(?a) AS ?b)` |
 //! | `SERVICE` | a pattern, but not its text | [both](quoter) |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
@@ -31,7 +32,7 @@ use spargebra::{GraphUpdateOperation, SparqlParser, SparqlSyntaxError};
 use tessera_api::Prefixes;
 
 use self::hint::{broken_rule, excerpt, hint};
-use self::mend::{aliased_keys, describe_named_iris};
+use self::mend::{describe_named_iris, variables_to_wrap};
 use self::quoter::Quoter;
 use self::tokens::{Token, TokenKind, tokens};
 use self::unicode::{encode_name, unescape};
@@ -165,7 +166,7 @@ impl<'a> Respelled<'a> {
         let mut respelled = Self { origin, ..Self::default() };
         let (mut open_brackets, mut copied) = (Vec::new(), 0);
         let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
-        let (mut quoter, aliased) = (Quoter::default(), aliased_keys(query));
+        let (mut quoter, wrapped) = (Quoter::default(), variables_to_wrap(query));
         let mut previous = Token { kind: TokenKind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
             let in_parentheses = open_brackets.last() == Some(&"(");
@@ -197,7 +198,7 @@ impl<'a> Respelled<'a> {
             }
             let brace = quoter.read(query, token, || prologue.absolute(token));
             let mut spelling = brace.or_else(|| spelling(token, may_be_operator, &prologue));
-            if aliased.binary_search(&token.start).is_ok() {
+            if wrapped.binary_search(&token.start).is_ok() {
                 spelling = Some(format!("COALESCE({})", spelling.as_deref().unwrap_or(token.text)));
             }
             if let Some(spelling) = spelling {
