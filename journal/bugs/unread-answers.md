@@ -23,5 +23,4 @@ The kernel's buffers are not counted.
 - One answer as large as the share, such as a long list of batches, kept out all others while its client read slowly. Now none counts as more
   than half, so two such may wait at once. Test: `unread::one_answer_does_not_keep_out_all_others`.
 
-The chunks' room has a cost. At 1 GiB it holds one large chunk at a time. A backup that is paused or cut off keeps each of its turns for two minutes, so another
-backup from the same node may wait a quarter of an hour.
+The chunks' room has a cost. At 1 GiB it holds one large chunk at a time. A paused backup [gives up its turns](paused-backup-keeps-its-turns.md).

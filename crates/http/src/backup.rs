@@ -78,8 +78,11 @@ async fn chunk(
     let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
     let bytes = catalog.files[&file].bytes;
     drop(catalog);
-    let turn = room.turn(bytes).await;
-    Ok(turn.answer(node.read_file(file).await?))
+    let read = move || {
+        let node = node.clone();
+        async move { node.read_file(file).await }
+    };
+    Ok(room.answer(bytes, read).await?)
 }
 
 async fn begin_restore(

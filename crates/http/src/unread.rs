@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,13 +16,16 @@ use std::time::{Duration, Instant};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hyper::body::{Body as _, Frame, SizeHint};
 use parking_lot::Mutex;
+use tessera_node::files::FileError;
 use tessera_read::Output;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
@@ -31,6 +35,10 @@ use crate::connection::ClientConnection;
 const SHORT_ANSWER_BYTES: usize = 16 << 10;
 /// A client whose connection has taken nothing for this long has stopped reading.
 const STOPPED_AFTER: Duration = Duration::from_secs(10);
+
+/// A chunk for a backup gives up its turn if its connection takes nothing for this long.
+const TURN_KEPT_FOR: Duration = Duration::from_secs(1);
+const CHUNK_PIECE_BYTES: usize = 64 << 10;
 
 /// The sending side of one connection.
 #[derive(Default)]
@@ -105,9 +113,9 @@ impl Drop for Place {
 }
 
 /// A body, or some of its bytes.
-struct Counted<T, Room = Arc<Place>>(T, Room);
+struct Counted<T>(T, Arc<Place>);
 
-impl<Room> AsRef<[u8]> for Counted<Bytes, Room> {
+impl AsRef<[u8]> for Counted<Bytes> {
     fn as_ref(&self) -> &[u8] {
         &self.0
     }
@@ -142,9 +150,6 @@ pub(crate) struct ChunkRoom {
     total: u32,
 }
 
-/// One chunk's part of the [`ChunkRoom`].
-pub(crate) struct ChunkTurn(OwnedSemaphorePermit);
-
 /// Marks an answer that has room of its own.
 #[derive(Clone)]
 struct HasRoom;
@@ -156,16 +161,43 @@ impl ChunkRoom {
     }
 
     /// A chunk of more `bytes` than there is room for goes alone.
-    pub async fn turn(self, bytes: u64) -> ChunkTurn {
+    async fn turn(&self, bytes: u64) -> OwnedSemaphorePermit {
         let wanted = bytes.div_ceil(1024).min(self.total.into()) as u32;
-        ChunkTurn(self.free.acquire_many_owned(wanted).await.expect("nobody closes it"))
+        self.free.clone().acquire_many_owned(wanted).await.expect("nobody closes it")
     }
-}
 
-impl ChunkTurn {
-    /// The turn lasts until all of `chunk` is sent, or its connection is closed.
-    pub fn answer(self, chunk: Bytes) -> impl IntoResponse {
-        (Extension(HasRoom), Bytes::from_owner(Counted(chunk, self.0)))
+    /// Sends the chunk of so many `bytes` that `read` gives. While its client takes nothing it gives up its turn, and is then read again.
+    pub async fn answer<F>(
+        self,
+        bytes: u64,
+        read: impl Fn() -> F + Send + 'static,
+    ) -> Result<Response, FileError>
+    where
+        F: Future<Output = Result<Bytes, FileError>> + Send,
+    {
+        let mut held = (self.turn(bytes).await, read().await?);
+        let (pieces, mut received) = mpsc::channel(1);
+        tokio::spawn(async move {
+            for start in (0..bytes as usize).step_by(CHUNK_PIECE_BYTES) {
+                let place = match timeout(TURN_KEPT_FOR, pieces.reserve()).await {
+                    Ok(place) => place.ok()?,
+                    Err(_) => {
+                        drop(held);
+                        let (place, turn) = (pieces.reserve().await.ok()?, self.turn(bytes).await);
+                        held = (turn, read().await.ok()?);
+                        place
+                    }
+                };
+                let end = held.1.len().min(start + CHUNK_PIECE_BYTES);
+                place.send(Ok::<_, Infallible>(Bytes::copy_from_slice(&held.1[start..end])));
+            }
+            Some(())
+        });
+        // By the length the client sees whether it has been broken off.
+        let headers =
+            [(CONTENT_TYPE, "application/octet-stream".to_owned()), (CONTENT_LENGTH, bytes.to_string())];
+        let body = Body::from_stream(futures::stream::poll_fn(move |context| received.poll_recv(context)));
+        Ok((Extension(HasRoom), headers, body).into_response())
     }
 }
 

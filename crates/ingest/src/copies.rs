@@ -1,10 +1,11 @@
-//! Gives a chunk its copies, passing over nodes that are dead, full or slow.
+//! Gives a chunk its copies, passing over nodes that are dead, full or slow. Before the chunk is recorded they are read back.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{Catalog, Holder, NewFile, NodeId, policy};
 use tessera_consensus::addressee;
 use tessera_node::Error;
@@ -18,6 +19,11 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// A node that has failed, or was overtaken in this way, is asked last for this long.
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
+const READS_AT_ONCE: usize = 8;
+/// How often the copies of a chunk are read, if each time one has to be replaced.
+const READS_MAX: usize = 3;
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
+
 /// The holders of a new file that the catalog would count now: they are up, and have not restarted.
 pub(crate) fn counted(catalog: &Catalog, file: &NewFile) -> Vec<Holder> {
     let counts = |holder: &Holder| catalog.is_up(holder.node) && catalog.holder(holder.node) == Some(*holder);
@@ -25,6 +31,40 @@ pub(crate) fn counted(catalog: &Catalog, file: &NewFile) -> Vec<Holder> {
 }
 
 impl Uploads {
+    /// Has the holders of new files read their copies from the disk, and replaces those that are gone or bad, or not read in time.
+    pub(crate) async fn read_back(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
+        let checks = Vec::from_iter(files.into_iter().map(|file| self.read_back_one(file)));
+        futures::stream::iter(checks).buffer_unordered(READS_AT_ONCE).try_collect().await
+    }
+
+    async fn read_back_one(&self, file: &mut NewFile) -> Result<(), Error> {
+        for _ in 0..READS_MAX {
+            let (catalog, label) = (&self.node.consensus.local(), file.label);
+            let read = |holder: Holder| async move {
+                let to = addressee(catalog, holder.node);
+                let read = self.node.while_up(holder.node, self.node.files.verify(&to, label.id));
+                let is_sound = tessera_failpoints::planted("early-acknowledgement")
+                    || matches!(timeout(READ_TIME_MAX, read).await, Ok(Ok(Ok(bytes))) if bytes == label.bytes);
+                if !is_sound {
+                    self.note_slow(holder.node);
+                }
+                is_sound.then_some(holder)
+            };
+            let sound = Vec::from_iter(
+                join_all(counted(catalog, file).into_iter().map(read)).await.into_iter().flatten(),
+            );
+            if sound.len() >= catalog.copies.batch {
+                file.holders = sound;
+                return Ok(());
+            }
+            file.holders.sort_by_key(|holder| !sound.contains(holder));
+            let content = self.read_new(file).await?;
+            file.holders = sound;
+            self.complete_copies(file, content).await?;
+        }
+        Err(too_few_machines(&self.node.consensus.local(), Some("its copies do not read back".to_owned())))
+    }
+
     /// Adds holders to `file` until it is synced on as many machines as a batch needs.
     pub(crate) async fn complete_copies(&self, file: &mut NewFile, content: Bytes) -> Result<(), Error> {
         let catalog = &self.node.consensus.local();

@@ -83,7 +83,7 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
         Remaining::Kept(_) => None,
         Remaining::New(new) => Some(&mut new.file),
     });
-    uploads.replace_lost_copies(new.collect()).await?;
+    uploads.read_back(new.collect()).await?;
     failpoint("purge-before-rewrite");
     let command = Command::RewriteBatches { job: job.id(), run: purge.run, through: purge.through, batches };
     uploads.node.propose(command).await.map(drop)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use tessera_api::{Batch, BatchKind, Source, Traces};
 use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
 use tessera_consensus::{Error as ConsensusError, OpenJob};
@@ -29,6 +29,8 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const PIECES_AHEAD_MAX: usize = 1024;
 /// A batch that took long to send is not thrown away for a short election.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
+/// A batch that has had to wait this long is read back again.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How often a [`Condition::Passes`] is tested before the client is asked to come back.
 const TESTS_MAX: usize = 20;
 /// The same for a [`Condition::Since`], whose tests cost far less.
@@ -40,6 +42,15 @@ struct UploadState {
     /// `None` if the batch has been saved before, so that its content is only compared.
     job: Option<JobId>,
     files_made: AtomicU64,
+}
+
+/// A batch whose chunks have been written.
+struct Unsaved {
+    id: String,
+    job: Option<JobId>,
+    upload: Upload,
+    /// When its copies were last read back.
+    read_at: Option<Instant>,
 }
 
 /// Turns a parsed chunk into the one to save.
@@ -112,15 +123,16 @@ impl Uploads {
             self.node.config.memory().imports(),
         )?;
         let upload = Upload { content_hash, chunks, source, if_match: None };
-        let save = |if_match| {
-            self.save(state.job, id.clone(), Upload { if_match, ..upload.clone() }, None, is_patient)
-        };
+        let mut batch = Unsaved { id: id.clone(), job: state.job, upload, read_at: None };
         let test = match condition {
-            None => return save(None).await,
-            Some(Condition::Unchanged(version)) => return save(Some(version)).await,
+            None => return self.save(&mut batch, None, is_patient).await,
+            Some(Condition::Unchanged(version)) => {
+                batch.upload.if_match = Some(version);
+                return self.save(&mut batch, None, is_patient).await;
+            }
             Some(Condition::Passes(test)) => test,
             Some(Condition::Since(sequence, test)) => {
-                return self.save_since(state.job, id, upload, sequence, test).await;
+                return self.save_since(batch, sequence, test).await;
             }
         };
         for _ in 0..TESTS_MAX {
@@ -129,7 +141,8 @@ impl Uploads {
             if self.node.consensus.local().batches.contains_key(&id) {
                 return self.repeat(&id, content_hash).await;
             }
-            match save(Some(passed?)).await {
+            batch.upload.if_match = Some(passed?);
+            match self.save(&mut batch, None, is_patient).await {
                 Err(Error::Refused(Refusal::Changed(_))) => {}
                 outcome => return outcome,
             }
@@ -140,20 +153,18 @@ impl Uploads {
     /// Each try tests only the batches that have come since the one before.
     async fn save_since(
         &self,
-        job: Option<JobId>,
-        id: String,
-        upload: Upload,
+        mut batch: Unsaved,
         mut sequence: u64,
         test: LaterTest,
     ) -> Result<(bool, Batch), Error> {
-        let is_empty = upload.chunks.iter().all(|chunk| chunk.triples == 0);
+        let is_empty = batch.upload.chunks.iter().all(|chunk| chunk.triples == 0);
         for _ in 0..LATER_TESTS_MAX {
             let passed = test(sequence, is_empty).await;
-            if self.node.consensus.local().batches.contains_key(&id) {
-                return self.repeat(&id, upload.content_hash).await;
+            if self.node.consensus.local().batches.contains_key(&batch.id) {
+                return self.repeat(&batch.id, batch.upload.content_hash).await;
             }
             sequence = passed?;
-            match self.save(job, id.clone(), upload.clone(), Some(sequence), false).await {
+            match self.save(&mut batch, Some(sequence), false).await {
                 Err(Error::Refused(Refusal::Changed(_))) => {}
                 outcome => return outcome,
             }
@@ -185,7 +196,8 @@ impl Uploads {
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
-        self.save(state.job, id, Upload { content_hash, chunks, source, if_match: None }, None, false).await
+        let upload = Upload { content_hash, chunks, source, if_match: None };
+        self.save(&mut Unsaved { id, job: state.job, upload, read_at: None }, None, false).await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
@@ -289,17 +301,24 @@ impl Uploads {
 
     async fn save(
         &self,
-        job: Option<JobId>,
-        id: String,
-        mut upload: Upload,
+        Unsaved { id, job, upload, read_at }: &mut Unsaved,
         after: Option<u64>,
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {
-        let Some(job) = job else { return self.repeat(&id, upload.content_hash).await };
+        let Some(job) = *job else { return self.repeat(id, upload.content_hash).await };
         failpoint("upload-before-save");
-        let (started, mut may_be_saved) = (Instant::now(), false);
+        let (mut first_try, mut may_be_saved) = (None, false);
         loop {
-            self.replace_lost_copies(upload.chunks.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
+            let mut files = Vec::from_iter(upload.chunks.iter_mut().map(|chunk| &mut chunk.file));
+            if read_at.is_none_or(|at| at.elapsed() > READ_AGAIN_AFTER) {
+                self.read_back(files).await?;
+                *read_at = Some(Instant::now());
+            } else {
+                let catalog = self.node.consensus.local();
+                files.retain(|file| counted(&catalog, file).len() < catalog.copies.batch);
+                self.read_back(files).await?;
+            }
+            let started = *first_try.get_or_insert_with(Instant::now);
             let (batch, upload) = (id.clone(), upload.clone());
             let save = match after {
                 None => Command::SaveBatch { job, batch, upload },
@@ -312,9 +331,8 @@ impl Uploads {
                         saved.chunks.iter().all(|it| it.file.job == job)
                     };
                     let created = created
-                        || (may_be_saved
-                            && self.node.consensus.local().batches.get(&id).is_some_and(is_ours));
-                    return Ok((created, Batch { batch: id, triples, version, sequence }));
+                        || (may_be_saved && self.node.consensus.local().batches.get(id).is_some_and(is_ours));
+                    return Ok((created, Batch { batch: id.clone(), triples, version, sequence }));
                 }
                 Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
@@ -326,19 +344,6 @@ impl Uploads {
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-    }
-
-    /// Makes up for holders that have failed since the upload began.
-    pub(crate) async fn replace_lost_copies(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
-        let catalog = &self.node.consensus.local();
-        let short = files.into_iter().filter(|file| counted(catalog, file).len() < catalog.copies.batch);
-        let replacements: Vec<_> = short
-            .map(|file| async move {
-                let content = self.read_new(file).await?;
-                self.complete_copies(file, content).await
-            })
-            .collect();
-        futures::stream::iter(replacements).buffer_unordered(8).try_collect().await
     }
 
     /// The content of a file that is not on record yet.

@@ -1,5 +1,6 @@
 //! Claims a data directory: one node at a time, and only in a format that this build understands.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 
-use crate::files::EIO;
+use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -24,6 +25,7 @@ pub const CATALOG: &str = "catalog";
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub fn claim(directory: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(directory)?;
+    set_aside_if(&directory.join("FORMAT"), Path::is_dir)?;
     let mut file = File::options().read(true).append(true).create(true).open(directory.join("FORMAT"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {
@@ -43,10 +45,48 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
         file.write_all(format!("{FORMAT}\n").as_bytes())?;
         file.sync_all()?;
     }
-    for made in directory.canonicalize()?.ancestors().take(2) {
-        File::open(made)?.sync_all()?;
-    }
+    set_aside_misplaced(directory)?;
+    sync_ancestors(&directory.canonicalize()?)?;
     Ok(file)
+}
+
+/// Any of them may be new, if only from a start that crashed. One that cannot be read was not made by a node.
+fn sync_ancestors(directory: &Path) -> io::Result<()> {
+    let device = directory.metadata()?.dev();
+    for folder in directory.ancestors().take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device)) {
+        match File::open(folder) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && folder != directory => break,
+            opened => opened?.sync_all()?,
+        }
+    }
+    Ok(())
+}
+
+/// With a file in the place of a folder, or the reverse, the node could not make anew what belongs there.
+fn set_aside_misplaced(directory: &Path) -> io::Result<()> {
+    for name in FOLDERS.into_iter().chain(FOLDERS_WITH_COPIES).chain([CATALOG]) {
+        set_aside_if(&directory.join(name), |path| path.exists() && !path.is_dir())?;
+    }
+    let entries = [directory, &directory.join(CATALOG)].map(fs::read_dir);
+    for path in entries.into_iter().flatten().flatten().flatten().map(|entry| entry.path()) {
+        let is_any =
+            |part: Option<&OsStr>, names: &[&str]| names.iter().any(|name| part == Some(name.as_ref()));
+        if is_any(path.file_name(), &[HISTORY, "identity", "probe"])
+            || is_any(path.extension(), &["copy", "draft", "seat"])
+        {
+            set_aside_if(&path, Path::is_dir)?;
+        }
+    }
+    Ok(())
+}
+
+fn set_aside_if(path: &Path, is_misplaced: fn(&Path) -> bool) -> io::Result<()> {
+    if is_misplaced(path) {
+        let to = path.with_added_extension(format!("misplaced-{:08x}", fastrand::u32(..)));
+        fs::rename(path, &to)?;
+        tracing::error!(to = %to.display(), "set aside a file in the place of a folder, or the reverse");
+    }
+    Ok(())
 }
 
 fn number_of(format: &str) -> Option<u32> {
@@ -78,16 +118,14 @@ pub async fn until_lost(directory: &Path, claim: &File) -> io::Error {
         tokio::time::sleep(LOOK_EVERY).await;
         let look = async {
             tokio::fs::read_dir(directory.join("files")).await?.next_entry().await?;
-            tokio::fs::metadata(directory.join(CATALOG)).await?;
+            drop(tokio::fs::read_dir(directory.join(CATALOG)).await?);
             tokio::fs::metadata(directory.join("FORMAT")).await
         };
         match look.await {
             Ok(found) if Some((found.dev(), found.ino())) != claimed => {
                 return io::Error::other("it was replaced");
             }
-            Err(error) if error.kind() == ErrorKind::NotFound || error.raw_os_error() == Some(EIO) => {
-                return error;
-            }
+            Err(error) if is_damage(&error) => return error,
             // Running out of descriptors, say, is no fault of the disk.
             _ => {}
         }

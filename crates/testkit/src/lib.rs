@@ -36,10 +36,14 @@ pub fn jena() -> Option<PathBuf> {
 
 /// The Chromium on the `PATH`, or `None` if the calling test has to be skipped.
 pub fn chromium() -> Option<PathBuf> {
+    program("chromium")
+}
+
+/// The same for any program.
+pub fn program(name: &str) -> Option<PathBuf> {
     let folders = std::env::var_os("PATH").unwrap_or_default();
-    let found =
-        std::env::split_paths(&folders).map(|folder| folder.join("chromium")).find(|path| path.is_file());
-    found.or_else(|| skip("there is no chromium on the PATH"))
+    let found = std::env::split_paths(&folders).map(|folder| folder.join(name)).find(|path| path.is_file());
+    found.or_else(|| skip(&format!("there is no {name} on the PATH")))
 }
 
 /// A W3C suite, unpacked into a folder that lasts as long as this value.

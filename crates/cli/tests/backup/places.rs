@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use tessera_testkit::cluster::{Cluster, retried};
 
@@ -183,4 +184,66 @@ fn a_cluster_that_lacks_only_a_change_of_rules_buries_no_backup() {
     let heir = restored(&place);
     heir.tessera(&["admin", "rules", "owl-rl"]);
     back_up(&heir, &[&place, "--keep", "1"]);
+}
+
+#[test]
+fn a_cluster_that_began_with_a_restore_is_not_salvaged_as_one_that_has_forked() {
+    let delete_and_purge = |cluster: &Cluster, object: &str| {
+        let (path, patch) = (format!("/batches/{object}"), format!("D <a:x> <a:p> <a:{object}> .\n"));
+        retried(|| cluster.send(0, "PUT", &path, "application/rdf-patch", &patch));
+        cluster.tessera(&["admin", "purge"]);
+    };
+    let mut old = Cluster::stopped(TESSERA, 1);
+    old.start_all();
+    old.tessera(&["init", "--nodes", "1", "--rules", "rdfs"]);
+    save(&old, "facts", ["first", "second", "kept"].map(|it| format!("<a:x> <a:p> <a:{it}> .\n")).concat());
+    delete_and_purge(&old, "first");
+    let place = old.directory().join("backup").display().to_string();
+    back_up(&old, &[&place]);
+
+    // A node that died before the next purge, and held none of the chunks.
+    let cluster = restored(&place);
+    let dead = cluster.directory().join("dead");
+    fs::create_dir(&dead).unwrap();
+    fs::copy(cluster.data(0).join("history"), dead.join("history")).unwrap();
+    delete_and_purge(&cluster, "second");
+    let [alive, dead, to] =
+        [cluster.data(0), dead.clone(), dead.join("to")].map(|it| it.display().to_string());
+    cluster.tessera(&["salvage", &alive, &dead, "--to", &to]);
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", &to, "--last-seen", "30"]);
+    assert_eq!(exported(&new), exported(&cluster));
+}
+
+/// The calls by which a command syncs and deletes, each with its path.
+fn traced(cluster: &Cluster, arguments: &[&str]) -> Option<String> {
+    let (mut strace, trace) =
+        (Command::new(tessera_testkit::program("strace")?), cluster.directory().join("trace"));
+    strace.args(["-f", "-y", "-e", "trace=fsync,unlink,unlinkat", "-o"]).arg(&trace).arg(TESSERA);
+    strace.args(arguments).env("TESSERA_URL", cluster.url(0, "")).output().unwrap();
+    Some(fs::read_to_string(trace).unwrap())
+}
+
+#[test]
+fn pruning_syncs_the_deletion_of_manifests_before_that_of_chunks() {
+    let (cluster, _, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    cluster.tessera(&["withdraw", "facts"]);
+    cluster.tessera(&["admin", "purge"]);
+    let Some(trace) = traced(&cluster, &["backup", &place, "--keep", "1"]) else { return };
+    let last_calls = ["/manifests/", "/manifests>", "/chunks/", "/chunks>"].map(|path| trace.rfind(path));
+    assert!(last_calls.is_sorted() && last_calls[0].is_some(), "{trace}");
+}
+
+#[test]
+fn every_level_of_a_new_data_directory_is_synced() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let data = cluster.directory().canonicalize().unwrap().join("a/b/c");
+    // It ends at once, since the address is in use.
+    let (address, path) = (cluster.address(0), data.display().to_string());
+    let Some(trace) = traced(&cluster, &["node", "--data", &path, "--listen", &address, "--seeds", &address])
+    else {
+        return;
+    };
+    assert!(data.ancestors().take(4).all(|it| trace.contains(&format!("<{}>", it.display()))), "{trace}");
 }

@@ -122,12 +122,35 @@ fn unread_answers_are_held_to_their_share() {
     });
 }
 
-#[test]
-fn the_chunks_of_a_slow_backup_wait_their_turn() {
-    // It hardly compresses, so three such chunks are more than may wait among the answers.
+/// It hardly compresses, so three such chunks are more than may wait among the answers.
+fn noise() -> String {
     let noise = |n| BuildHasherDefault::<DefaultHasher>::new().hash_one(n);
     let text = |line| numbered(1 << 10, |n| format!("{:016x}", noise((line, n))));
-    let triples = numbered(1 << 10, |line| format!("<x:s> <x:p> \"{}\" .\n", text(line)));
+    numbered(1 << 10, |line| format!("<x:s> <x:p> \"{}\" .\n", text(line)))
+}
+
+#[test]
+fn a_paused_backup_gives_up_its_turns_and_can_go_on() {
+    withstands(|cluster| {
+        assert_eq!(retried(|| cluster.put_batch(0, "noise", noise())).status, 201);
+        let transfers = [(); 3].map(|()| {
+            let socket = ask(cluster, "/admin/backup/batches/noise/0", "connection: close");
+            socket.peek(&mut [0]).unwrap();
+            socket
+        });
+        // Had the last waited until the others were closed, those would be cut short.
+        for mut socket in transfers {
+            let mut answer = Vec::new();
+            socket.read_to_end(&mut answer).unwrap();
+            let body = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+            tessera_rdf::Chunk::decode(&answer[body..]).unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_chunks_of_a_slow_backup_wait_their_turn() {
+    let triples = noise();
     withstands(|cluster| {
         assert_eq!(retried(|| cluster.put_batch(0, "noise", &triples)).status, 201);
         let slow = [(); 5].map(|()| {

@@ -2,6 +2,7 @@
 
 mod access;
 mod alarm;
+mod bad_disks;
 mod batches;
 mod catalog;
 mod closures;

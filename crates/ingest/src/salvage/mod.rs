@@ -55,7 +55,7 @@ impl Disks {
     /// Reads the history files. Of two contents under one id, that of the earlier directory is taken.
     pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
         let mut disks = Self { directories: directories.to_vec(), ..Self::default() };
-        let (mut first, mut extents) = (None, Vec::new());
+        let (mut first, mut extents, mut empty_versions) = (None, Vec::new(), BTreeMap::new());
         for directory in directories {
             ensure!(directory.is_dir(), "{} is not a directory", directory.display());
             let records = gaps::read(directory, &mut extents, &mut disks.gaps);
@@ -76,6 +76,8 @@ impl Disks {
                             disks.conflicts.insert(id, directory.clone());
                         }
                     }
+                    // A restore into an empty cluster replaces this one record, so two of it are no fork.
+                    Item::Version(record) if record.version == 0 => drop(empty_versions.insert(at, record)),
                     Item::Version(record) => match disks.versions.entry(record.version) {
                         Entry::Vacant(entry) => drop(entry.insert(Some(record))),
                         Entry::Occupied(mut entry) => drop(entry.get_mut().take_if(|known| *known != record)),
@@ -90,6 +92,7 @@ impl Disks {
             }
         }
         ensure!(first.is_some(), "none of these directories has a history file that can be read");
+        disks.versions.extend(empty_versions.pop_last().map(|(_, record)| (0, Some(record))));
         disks.gaps.extend(gaps::damaged_records(&extents));
         disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();

@@ -8,7 +8,7 @@ use tessera_catalog::FileId;
 use tessera_store::disk;
 
 use super::FileStore;
-use super::store::is_damage;
+use super::is_damage;
 use super::stored::{may_be_chunk, read_trailer};
 
 pub(super) const FOREIGN: &str = "foreign";

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tessera_store::disk;
 use tokio::time::sleep;
 
-use super::EIO;
 use crate::Node;
 
 const PROBE: &str = "probe";
@@ -51,6 +51,6 @@ fn probe(path: &Path) -> io::Result<()> {
 
 /// A disk that is full is still of use, and running out of descriptors is no fault of the disk.
 fn is_fault(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(EIO)
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
         || matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
 }

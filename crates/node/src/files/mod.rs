@@ -5,6 +5,7 @@
 //! checked against that label before it counts, and again whenever it is opened.
 
 mod collect;
+mod damage;
 mod erase;
 mod error;
 mod foreign;
@@ -28,9 +29,10 @@ use tessera_catalog::{Catalog, FileId};
 use tessera_peer::Network;
 use tokio::sync::watch;
 
+pub(crate) use self::damage::is_damage;
 pub use self::erase::Readers;
 pub use self::error::FileError;
-pub(crate) use self::store::EIO;
+pub(crate) use self::store::FOLDERS;
 pub use self::store::{FOLDERS_WITH_COPIES, FileStore};
 pub use self::stored::{label_of, may_be_chunk};
 pub use self::tasks::start;

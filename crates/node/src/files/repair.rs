@@ -54,7 +54,7 @@ async fn repair(
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
-        let present = store.list()?;
+        let present = store.list_sound()?;
         let mut watch = watch.lock();
         let mut repair = watch.look(&catalog);
         let lost: Vec<_> = watch.held().iter().copied().filter(|id| !present.contains(id)).collect();

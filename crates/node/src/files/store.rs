@@ -28,15 +28,15 @@ const INCOMING: &str = "incoming";
 /// What jobs on this node have written, but not handed over yet.
 const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
-const DAMAGED: &str = "damaged";
+pub(super) const DAMAGED: &str = "damaged";
 /// Where a good copy of a chunk may lie.
 pub const FOLDERS_WITH_COPIES: [&str; 3] = [FILES, DAMAGED, FOREIGN];
 
+/// Those that a store always has.
+pub(crate) const FOLDERS: [&str; 4] = [FILES, INCOMING, STAGING, DAMAGED];
+
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
-
-/// How the operating system tells of a failing disk.
-pub(crate) const EIO: i32 = 5;
 
 /// The files that are open, each with its user.
 type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
@@ -51,12 +51,14 @@ pub struct FileStore {
     /// Each write holds it from asking about that until it is done.
     writes: Arc<RwLock<()>>,
     pub(super) in_use: Arc<InUse>,
+    /// Bad files that could not be set aside.
+    pub(super) stuck: Arc<Mutex<HashSet<FileId>>>,
 }
 
 impl FileStore {
     /// Opens the files under `root`. Writes will leave `reserve_bytes` of the disk free.
     pub fn open(root: &Path, reserve_bytes: Option<u64>) -> io::Result<Self> {
-        for folder in [FILES, INCOMING, STAGING, DAMAGED] {
+        for folder in FOLDERS {
             let named = |error: io::Error| {
                 io::Error::new(error.kind(), format!("{}: {error}", root.join(folder).display()))
             };
@@ -64,8 +66,8 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (catalog, writes, in_use) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use })
+        let (catalog, writes, in_use, stuck) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.
@@ -136,7 +138,10 @@ impl FileStore {
         let file = self.open_file(label)?;
         disk::forget_cached(&file);
         match has_content(&file, label) {
-            Ok(true) => Ok(()),
+            Ok(true) => {
+                self.stuck.lock().remove(&label.id);
+                Ok(())
+            }
             Ok(false) => Err(self.discard_corrupt(label.id)),
             Err(error) => Err(self.unreadable(label.id, error)),
         }
@@ -154,21 +159,12 @@ impl FileStore {
 
     /// Whether a file of this name is here.
     pub fn has(&self, id: FileId) -> bool {
-        self.path(FILES, id).exists()
+        !self.stuck.lock().contains(&id) && self.path(FILES, id).exists()
     }
 
     /// Deletes a file, if it is here. Whoever has it open can go on reading.
     pub fn remove(&self, id: FileId) -> io::Result<()> {
         remove_if_present(&self.path(FILES, id))
-    }
-
-    /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
-    pub fn discard_corrupt(&self, id: FileId) -> FileError {
-        let moved = self
-            .make_way(DAMAGED, id)
-            .and_then(|()| fs::rename(self.path(FILES, id), self.path(DAMAGED, id)));
-        tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
-        FileError::Corrupt(id)
     }
 
     /// Puts back the files that were set aside, are `wanted`, and now read well: the fault may have been a passing one.
@@ -307,7 +303,9 @@ impl FileStore {
         tessera_failpoints::failpoint("file-before-sync");
         disk::sync(file)?;
         self.make_way(FILES, label.id)?;
-        Ok(fs::rename(path, self.path(FILES, label.id))?)
+        fs::rename(path, self.path(FILES, label.id))?;
+        self.stuck.lock().remove(&label.id);
+        Ok(())
     }
 
     fn open_file(&self, label: Label) -> Result<File, FileError> {
@@ -319,14 +317,6 @@ impl FileStore {
         let file = disk::open(&self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
         let label = read_label(id, &file).map_err(|error| self.unreadable(id, error))?;
         Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))
-    }
-
-    fn unreadable(&self, id: FileId, error: io::Error) -> FileError {
-        match error.kind() {
-            io::ErrorKind::NotFound => FileError::Missing(id),
-            _ if is_damage(&error) => self.discard_corrupt(id),
-            _ => error.into(),
-        }
     }
 
     fn begin_writing(
@@ -374,12 +364,6 @@ impl FileStore {
     fn incoming_path(&self, part: &Part) -> PathBuf {
         self.root.join(format!("{INCOMING}/{}.{:x}", part.label.id, part.transfer))
     }
-}
-
-/// A bad sector, or a file that is cut short or is none, is as bad as a wrong checksum. Running out of descriptors is not.
-pub(super) fn is_damage(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(EIO)
-        || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
 pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {

@@ -194,7 +194,9 @@ impl Archive {
             }
         }
         old.iter().try_for_each(|name| self.delete(&format!("manifests/{name}.json")))?;
+        self.sync("manifests")?;
         unused.keys().try_for_each(|checksum| self.delete(&format!("chunks/{checksum}")))?;
+        self.sync("chunks")?;
         Ok((old.len(), unused.values().sum()))
     }
 
@@ -263,6 +265,13 @@ impl Archive {
     fn delete(&self, path: &str) -> anyhow::Result<()> {
         let deleted = self.runtime.block_on(self.store.delete(&path.into()));
         deleted.with_context(|| format!("cannot delete {path} of the backup"))
+    }
+
+    /// Makes the deletions in a folder durable. Those in a bucket are so at once.
+    fn sync(&self, folder: &str) -> anyhow::Result<()> {
+        let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
+        let synced = path.map_or(Ok(()), |path| disk::sync_folder(&path));
+        synced.with_context(|| format!("cannot sync the backup's {folder}"))
     }
 
     fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {

@@ -1,0 +1,51 @@
+//! Copies that cannot be read, or are not what they should be.
+//!
+//! Invariant: from the moment that a copy is found bad, it no longer counts as being here, even if it cannot be moved out of the way.
+
+use std::collections::HashSet;
+use std::{fs, io};
+
+use rustix::io::Errno;
+use tessera_catalog::FileId;
+
+use super::store::{DAMAGED, FILES};
+use super::{FileError, FileStore};
+
+/// The errors that say nothing about the disk or its files.
+const PASSING: [Errno; 7] =
+    [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::INTR, Errno::AGAIN, Errno::TIMEDOUT];
+
+/// A file that cannot be read, is cut short or is none, is as bad as a wrong checksum. File systems have many ways of saying so.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| !PASSING.contains(&errno))
+        || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+impl FileStore {
+    /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
+    pub fn discard_corrupt(&self, id: FileId) -> FileError {
+        let moved = self
+            .make_way(DAMAGED, id)
+            .and_then(|()| fs::rename(self.path(FILES, id), self.path(DAMAGED, id)));
+        if moved.is_err() {
+            self.stuck.lock().insert(id);
+        }
+        tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
+        FileError::Corrupt(id)
+    }
+
+    /// Every file that is here, and not known to be bad.
+    pub(super) fn list_sound(&self) -> io::Result<HashSet<FileId>> {
+        let mut ids = self.list()?;
+        self.stuck.lock().retain(|id| ids.remove(id));
+        Ok(ids)
+    }
+
+    pub(super) fn unreadable(&self, id: FileId, error: io::Error) -> FileError {
+        match error.kind() {
+            io::ErrorKind::NotFound => FileError::Missing(id),
+            _ if is_damage(&error) => self.discard_corrupt(id),
+            _ => error.into(),
+        }
+    }
+}
