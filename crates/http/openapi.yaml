@@ -773,7 +773,7 @@ components:
       required: [version, batches, withdrawn, rules, triples]
       properties:
         version: { type: integer }
-        batches: { $ref: "#/components/schemas/Names", description: "Those that it is the first to hold, in order." }
+        batches: { $ref: "#/components/schemas/Names", description: "Those that it is the first to hold, in order. After a restore of lost history, also those that now follow them." }
         withdrawn: { $ref: "#/components/schemas/Names", description: Those that it is the first to leave out. }
         rules: { $ref: "#/components/schemas/Names" }
         triples: { type: integer, description: The lines of its canonical form. }

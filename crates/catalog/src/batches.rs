@@ -112,6 +112,11 @@ impl Batch {
         tessera_api::Batch { batch: id.to_owned(), triples: self.triples(), version, sequence }
     }
 
+    /// Whether `version` holds it, and an earlier one did.
+    pub(crate) fn is_carried_into(&self, version: u64) -> bool {
+        self.version < version && self.withdrawn.is_none_or(|withdrawn| withdrawn > version)
+    }
+
     fn saved(&self, created: bool) -> Outcome {
         Outcome::Saved { created, triples: self.triples(), version: self.version, sequence: self.sequence }
     }

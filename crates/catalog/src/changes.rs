@@ -53,7 +53,7 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
-        self.begin_restore(backup, last_seen, old, accept_loss)?;
+        self.begin_restore(backup, last_seen, old, accept_loss, true)?;
         if self.last_change_of_rules().is_some_and(|(_, last)| last != RulesId::of(&self.rules)) {
             self.note_rules();
         }

@@ -128,6 +128,7 @@ pub enum Command {
     /// A disk needs the room of the large steps that start before this version.
     FreeLargeSteps { before: u64 },
     /// [`Restore`](Self::Restore), with the backup's [changes](crate::Catalog::changes), and any `rules` in the place of its own.
+    /// It puts lost batches back at the fork. `Restore`, which only logs of 0.2 have, puts them last.
     RestoreWithChanges {
         backup: String,
         last_seen: u64,

@@ -13,6 +13,7 @@ mod checkpoints;
 mod command;
 pub mod coordinator;
 mod files;
+mod fork;
 mod ids;
 mod jobs;
 mod lost;

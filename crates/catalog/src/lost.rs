@@ -3,7 +3,7 @@
 //! Invariant: from the first report of such history until an operator's restore has dealt with it, no client is
 //! answered, nothing is published, and no file is collected.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -14,6 +14,8 @@ use crate::refusal::require;
 use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RulesId, RunState, Version};
 
 const EXAMPLES_MAX: usize = 5;
+/// More ids of jobs than thousands of recoveries pass over. So a restore closes those of a lost history even if no node has named them.
+const LOST_JOBS_MAX: u64 = 1 << 44;
 
 /// Something that a client may have been told.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -160,13 +162,14 @@ impl Catalog {
     }
 
     /// Restores into a cluster that has lost history. What only the backup has takes effect in the first version
-    /// above `last_seen`, in its own order, after all of the cluster's. The cluster keeps its records.
+    /// above `last_seen`, in its own order, `at_fork` or else after all of the cluster's. The cluster keeps its records.
     pub(crate) fn restore_lost(
         &mut self,
         backup: &str,
         last_seen: u64,
         old: &History,
         accept_loss: bool,
+        at_fork: bool,
     ) -> Result<(), Refusal> {
         let pending = self.next_version();
         let reported = self.lost.events.iter().filter_map(Event::version);
@@ -174,6 +177,9 @@ impl Catalog {
         require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
 
         let next = last_seen + 1;
+        let mut fork = at_fork.then(|| self.find_fork(old, accept_loss)).transpose()?;
+        let mut rewritten = self.rewritten_there(old, forked_at);
+        fork.iter_mut().for_each(|fork| fork.keep_consistent(self, &mut rewritten, next));
         let postponed = |batch: &Batch| {
             let postpone = |version| if version == pending { next } else { version };
             Batch {
@@ -187,7 +193,7 @@ impl Catalog {
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
         let left_here = self.restore.as_ref().map(|restore| restore.left_here.clone()).unwrap_or_default();
         let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited, left_here };
-        let has_lost_a_purge = self.await_purged(old, forked_at, &mut restore);
+        self.await_purged(&rewritten, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
@@ -209,11 +215,16 @@ impl Catalog {
             }
         }
         self.restore = Some(restore);
-        if has_lost_a_purge {
+        if let Some(fork) = &fork {
+            self.put_back(fork, next);
+            self.skip_jobs(LOST_JOBS_MAX)?;
+        }
+        if !rewritten.is_empty() {
             self.drop_all_before(next);
         }
 
-        let left = Vec::from_iter(self.lost.events.iter().filter(|event| self.lacks(event)).cloned());
+        let lacking = self.lost.events.iter().filter(|event| self.lacks(event)).cloned();
+        let left = Vec::from_iter(lacking.chain(fork.into_iter().flat_map(|fork| fork.missing)));
         if !left.is_empty() && !accept_loss {
             return Err(Refusal::StillLost(summary(left.iter())));
         }
@@ -224,34 +235,42 @@ impl Catalog {
         Ok(())
     }
 
-    /// A batch that a lost purge has rewritten is taken from the backup even if the cluster has it, since the backup's other
-    /// batches no longer delete what it added. Nor do the cluster's if it has purged too, so then only what both have left stays.
-    /// The restore's version counts as the batch's last purge. Says whether there was any such batch.
+    /// The backup's records of the cluster's batches that a lost purge has rewritten.
     ///
     /// The two sides number their versions alike, so from `forked_at` on a number does not say which purge is the later.
-    fn await_purged(&mut self, old: &History, forked_at: Option<u64>, restore: &mut Restore) -> bool {
-        let (mut has_any, version) = (false, Some(restore.last_seen + 1));
-        for (id, theirs) in &old.batches {
-            if let Some(ours) = self.saved_or_awaited(id)
-                && ours.content_hash == theirs.content_hash
-                && (theirs.purged_in() > ours.purged_in()
-                    || forked_at.is_some() && theirs.purged_in() >= forked_at)
-            {
-                let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
-                self.pending.remove(id);
-                let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
-                restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
-                let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
-                let purged = theirs.purged.map(|purged| Purged { version, ..purged });
-                let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
-                restore.awaited.insert(id.clone(), batch);
-                has_any = true;
-            }
-        }
-        has_any
+    fn rewritten_there<'a>(
+        &self,
+        old: &'a History,
+        forked_at: Option<u64>,
+    ) -> BTreeMap<&'a String, &'a Batch> {
+        let is_rewritten = |(id, theirs): &(&String, &Batch)| {
+            self.saved_or_awaited(id).is_some_and(|ours| {
+                ours.content_hash == theirs.content_hash
+                    && (theirs.purged_in() > ours.purged_in()
+                        || forked_at.is_some() && theirs.purged_in() >= forked_at)
+            })
+        };
+        old.batches.iter().map(|(id, batch)| (id, batch)).filter(is_rewritten).collect()
     }
 
-    fn saved_or_awaited(&self, id: &str) -> Option<&Batch> {
+    /// Such a batch is taken from the backup even if the cluster has it, since the backup's other
+    /// batches no longer delete what it added. Nor do the cluster's if it has purged too, so then only what both have left stays.
+    /// The restore's version counts as the batch's last purge.
+    fn await_purged(&mut self, rewritten: &BTreeMap<&String, &Batch>, restore: &mut Restore) {
+        let version = Some(restore.last_seen + 1);
+        for (&id, theirs) in rewritten {
+            let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
+            self.pending.remove(id);
+            let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
+            restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
+            let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
+            let purged = theirs.purged.map(|purged| Purged { version, ..purged });
+            let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
+            restore.awaited.insert(id.clone(), batch);
+        }
+    }
+
+    pub(crate) fn saved_or_awaited(&self, id: &str) -> Option<&Batch> {
         self.batches.get(id).map(Arc::as_ref).or_else(|| self.restore.as_ref()?.awaited.get(id))
     }
 }

@@ -217,6 +217,15 @@ impl Catalog {
 
     /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.
     pub(crate) fn drop_all_before(&mut self, version: u64) {
+        self.drop_closures_before(version);
+        self.drop_unused_chunks();
+        self.erase_reports();
+        let next_job = JobId(self.next_job);
+        self.last_purge = LastPurge { version, next_job };
+        self.settle(Event::Purged { version, next_job });
+    }
+
+    pub(crate) fn drop_closures_before(&mut self, version: u64) {
         // A merge would write old terms into a new file.
         let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
@@ -225,11 +234,6 @@ impl Catalog {
             self.drop_closure(Some(closure));
         }
         self.change_log = ChangeLog::starting_at(version);
-        self.drop_unused_chunks();
-        self.erase_reports();
-        let next_job = JobId(self.next_job);
-        self.last_purge = LastPurge { version, next_job };
-        self.settle(Event::Purged { version, next_job });
     }
 
     pub(crate) fn erased(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {

@@ -98,6 +98,10 @@ pub enum Refusal {
         "the restore has published version {0} under other rules; change them with `tessera admin rules`"
     )]
     RestoredUnderOtherRules(u64),
+    #[error(
+        "the lost batch {lost} would undo or join {by}, which has since replaced its graph and been purged; say --accept-data-loss to restore such batches as withdrawn"
+    )]
+    ReplacedSince { lost: String, by: String },
 }
 
 impl Refusal {
@@ -120,6 +124,7 @@ impl Refusal {
                 | Self::OtherRestore { .. }
                 | Self::RestoredUnderOtherRules(_)
                 | Self::StillLost(_)
+                | Self::ReplacedSince { .. }
                 | Self::HasBatches(_)
                 | Self::Invalid(_)
         )

@@ -3,13 +3,15 @@
 //! Invariants: no run starts while a batch of the backup is still awaited, so a restore that was cut short
 //! publishes nothing; and the next version is above every one that the old cluster's clients may have seen.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use tessera_api::Purged;
 
 use crate::refusal::require;
-use crate::{Batch, Catalog, Chunk, JobId, Purpose, Refusal, Rules, Version};
+use crate::{Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, Version};
 
 /// What a backup knows, apart from the triples.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,15 +81,25 @@ impl Catalog {
         last_seen: u64,
         mut old: History,
         accept_loss: bool,
+        at_fork: bool,
     ) -> Result<(), Refusal> {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
         if self.has_lost_history() {
-            return self.restore_lost(backup, last_seen, &old, accept_loss);
+            return self.restore_lost(backup, last_seen, &old, accept_loss, at_fork);
         }
         if let Some(begun) = &self.restore {
-            let is_repeat = begun.backup == backup && begun.last_seen == last_seen;
-            let other = || Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
-            return if is_repeat { Ok(()) } else { Err(other()) };
+            let other = Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
+            let brings_more =
+                |(id, batch): &(String, Batch)| Event::of_batch(id, batch).iter().any(|it| self.lacks(it));
+            return if begun.last_seen != last_seen {
+                Err(other)
+            } else if begun.backup == backup {
+                Ok(())
+            } else if at_fork && self.awaits_any() && !old.batches.iter().any(brings_more) {
+                self.go_on_from(backup, &old, accept_loss)
+            } else {
+                Err(other)
+            };
         }
         if !self.batches.is_empty() || self.latest().version > 0 || self.run.is_some() {
             return Err(Refusal::NotEmpty);
@@ -102,7 +114,7 @@ impl Catalog {
         let backed_up = self.latest().version;
         require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
 
-        let mut awaited = OrdMap::new();
+        let (mut awaited, mut last_listing) = (OrdMap::new(), 0);
         old.batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
         for (id, mut batch) in old.batches {
             require(batch.sequence < 1 << 53, "a sequence number that JSON can carry")?;
@@ -114,6 +126,15 @@ impl Catalog {
                 Some(record) => Arc::make_mut(record).batches.push(id.clone()),
                 None => batch.version = last_seen + 1,
             }
+            // Lost batches were once put back before it.
+            for version in Vec::from_iter(
+                self.versions.range(batch.version..).map(|(it, _)| *it).take_while(|it| *it <= last_listing),
+            ) {
+                if batch.is_carried_into(version) && !self.versions[&version].batches.is_empty() {
+                    Arc::make_mut(&mut self.versions[&version]).batches.push(id.clone());
+                }
+            }
+            last_listing = last_listing.max(batch.version);
             if let Some(version) = &mut batch.withdrawn {
                 match self.versions.get_mut(version) {
                     Some(record) => Arc::make_mut(record).withdrawn.push(id.clone()),
@@ -125,6 +146,41 @@ impl Catalog {
         self.rules = old.rules;
         self.restore =
             Some(Restore { backup: backup.to_owned(), last_seen, awaited, left_here: OrdMap::new() });
+        Ok(())
+    }
+
+    /// Lets another backup supply the batches that are awaited. Of those that it lacks, only lost ones can be given up.
+    fn go_on_from(&mut self, backup: &str, old: &History, accept_loss: bool) -> Result<(), Refusal> {
+        let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)));
+        let left = |batch: &Batch| batch.purged.filter(|it| it.version.is_some()).map(|it| it.triples_left);
+        let mut restore = self.restore.clone().expect("a restore has begun");
+        let (first, mut given_up) = (restore.last_seen + 1, Vec::new());
+        for (id, ours) in restore.awaited.clone() {
+            // A purge keeps the hash, so that alone would let erased triples in.
+            let same = theirs.get(&id).filter(|it| it.content_hash == ours.content_hash);
+            match same.map(|it| (left(it), left(&ours))) {
+                Some((there, here)) if there == here => {}
+                // A salvage from both sides has already left out what this cluster had purged.
+                Some((Some(triples_left), Some(here)))
+                    if triples_left < here && restore.left_here.contains_key(&id) =>
+                {
+                    restore.awaited[&id].purged = ours.purged.map(|it| Purged { triples_left, ..it });
+                }
+                _ if ours.version < first || ours.purged_in() == Some(first) => {
+                    return Err(Refusal::OtherRestore {
+                        backup: restore.backup,
+                        last_seen: restore.last_seen,
+                    });
+                }
+                _ if accept_loss => {
+                    given_up.extend(Event::of_batch(&id, &ours));
+                    restore.awaited.remove(&id);
+                }
+                _ => return Err(Refusal::StillLost(format!("batch {id}"))),
+            }
+        }
+        Arc::make_mut(&mut self.lost).settled.extend(given_up);
+        self.restore = Some(Restore { backup: backup.to_owned(), ..restore });
         Ok(())
     }
 }

@@ -136,7 +136,7 @@ impl Catalog {
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {
                 let history = self.whole_history(history, *parts)?;
-                self.begin_restore(backup, *last_seen, history, *accept_loss)?
+                self.begin_restore(backup, *last_seen, history, *accept_loss, false)?
             }
             C::RestoreWithChanges { backup, last_seen, history, parts, accept_loss, changes, rules } => {
                 let history = self.whole_history(history, *parts)?;

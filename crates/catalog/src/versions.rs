@@ -23,6 +23,7 @@ pub struct Version {
     /// Its number.
     pub version: u64,
     /// The batches that it is the first to list, in order. One that was withdrawn at once is in `withdrawn` too.
+    /// Where a restore has put lost batches before earlier versions' batches, those are listed again. To apply them twice changes nothing.
     pub batches: Vec<String>,
     /// The batches that it is the first to leave out.
     pub withdrawn: Vec<String>,
@@ -209,9 +210,17 @@ impl Catalog {
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
             self.in_sequence(self.pending_batches().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
         };
+        let mut batches = listed(&|batch| batch.version == version);
+        if let Some(first) =
+            batches.first().filter(|_| self.is_restoring()).map(|id| self.batches[id].sequence)
+        {
+            let follows = |batch: &Batch| batch.sequence > first && batch.is_carried_into(version);
+            let again = self.batches.iter().filter(|(_, batch)| follows(batch)).map(|(id, _)| id);
+            batches = self.in_sequence(batches.iter().chain(again));
+        }
         let record = Version {
             version,
-            batches: listed(&|batch| batch.version == version),
+            batches,
             withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
             rules,
             triples,

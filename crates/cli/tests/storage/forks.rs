@@ -57,20 +57,16 @@ fn restart(cluster: &mut Cluster) {
     cluster.wait_ready();
 }
 
-/// Each side purges so many times. The lost one has also been restarted more often, so its group of voters ranks higher.
-fn forked(their_purges: usize, our_purges: usize) -> Cluster {
+/// Each side goes its own way from what is `common`. The lost one has also been restarted more often, so its group of voters ranks higher.
+fn forked_by(common: fn(&Cluster), theirs: impl Fn(&Cluster), ours: impl Fn(&Cluster)) -> Cluster {
     let mut cluster = Cluster::start(TESSERA, 5);
-    save(&cluster, "base", &["kept", "they-delete", "we-delete"]);
-    save(&cluster, "release?graph=x:g", &["they-replace"]);
-    save(&cluster, "other?graph=x:h", &["we-replace"]);
+    common(&cluster);
     cluster.tessera(&["run"]);
     stop_all(&mut cluster);
     let disks = [0, 1, 2, 3].map(|node| (cluster.data(node), cluster.data(node).with_extension("old")));
     disks.iter().for_each(|(disk, old)| copy_folder(disk, old));
     (0..2).for_each(|_| restart(&mut cluster));
-    save(&cluster, "their-patch", &["D they-delete", "A their-addition"]);
-    save(&cluster, "their-release?graph=x:g&replace=true", &["their-release"]);
-    (0..their_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+    theirs(&cluster);
     // Whichever nodes held the chunks, the one that returns needs them all.
     let chunks = Vec::from_iter((0..KNOWING).flat_map(|node| cluster.files(node)));
     stop_all(&mut cluster);
@@ -80,17 +76,35 @@ fn forked(their_purges: usize, our_purges: usize) -> Cluster {
 
     disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
     go_on_without(&mut cluster, KNOWING);
-    save(&cluster, "our-patch", &["D we-delete", "A our-addition"]);
-    save(&cluster, "our-release?graph=x:h&replace=true", &["we-delete"]);
-    save(&cluster, "our-correction?graph=x:h", &["D we-delete"]);
-    (0..our_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
-    save(&cluster, "our-last", &["our-last"]);
-    cluster.tessera(&["backup", cluster.directory().join("backup").to_str().unwrap()]);
+    ours(&cluster);
     cluster.start_all();
     wait_until("every node raises the alarm", || {
         (0..5).all(|node| metric(&cluster, node, "lost_history") > 0)
     });
     cluster
+}
+
+/// Each side purges so many times.
+fn forked(their_purges: usize, our_purges: usize) -> Cluster {
+    let common = |cluster: &Cluster| {
+        save(cluster, "base", &["kept", "they-delete", "we-delete"]);
+        save(cluster, "release?graph=x:g", &["they-replace"]);
+        save(cluster, "other?graph=x:h", &["we-replace"]);
+    };
+    let theirs = |cluster: &Cluster| {
+        save(cluster, "their-patch", &["D they-delete", "A their-addition"]);
+        save(cluster, "their-release?graph=x:g&replace=true", &["their-release"]);
+        (0..their_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+    };
+    let ours = |cluster: &Cluster| {
+        save(cluster, "our-patch", &["D we-delete", "A our-addition"]);
+        save(cluster, "our-release?graph=x:h&replace=true", &["we-delete"]);
+        save(cluster, "our-correction?graph=x:h", &["D we-delete"]);
+        (0..our_purges).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+        save(cluster, "our-last", &["our-last"]);
+        cluster.tessera(&["backup", cluster.directory().join("backup").to_str().unwrap()]);
+    };
+    forked_by(common, theirs, ours)
 }
 
 /// Takes the salvaged history back, and looks at every way in which erased triples could return.
@@ -145,4 +159,32 @@ fn a_restore_that_lacks_what_a_lost_purge_left_of_a_batch_is_refused() {
     assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &["--partial"]), true, "base has a chunk with no good");
     let restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "9"]).output().unwrap();
     assert_says(restore, false, "would still lack what a purge left of base");
+}
+
+#[test]
+fn a_lost_release_goes_before_a_later_one_and_the_records_of_versions_say_so() {
+    fn release(cluster: &Cluster, name: &str) {
+        save(cluster, &format!("{name}?graph=x:g&replace=true"), &[name]);
+    }
+    let theirs = |cluster: &Cluster| {
+        release(cluster, "second");
+        cluster.tessera(&["admin", "purge"]);
+    };
+    let ours = |cluster: &Cluster| {
+        release(cluster, "third");
+        cluster.tessera(&["run"]);
+    };
+    let cluster = forked_by(|cluster| release(cluster, "first"), theirs, ours);
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of");
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
+    let held = || Vec::from_iter(words(&cluster.tessera(&["export"])));
+    assert_eq!(held(), ["third"]);
+    assert_eq!(
+        retried(|| cluster.get(0, "/versions/6")).json()["batches"],
+        serde_json::json!(["second", "third"])
+    );
+    cluster.tessera(&["verify"]);
+    cluster.tessera(&["withdraw", "third"]);
+    cluster.tessera(&["run"]);
+    assert_eq!(held(), ["second"]);
 }

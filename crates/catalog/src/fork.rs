@@ -1,0 +1,145 @@
+//! Where lost batches belong among those of a cluster that has gone on without them.
+//!
+//! Invariants: the cluster's own batches keep their order among themselves. And a purge takes the removals out of a patch or a
+//! replacement, which is right only while the batches before it are those that were rewritten with it. So no other is put before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tessera_api::BatchKind;
+
+use crate::{Batch, Catalog, Event, History, Refusal};
+
+/// How the history in a backup differs from the cluster's.
+pub(crate) struct Fork<'a> {
+    /// The batches that only the backup has, and that are not withdrawn.
+    lost: BTreeMap<&'a String, &'a Batch>,
+    /// They go after the cluster's batch with this sequence number.
+    after: u64,
+    /// The live batches from before the fork that the backup lacks, by their sequence numbers.
+    absent: BTreeMap<u64, String>,
+    /// The lost batches that are to be recorded as withdrawn.
+    given_up: BTreeSet<&'a String>,
+    /// What the restore goes without for that.
+    pub missing: Vec<Event>,
+}
+
+fn removes(batch: &Batch) -> bool {
+    batch.source.kind != BatchKind::Add && batch.withdrawn.is_none()
+}
+
+fn has_lost_removals(batch: &Batch) -> bool {
+    removes(batch) && batch.purged_in().is_some()
+}
+
+impl Catalog {
+    /// The saved batches, and those that a restore awaits.
+    fn all_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
+        let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
+        self.batches.iter().map(|(id, batch)| (id, &**batch)).chain(awaited)
+    }
+
+    /// Both sides have handed out the same sequence numbers since the fork. The backup may have batches of either, and lack some.
+    pub(crate) fn find_fork<'a>(&self, old: &'a History, accept_loss: bool) -> Result<Fork<'a>, Refusal> {
+        let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)));
+        let taken = BTreeSet::from_iter(theirs.values().map(|batch| batch.sequence));
+        let mut lost = theirs.clone();
+        lost.retain(|id, _| self.saved_or_awaited(id).is_none());
+        let first = lost.values().map(|batch| batch.sequence).min().unwrap_or(u64::MAX);
+        lost.retain(|_, batch| batch.withdrawn.is_none());
+
+        let (mut after, mut absent, mut given_up) = (0, BTreeMap::new(), BTreeSet::new());
+        for (id, ours) in self.all_batches() {
+            let same = theirs.get(id).filter(|it| it.content_hash == ours.content_hash);
+            let is_earlier = match same {
+                Some(same) => same.sequence < first,
+                None => ours.sequence < first && !taken.contains(&ours.sequence),
+            };
+            if is_earlier || has_lost_removals(ours) {
+                after = after.max(ours.sequence);
+            }
+            if is_earlier && same.is_none() && ours.withdrawn.is_none() {
+                absent.insert(ours.sequence, id.clone());
+            }
+            if !is_earlier && has_lost_removals(ours) && ours.source.kind == BatchKind::Replace {
+                let is_replaced = |batch: &Batch| {
+                    batch.source.graph == ours.source.graph
+                        && (batch.source.graph.is_some() || batch.source.kind == BatchKind::Replace)
+                };
+                given_up.extend(lost.iter().filter(|(_, batch)| is_replaced(batch)).map(|(id, _)| *id));
+                if let Some(lost) = given_up.first().filter(|_| !accept_loss) {
+                    return Err(Refusal::ReplacedSince { lost: lost.to_string(), by: id.clone() });
+                }
+            }
+        }
+        Ok(Fork { lost, after, absent, given_up, missing: Vec::new() })
+    }
+
+    /// Has the cluster's later batches follow the lost ones, which are awaited by now, unless the order makes no difference.
+    pub(crate) fn put_back(&mut self, fork: &Fork, version: u64) {
+        for id in &fork.given_up {
+            self.batch_mut(id).withdrawn = Some(version);
+        }
+        let is_later = |(id, batch): &(&String, &Batch)| {
+            batch.sequence > fork.after && batch.withdrawn.is_none() && !fork.lost.contains_key(id)
+        };
+        let mut later = Vec::from_iter(self.all_batches().filter(is_later));
+        let lost = Vec::from_iter(fork.lost.iter().filter(|(id, _)| !fork.given_up.contains(*id)));
+        let mut both = lost.iter().map(|(_, batch)| **batch).chain(later.iter().map(|(_, batch)| *batch));
+        if lost.is_empty() || !both.any(removes) {
+            return;
+        }
+        later.sort_by_key(|(_, batch)| batch.sequence);
+        let is_any_published = later.iter().any(|(_, batch)| batch.version < version);
+        for id in Vec::from_iter(later.into_iter().map(|(id, _)| id.clone())) {
+            self.last_sequence += 1;
+            let sequence = self.last_sequence;
+            let before = std::mem::replace(&mut self.batch_mut(&id).sequence, sequence);
+            if let Some(effect) = self.effects.remove(&(before, id.clone())) {
+                self.effects.insert((sequence, id), effect);
+            }
+        }
+        // Closures know their batches by those numbers.
+        if is_any_published {
+            self.drop_closures_before(version);
+        }
+    }
+
+    fn batch_mut(&mut self, id: &str) -> &mut Batch {
+        let awaited = self.restore.as_mut().and_then(|restore| restore.awaited.get_mut(id));
+        self.batches.get_mut(id).map(Arc::make_mut).or(awaited).expect("it is saved or awaited")
+    }
+}
+
+impl<'a> Fork<'a> {
+    /// Of the cluster's batches that a lost purge has `rewritten`, leaves those that may be taken from the backup.
+    /// That is none if the backup lacks a batch from which the purge may have carried out a removal.
+    pub fn keep_consistent(
+        &mut self,
+        catalog: &Catalog,
+        rewritten: &mut BTreeMap<&'a String, &'a Batch>,
+        version: u64,
+    ) {
+        let purged = rewritten.iter().chain(&self.lost).filter(|(_, batch)| has_lost_removals(batch));
+        let through = purged.map(|(_, batch)| batch.sequence).max().unwrap_or(0);
+        let left_of = |id: &String| Event::Rewritten { batch: id.clone(), version };
+        self.missing.extend(self.absent.range(..through).map(|(_, id)| left_of(id)));
+        if !self.missing.is_empty() {
+            rewritten.clear();
+            for (id, batch) in self.lost.iter().filter(|(_, batch)| has_lost_removals(batch)) {
+                self.given_up.insert(id);
+                self.missing.extend(Event::of_batch(id, batch));
+            }
+        }
+        // One that was sent again after the fork may have removed from a batch that the lost side never had.
+        let mut live = Vec::from_iter(catalog.all_batches().filter(|(_, batch)| batch.withdrawn.is_none()));
+        live.sort_by_key(|(_, batch)| batch.sequence);
+        for (id, ours) in
+            live.into_iter().skip_while(|(id, _)| rewritten.contains_key(id)).collect::<Vec<_>>()
+        {
+            if removes(ours) && ours.purged_in().is_none() {
+                rewritten.retain(|other, theirs| *other != id || theirs.withdrawn.is_some());
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! What a restore makes of the batches of a lost history, beside those that the cluster has saved since.
+
+use tessera_api::{BatchKind, Purged, Source};
+use tessera_catalog::Command::*;
+use tessera_catalog::{
+    Batch, Catalog, Command, Event, History, Holder, JobId, NodeId, Outcome, Profile, Purpose, Refusal,
+    Rules, RulesId, Upload, Version,
+};
+
+/// The kind of each batch is in its id, and replacements are all of one graph. One that ends in `!` has been purged, and `-` is missing.
+fn batches(ids: &str) -> Vec<(String, Batch)> {
+    let batch = |(sequence, word): (u64, &str)| {
+        let (kind, graph) = match word {
+            "-" => return None,
+            _ if word.starts_with("release") => (BatchKind::Replace, Some("x:g".to_owned())),
+            _ if word.starts_with("patch") => (BatchKind::Patch, None),
+            _ => (BatchKind::Add, None),
+        };
+        let purged =
+            word.ends_with('!').then_some(Purged { triples_sent: 1, triples_left: 0, version: Some(1) });
+        let source = Source { kind, graph, ..Source::default() };
+        Some((
+            word.trim_end_matches('!').to_owned(),
+            Batch { sequence, source, version: 1, purged, ..Batch::default() },
+        ))
+    };
+    (1..).zip(ids.split(' ')).filter_map(batch).collect()
+}
+
+fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
+    let rules = RulesId::of(&Rules::default());
+    let versions = [0, 1].map(|version| Version { version, rules, ..Version::default() }).into();
+    let history = History {
+        rule_sets: vec![Rules::default()],
+        versions,
+        batches: batches(backup),
+        ..History::default()
+    };
+    RestoreWithChanges {
+        backup: backup.into(),
+        last_seen,
+        history,
+        parts: None,
+        accept_loss,
+        changes: Vec::new(),
+        rules: None,
+    }
+}
+
+fn created() -> Catalog {
+    let node =
+        Profile { address: "node".into(), machine: "machine".into(), workers: 1, disk: 0, incarnation: 0 };
+    let mut catalog = Catalog::default();
+    catalog.apply(&Create { nodes: vec![node], rules: Rules::default() }).unwrap();
+    catalog
+}
+
+fn supply(catalog: &mut Catalog) {
+    for batch in Vec::from_iter(catalog.restore.iter().flat_map(|it| it.awaited.keys().cloned())) {
+        let open = Open { owner: Holder { node: NodeId(0), incarnation: 0 }, purpose: Purpose::Write };
+        let Ok(Outcome::Job(job)) = catalog.apply(&open) else { panic!("no job") };
+        catalog.apply(&SaveBatch { job, batch, upload: Upload::default() }).unwrap();
+    }
+}
+
+/// A cluster with `ours` in version 1, which has been told of another version 2.
+fn alarmed(ours: &str) -> Catalog {
+    let mut catalog = created();
+    catalog.apply(&restore(ours, 1, false)).unwrap();
+    supply(&mut catalog);
+    let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
+    catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+    catalog
+}
+
+fn live(catalog: &Catalog) -> String {
+    let word = |id: &String| format!("{id}{}", if catalog.batches[id].purged.is_some() { "!" } else { "" });
+    Vec::from_iter(catalog.in_sequence(catalog.live_batches()).iter().map(word)).join(" ")
+}
+
+#[test]
+fn lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all() {
+    // (the cluster, the backup, whether that needs --accept-data-loss, the outcome)
+    let cases = [
+        ("release-1 release-3", "release-1 release-2", false, "release-1 release-2 release-3"),
+        ("release-1 release-3", "release-1! release-2!", false, "release-1! release-2! release-3"),
+        ("a b patch-c", "a d", false, "a d b patch-c"),
+        ("a b", "a c", false, "a b c"),
+        ("a b c", "- - patch-d", false, "a b patch-d c"),
+        ("a b c", "a c patch-d", false, "a b c patch-d"),
+        ("a! patch-b! c", "a patch-d", false, "a! patch-b! patch-d c"),
+        ("release-1! release-3!", "release-1 release-2 a", true, "release-1! release-3! a"),
+        ("a patch-b", "a! patch-b!", false, "a! patch-b!"),
+        ("a patch-b", "- patch-b! c!", true, "a patch-b c!"),
+        ("release-1", "- release-2!", true, "release-1"),
+        ("a b patch-c", "a! patch-c!", false, "a! b patch-c"),
+    ];
+    let outcomes = cases.map(|(ours, theirs, ..)| {
+        let mut catalog = alarmed(ours);
+        let is_loss = catalog.apply(&restore(theirs, 5, false)).is_err();
+        catalog.apply(&restore(theirs, 5, true)).unwrap();
+        supply(&mut catalog);
+        (is_loss, live(&catalog))
+    });
+    assert_eq!(outcomes, cases.map(|(_, _, is_loss, outcome)| (is_loss, outcome.to_owned())));
+}
+
+#[test]
+fn a_restore_closes_the_jobs_of_the_lost_history() {
+    let (mut catalog, job) = (alarmed("a"), JobId(100 << 32));
+    assert!(catalog.never_opened(job));
+    catalog.apply(&restore("a b", 5, false)).unwrap();
+    assert!(catalog.is_closed(job) && !catalog.never_opened(job));
+}
+
+#[test]
+fn a_restore_goes_on_from_another_backup_that_has_what_it_awaits() {
+    let other = || Err(Refusal::OtherRestore { backup: "a! b! c".into(), last_seen: 5 });
+    // (the second backup, --accept-data-loss, the outcome)
+    for (second, accept_loss, outcome) in [
+        ("a! b! c", false, Ok("a! b! c")),
+        ("a! b!", false, Err(Refusal::StillLost("batch c".into()))),
+        ("a! b!", true, Ok("a! b!")),
+        ("a! b c", false, Err(Refusal::StillLost("batch b".into()))),
+        ("a b! c", true, other()),
+        ("a! b! c d", true, other()),
+    ] {
+        let (mut catalog, mut command) = (alarmed("a"), restore(second, 5, accept_loss));
+        catalog.apply(&restore("a! b! c", 5, false)).unwrap();
+        if let RestoreWithChanges { backup, .. } = &mut command {
+            *backup = "second".into();
+        }
+        let applied = catalog.apply(&command);
+        supply(&mut catalog);
+        assert_eq!(applied.map(|_| live(&catalog)), outcome.map(str::to_owned), "{second}");
+    }
+}
+
+#[test]
+fn a_backup_keeps_the_record_of_a_version_that_lists_batches_again() {
+    let mut command = restore("a b c", 5, false);
+    let RestoreWithChanges { history, .. } = &mut command else { unreachable!() };
+    history.versions.push(Version { version: 4, ..history.versions[0].clone() });
+    history.batches[1].1.version = 4;
+    let mut catalog = created();
+    catalog.apply(&command).unwrap();
+    assert_eq!([1, 4].map(|version| catalog.versions[&version].batches.join(" ")), ["a c", "b c"]);
+}
