@@ -77,6 +77,7 @@ fn forked_by(common: fn(&Cluster), theirs: impl Fn(&Cluster), ours: impl Fn(&Clu
     disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
     go_on_without(&mut cluster, KNOWING);
     ours(&cluster);
+    fs::copy(cluster.data(KNOWING).join("history"), cluster.directory().join("their-history")).unwrap();
     cluster.start_all();
     wait_until("every node raises the alarm", || {
         (0..5).all(|node| metric(&cluster, node, "lost_history") > 0)
@@ -187,4 +188,21 @@ fn a_lost_release_goes_before_a_later_one_and_the_records_of_versions_say_so() {
     cluster.tessera(&["withdraw", "third"]);
     cluster.tessera(&["run"]);
     assert_eq!(held(), ["second"]);
+}
+
+#[test]
+fn a_disk_is_salvaged_although_only_one_of_its_history_files_knows_of_the_cluster() {
+    let mut cluster = forked(1, 1);
+    let disk = cluster.data(KNOWING);
+    wait_until("it has the cluster's records", || {
+        fs::read(disk.join("history")).unwrap().windows(8).any(|bytes| bytes == b"our-last")
+    });
+    stop_all(&mut cluster);
+    fs::copy(cluster.directory().join("their-history"), disk.join("catalog/history.copy")).unwrap();
+    let is_our_base = |path: &PathBuf| {
+        let has = |word: &str| chunk_terms(path).iter().any(|term| term.contains(word));
+        has("they-delete") && !has("we-delete")
+    };
+    cluster.files(KNOWING).into_iter().filter(is_our_base).for_each(|path| fs::remove_file(path).unwrap());
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "batch base may hold purged triples");
 }

@@ -70,7 +70,7 @@ impl Disks {
         Ok(Some(copied))
     }
 
-    /// Takes note of what the records of one directory say by being in the same files.
+    /// Takes note of what records say by being in the same file. Its other copy may be from before the node joined a group.
     pub(super) fn note_groups(&mut self, records: &[Record]) {
         let Some(followed) = records.last().map(|record| record.at.0) else { return };
         if records.iter().any(|record| record.at.0 != followed) {

@@ -27,15 +27,15 @@ pub(super) struct Extent {
     ranks: Vec<Option<Rank>>,
 }
 
-/// The sound records in both copies of a directory's history file.
-pub(super) fn read(directory: &Path, extents: &mut Vec<Extent>, gaps: &mut Vec<Gap>) -> Vec<Record> {
+/// The sound records in each copy of a directory's history file.
+pub(super) fn read(directory: &Path, extents: &mut Vec<Extent>, gaps: &mut Vec<Gap>) -> Vec<Vec<Record>> {
     let mut sound = Vec::new();
     for path in [directory.join(HISTORY), directory.join(CATALOG).join(history::COPY)] {
         match history::read(&path) {
             Ok(records) => {
                 let ranks = records.iter().map(|record| Some(record.as_ref()?.at)).collect();
                 extents.push(Extent { directory: directory.to_owned(), path, ranks });
-                sound.extend(records.into_iter().flatten());
+                sound.push(records.into_iter().flatten().collect());
             }
             // The catalog is expected to be gone.
             Err(_) if !path.parent().is_some_and(Path::exists) => {}

@@ -58,9 +58,9 @@ impl Disks {
         let (mut first, mut extents, mut empty_versions) = (None, Vec::new(), BTreeMap::new());
         for directory in directories {
             ensure!(directory.is_dir(), "{} is not a directory", directory.display());
-            let records = gaps::read(directory, &mut extents, &mut disks.gaps);
-            disks.note_groups(&records);
-            for history::Record { at, item } in records {
+            let copies = gaps::read(directory, &mut extents, &mut disks.gaps);
+            copies.iter().for_each(|records| disks.note_groups(records));
+            for history::Record { at, item } in copies.into_iter().flatten() {
                 let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
                 let (this, other) = (directory.display(), other.display());
                 ensure!(cluster == at.0.cluster, "{this} and {other} belong to different clusters");
