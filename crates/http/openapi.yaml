@@ -22,7 +22,7 @@ paths:
         - { name: read-imports, in: query, schema: { type: boolean, default: false }, description: "Reads the last replacement of each graph, and adds to its `imports` any replaced graph that it imports and its record lacks." }
       responses:
         "200":
-          description: The latest first.
+          description: "The latest first. A list of over 256 KiB is streamed, which needs HTTP/1.1, and one of over 1,000 batches waits its turn among the exports."
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}:

@@ -13,7 +13,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, ListedBatch, Prefixes, RunStarted, Withdrawal};
+use tessera_api::{Batch, BatchKind, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
 use tessera_node::{Node, now_ms};
@@ -133,28 +133,25 @@ async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
     Query(ListOptions { limit, kind, adds_to, since, read_imports }): Query<ListOptions>,
-) -> Result<Json<Vec<ListedBatch>>, Problem> {
-    let catalog = node.catalog().await?;
-    let mut batches = Vec::from_iter(
-        catalog.batches.iter().filter(|(_, it)| kind.is_none_or(|kind| kind == it.source.kind)),
-    );
-    batches.retain(|(_, batch)| since == 0 || batch.sequence > since);
+    http: axum::http::Version,
+) -> Result<impl IntoResponse, Problem> {
+    let (catalog, mut adding) = (node.catalog().await?, None);
     if let Some(graphs) = adds_to {
-        let adding = reads.batches.adding_to(&catalog, &Vec::from_iter(graphs.split(' ')), since).await?;
-        let adding = BTreeSet::from_iter(adding);
-        batches.retain(|(id, _)| adding.contains(*id));
+        let graphs = Vec::from_iter(graphs.split(' '));
+        adding = Some(BTreeSet::from_iter(reads.batches.adding_to(&catalog, &graphs, since).await?));
     }
-    batches.sort_by_key(|(_, batch)| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence)));
-    let mut imported =
+    let wanted = move |id: &str, batch: &tessera_catalog::Batch| {
+        kind.is_none_or(|kind| kind == batch.source.kind)
+            && (since == 0 || batch.sequence > since)
+            && adding.as_ref().is_none_or(|adding| adding.contains(id))
+    };
+    let rank =
+        |batch: &tessera_catalog::Batch| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence));
+    let imported =
         if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
-    let listed = batches.into_iter().take(limit.unwrap_or(LISTED_BY_DEFAULT)).map(|(id, batch)| {
-        let (mut listed, mut unrecorded) =
-            (catalog.listed(id, batch), imported.remove(id).unwrap_or_default());
-        unrecorded.retain(|iri| !listed.source.imports.contains(iri));
-        listed.source.imports.extend(unrecorded);
-        listed
-    });
-    Ok(Json(listed.collect()))
+    let list =
+        reads.batches.list(catalog, wanted, rank, limit.unwrap_or(LISTED_BY_DEFAULT), imported).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
 }
 
 async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
@@ -189,8 +186,9 @@ async fn undone_by(
     Extension(reads): Extension<Arc<Reads>>,
     Path(id): Path<String>,
     Query(UndoneOptions { limit }): Query<UndoneOptions>,
-) -> Result<Json<Vec<ListedBatch>>, Problem> {
-    Ok(Json(reads.batches.undoing(&id, limit).await?))
+    http: axum::http::Version,
+) -> Result<impl IntoResponse, Problem> {
+    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.undoing(&id, limit).await?, http)?))
 }
 
 async fn withdraw(

@@ -123,6 +123,21 @@ fn a_join_keeps_no_reader_for_each_of_many_predicates() {
 }
 
 #[test]
+fn the_triples_of_known_subjects_are_read_a_few_at_a_time() {
+    const SIDE: u64 = 6000;
+    let rules = "{ ?a a <e:A> . ?b a <e:B> } => { ?a <e:p> ?b } .
+        { ?x <e:marks> ?a . ?a ?p ?b . ?b <e:is> ?x } => { ?p <e:leadsTo> ?b } .";
+    let kind = oxrdf::vocab::rdf::TYPE.as_str();
+    let sides = || {
+        text(SIDE, |n| {
+            format!("<e:a{n}> <{kind}> <e:A> .\n<e:b{n}> <{kind}> <e:B> .\n<e:b{n}> <e:is> <e:x> .")
+        })
+    };
+    let marks = || text(SIDE, |n| format!("<e:x> <e:marks> <e:a{n}> ."));
+    keeps_to_its_share(("marks.n3", rules), "1", &[&sides, &marks], SIDE * SIDE + 5 * SIDE);
+}
+
+#[test]
 fn patterns_from_the_data_take_little_memory() {
     let patterns = |count, pattern: &dyn Fn(u64) -> String| {
         text(count, |n| format!("<e:s{n}> <e:text> \"a\" .\n<e:s{n}> <e:pattern> \"{}\" .", pattern(n)))

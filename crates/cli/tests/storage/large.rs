@@ -288,6 +288,29 @@ fn imports_cannot_fill_the_catalog() {
 }
 
 #[test]
+fn a_long_list_of_batches_is_written_as_it_is_read() {
+    const BATCHES: usize = 1100;
+    withstands(|cluster| {
+        std::thread::scope(|scope| {
+            for first in 0..10 {
+                scope.spawn(move || {
+                    for n in (first..BATCHES).step_by(10) {
+                        let id = format!("{n}?imports=x:{}", "a".repeat(300));
+                        assert!(retried(|| cluster.put_batch(0, &id, "")).status < 300);
+                    }
+                });
+            }
+        });
+        let (path, mut answer) = ("/batches?limit=1000000", String::new());
+        ask(cluster, path, "connection: close").read_to_string(&mut answer).unwrap();
+        assert!(answer.contains("transfer-encoding: chunked"), "{answer:.200}");
+        let [all, newest] = [path, "/batches"].map(|path| retried(|| cluster.get(0, path)).json());
+        assert_eq!(all.as_array().unwrap().len(), BATCHES);
+        assert_eq!(newest.as_array().unwrap()[..], all.as_array().unwrap()[..200]);
+    });
+}
+
+#[test]
 fn a_restore_records_no_more_than_an_upload_may() {
     let long = "a".repeat(500_000);
     let imports = [vec!["a"; 32_000], vec!["x:kept"; 1000]].concat();

@@ -146,8 +146,8 @@ pub(crate) struct Store<'a> {
     pub hub_objects: HashSet<Id>,
     /// In the order of their indexes.
     pub partitions: Vec<OwnedPartition>,
-    /// How much memory one set of texts may take. It is from the budget, for asking quickly.
-    pub texts_bytes_max: usize,
+    /// As in the budget, for asking quickly.
+    pub portion_bytes: usize,
     /// How much more of its segments this worker may hold in memory.
     room_bytes: u64,
 }
@@ -175,7 +175,7 @@ impl<'a> Store<'a> {
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,
             partitions,
-            texts_bytes_max: execution.budget().portion_bytes,
+            portion_bytes: execution.budget().portion_bytes,
             room_bytes: execution.budget().segment_bytes,
         })
     }

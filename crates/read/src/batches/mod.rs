@@ -3,6 +3,7 @@
 mod additions;
 mod chunks;
 mod content;
+mod listing;
 mod mentions;
 mod origins;
 mod undone;

@@ -3,16 +3,17 @@
 //! A later batch undoes it by removing something that it adds, or by adding something that it removes. That is read from
 //! the chunks, so batches count that are only saved. Where that cannot be done, all that might undo it are listed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_api::{BatchKind, ListedBatch};
+use tessera_api::BatchKind;
 use tessera_catalog::{Batch, Chunk};
 use tessera_node::{Error, Node};
 use tessera_rdf::{ChunkBuilder, Removals};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
+use crate::stream::Output;
 
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;
@@ -24,23 +25,28 @@ const MEMORY_DIVISOR: u64 = 64;
 type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
-    /// Up to `limit` of the later batches that undo the batch `id`, the replacements first.
-    pub async fn undoing(&self, id: &str, limit: Option<usize>) -> Result<Vec<ListedBatch>, Error> {
+    /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
+    pub async fn undoing(&self, id: &str, limit: Option<usize>) -> Result<Output, Error> {
         let catalog = self.versions.node.catalog().await?;
-        let batch = catalog.batch(id)?;
-        let mut later = Vec::from_iter(catalog.batches.iter().filter(|(_, other)| may_undo(other, batch)));
+        let batch = catalog.batch(id)?.clone();
+        let mut later = Vec::from_iter(catalog.batches.iter().filter(|(_, other)| may_undo(other, &batch)));
         later.sort_by_key(|(_, other)| other.sequence);
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
+        let mut found = None;
         // A purge that has taken rows out of it has not recorded which.
         if !others.is_empty() && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
-            if let Some(undoing) = undoing(&self.versions.node, batch, &others).await? {
-                later = undoing.into_iter().map(|position| later[position as usize]).collect();
-            }
+            let positions = undoing(&self.versions.node, &batch, &others).await?;
+            found = positions
+                .map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it as usize].0.clone())));
         }
-        later.sort_by_key(|(_, other)| other.source.kind != BatchKind::Replace);
-        let listed = later.into_iter().take(limit.unwrap_or(usize::MAX));
-        Ok(listed.map(|(id, other)| catalog.listed(id, other)).collect())
+        drop(others);
+        drop(later);
+        let wanted = move |id: &str, other: &Batch| {
+            found.as_ref().map_or_else(|| may_undo(other, &batch), |it| it.contains(id))
+        };
+        let rank = |other: &Batch| (other.source.kind != BatchKind::Replace, other.sequence);
+        self.list(catalog, wanted, rank, limit.unwrap_or(usize::MAX), BTreeMap::new()).await
     }
 }
 

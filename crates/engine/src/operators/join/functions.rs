@@ -164,7 +164,7 @@ pub(super) fn make_terms<'t>(
             outputs.push(latest);
             continue;
         }
-        if own.terms().text_bytes() > site.store.texts_bytes_max {
+        if own.terms().text_bytes() > site.store.portion_bytes {
             number(&mut own, &mut outputs, &mut first);
         }
         inputs.splice(.., now);

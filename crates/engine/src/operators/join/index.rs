@@ -33,7 +33,7 @@ impl IndexRows {
 
     /// Into how many parts the rows must be dealt, so that the texts of each fit.
     pub fn parts_needed(&self, layout: &RowLayout, store: &Store) -> u64 {
-        self.texts.bytes().div_ceil(store.texts_bytes_max).min(self.cells.len() / rows::width(layout)) as u64
+        self.texts.bytes().div_ceil(store.portion_bytes).min(self.cells.len() / rows::width(layout)) as u64
     }
 
     /// The rows of one `part` of so many, and their texts.

@@ -8,9 +8,12 @@ use std::{
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
-use super::{functions::Finder, values::Bucket};
+use super::{
+    functions::Finder,
+    prefetch::{self, Prefetched},
+    values::Bucket,
+};
 use crate::{
-    algorithms::for_each_key,
     dataflow::{Address, Exchange, unwind_if},
     plan::{Probe, Visit},
     state::{Age, Broadcast, Cardinalities, Store},
@@ -127,8 +130,9 @@ pub(super) struct Lookup<'a> {
     flags: Flags,
     /// If only [older triples](crate::plan::Take::Older) are taken.
     births: RefCell<Option<Births<'a>>>,
-    /// If the atom has a key but no predicate: the entries for all shipped rows, by key and value.
-    prefetched: Vec<Entry>,
+    /// If the atom has a key but no predicate: the entries for the shipped rows, and the key and value that `rest` is for.
+    pub prefetched: Prefetched,
+    ends: (Id, Option<Id>),
     buffer: Vec<Entry>,
     /// The number of matches of each long list that has been counted.
     counts: HashMap<Pattern, usize>,
@@ -228,9 +232,14 @@ impl<'a> Lookup<'a> {
             [true, false, _] => Span::predicate(predicate),
             [false, false, _] => probe.kind.span(),
             [false, true, _] => {
-                let [start, end] = [(key, if value == ANY { Id::MIN } else { value }), (key, value)];
-                let from = &self.prefetched[self.prefetched.partition_point(|entry| ends(entry) < start)..];
-                return self.matches.extend(from.iter().take_while(|entry| ends(entry) <= end));
+                if let Some(mut entries) = self.prefetched.get(key, site, probe) {
+                    if value != ANY {
+                        entries = &entries[entries.partition_point(|entry| entry.value() < value)..];
+                    }
+                    return self.matches.extend(entries.iter().take_while(|entry| entry.value() <= value));
+                }
+                self.ends = (key, (value != ANY).then_some(value));
+                probe.kind.span()
             }
         });
         self.read_on(site, probe);
@@ -330,6 +339,11 @@ impl<'a> Lookup<'a> {
     #[inline]
     fn read_on(&mut self, site: &Site<'a>, probe: &Probe) {
         let Some(mut span) = self.rest.take() else { return };
+        if let [false, true, _] = probe.given {
+            prefetch::read_some(self.ends, &mut span, site, probe, &mut self.matches);
+            self.rest = (!span.is_empty()).then_some(span);
+            return;
+        }
         let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
         let (reader, matches_max) = (self.reader(site, probe), site.store.execution.tuning.matches_max);
         let matches_max = if probe.one_is_enough.is_some() { 1 } else { matches_max };
@@ -363,31 +377,4 @@ impl<'a> Lookup<'a> {
     pub fn requires(&self, flags: Flags) -> bool {
         self.flags.has(flags)
     }
-
-    /// Reads what the sorted `keys` have under any predicate.
-    pub fn prefetch(&mut self, site: &Site, probe: &Probe, mut keys: Vec<Id>) {
-        keys.dedup();
-        self.prefetched.clear();
-        for_each_key(
-            &mut site.reader(probe.order, probe.age),
-            probe.kind.span(),
-            &keys,
-            |reader, _, mut span| {
-                while reader.read(&mut span, &mut self.buffer) {
-                    for &entry in self.buffer.iter().filter(|entry| entry.is_live()) {
-                        self.prefetched.push(entry);
-                        if probe.one_is_enough.is_some_and(|flags| entry.flags().has(flags)) {
-                            return;
-                        }
-                    }
-                }
-            },
-        );
-        site.count(self.prefetched.len());
-        self.prefetched.sort_unstable_by_key(ends);
-    }
-}
-
-fn ends(entry: &Entry) -> (Id, Id) {
-    (entry.key(), entry.value())
 }

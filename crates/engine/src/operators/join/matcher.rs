@@ -9,6 +9,7 @@ use super::{
     head::Conclusions,
     lookup::{Lookup, Site},
     partial::{PartialMatch, Position, bind},
+    prefetch::Prefetched,
     sink::{Sink, StepId},
     values::SetValues,
 };
@@ -104,7 +105,7 @@ impl<'a> Matcher<'a> {
                 _ => vec![self.partial.registers[key]],
             };
             self.lookups[step].wanted = None;
-            self.lookups[step].prefetch(self.partial.site, probe, keys);
+            self.lookups[step].prefetched = Prefetched::new(keys);
         }
     }
 

@@ -25,6 +25,7 @@ mod intersect;
 mod lookup;
 mod matcher;
 mod partial;
+mod prefetch;
 mod seek;
 mod sink;
 mod texts;

@@ -80,7 +80,7 @@ impl Fetched {
             return;
         }
         let bytes = weight(text.len());
-        if self.held_bytes + bytes <= store.texts_bytes_max {
+        if self.held_bytes + bytes <= store.portion_bytes {
             self.held_bytes += bytes;
             self.held.insert(term, text.into());
             return;
@@ -88,7 +88,7 @@ impl Fetched {
         let mut place = Place { block: Place::OWN, start: 0, length: text.len() as u32 };
         if store.owned(term.partition()).is_none() {
             (place.block, place.start) = (self.file.len() as u32, self.newest.len() as u32);
-            self.write(text, &store.execution.tuning.scratch, BLOCK_BYTES.min(store.texts_bytes_max));
+            self.write(text, &store.execution.tuning.scratch, BLOCK_BYTES.min(store.portion_bytes));
         }
         self.rest_bytes += bytes;
         self.rest.insert(term, place);
@@ -179,7 +179,7 @@ pub(super) fn load_slice(
                 bytes += weight(place.length as usize);
             }
         }
-        if bytes >= store.texts_bytes_max {
+        if bytes >= store.portion_bytes {
             break;
         }
     }
