@@ -5,8 +5,8 @@
 **Cause.** `equality/equivalence` held all new links, their forest, the roots and the objects of all components at once.
 
 **Fix.** Each of those lists is now a `Pile`, which waits in a file as messages do. If the links are more than `Budget::links` allows, `operators/components/roots` takes them in
-portions, and stores each vertex's parent in a sorted run. The objects are then worked on in buckets that keep each component together. One component is still held whole,
-which is the square root of its pairs.
+portions, and stores each vertex's parent in a sorted run. The objects are then worked on in buckets that keep each component together. One component's members and
+literals are still held at once. It has as many pairs as their product.
 
 **Tests.** `memory::a_symmetric_and_transitive_property_is_closed_in_portions`. The random histories with tiny budgets take two links at a time.
 

@@ -5,7 +5,7 @@
 **Cause.** `maintain/upper/groups` kept the states, the results and the entries of all groups in vectors.
 
 **Fix.** States and departures wait as messages do. The workers add up their bytes, agree on a number of buckets, and merge, update and number one bucket at a time.
-The results of all buckets still make one delta.
+A night counts the stored states too, and divides a bucket again if the groups that it aggregates afresh turn out larger. The results of all buckets still make one delta.
 
 **Tests.** `memory::many_groups_are_aggregated_in_buckets`, and the `MAX` in `memory::long_texts_are_computed_with_a_few_at_a_time`. With tiny budgets, the random histories have
 about one group in a bucket.

@@ -99,10 +99,12 @@ fn long_texts_are_compared_a_few_at_a_time() {
 fn long_texts_are_computed_with_a_few_at_a_time() {
     let long = "lorem ipsum ".repeat(5000);
     let abstracts = || text(5000, |n| format!("<e:s{n}> <e:p> \"{n}{long}\" ."));
-    for body in ["?s <e:p> ?t SET(?n := STRLEN(?t))", "GROUP BY ?s { ?s <e:p> ?t } [ ?n := MAX(?t) ]"] {
-        let rules = format!("RULE {{ ?s <e:q> ?n }} WHERE {{ {body} }}");
-        keeps_to_its_share(("texts.srl", &rules), "1", &[&abstracts], 10_000);
-    }
+    let rules = |body: &str| format!("RULE {{ ?s <e:q> ?n }} WHERE {{ {body} }}");
+    keeps_to_its_share(("set.srl", &rules("?s <e:p> ?t SET(?n := STRLEN(?t))")), "1", &[&abstracts], 10_000);
+    // Each group gains a short text, and is aggregated afresh.
+    let short = || text(5000, |n| format!("<e:s{n}> <e:p> \"\" ."));
+    let greatest = rules("GROUP BY ?s { ?s <e:p> ?t } [ ?n := MAX(?t) ]");
+    keeps_to_its_share(("max.srl", &greatest), "1", &[&abstracts, &short], 15_000);
 }
 
 #[test]

@@ -7,9 +7,9 @@
 //! there are only a few groups, all of them do. Any other group is aggregated from scratch when it changes, and so is one
 //! that loses its least or greatest value.
 //!
-//! The owners take their groups in as many buckets as it takes for each to fit the memory.
+//! No list of all groups is held whole. They are worked on in [`Buckets`].
 
-use std::{fmt::Write, mem, sync::Arc};
+use std::{collections::BTreeSet, fmt::Write, iter::zip, mem, sync::Arc};
 
 use hashbrown::{HashMap, hash_map};
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,13 @@ use tessera_expression::{Accumulator, Aggregate, Value};
 use tessera_rdf::{Interner, Kind};
 use tessera_store::{Entry, Flags, Id, Order, Segment, SortedRun, Span};
 
-use super::State;
+use super::{
+    State,
+    keyed::{Buckets, Keyed},
+};
 use crate::{
-    algorithms::{for_each_key, hash_words},
-    dataflow::{Any, Channel, Exchange, Item, Pile, Sum},
+    algorithms::for_each_key,
+    dataflow::{Exchange, Item, Pile, Sum},
     execution::Error,
     load::number_made_terms,
     maintain::{Context, Triples},
@@ -28,11 +31,6 @@ use crate::{
     plan::{Groups, Joins},
     state::Store,
 };
-
-/// What a group takes while its result is stored, beside the memory that its state points to.
-const GROUP_BYTES: usize = 256;
-/// That memory is needed so many times: also as a result, as a label of twice the size, and while those are numbered.
-const STATE_COPIES: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct GroupState {
@@ -85,78 +83,30 @@ impl Item for Departure {
     }
 }
 
-/// Items by the keys of their groups.
-struct Keyed<T> {
-    items: Pile<(Id, T)>,
-    /// What working on all of them at once would take. Once they are at their owners, that is for the items of all workers.
-    bytes: u64,
-}
-
-impl<T: Item> Keyed<T> {
-    fn new() -> Self {
-        Self { items: Pile::default(), bytes: 0 }
-    }
-
-    fn push(&mut self, exchange: &mut Exchange, item: (Id, T)) {
-        self.bytes += (GROUP_BYTES + STATE_COPIES * item.heap_bytes()) as u64;
-        self.items.push(exchange, item);
-    }
-
-    /// Sends each item to the owner of its key, and returns those that have come here.
-    fn into_owners(self, exchange: &mut Exchange) -> Self {
-        let items = self.items.into_items().map(|item| (item.0.partition(), item));
-        let outbox = exchange.outbox_of(const { Channel::new("parts of groups") }, items);
-        let (arrivals, bytes) = exchange.complete((outbox, Sum(self.bytes)));
-        Self { items: arrivals.into_pile(), bytes }
-    }
-
-    fn into_buckets(self, buckets: usize, exchange: &mut Exchange) -> Vec<Pile<(Id, T)>> {
-        self.items.into_buckets(buckets, |(key, _)| hash_words(5, [key.bits(), 5]), exchange)
-    }
-}
-
-/// How many buckets every worker needs, if the groups of all take so many `bytes`. Takes an exchange unless those are few.
-fn buckets_for(bytes: u64, exchange: &mut Exchange) -> usize {
-    let execution = exchange.execution;
-    if bytes <= execution.tuning.wave_bytes as u64 {
-        return 1;
-    }
-    let own =
-        bytes * execution.partitions_of(exchange.index()).count() as u64 / execution.owners.len() as u64;
-    let needed = own.div_ceil(exchange.budget.portion_bytes.max(GROUP_BYTES) as u64);
-    exchange.all_gather([needed]).into_iter().fold(1, u64::max) as usize
-}
-
-/// Merges each of the `parts` into the state of its group, which it begins if there is none.
-fn merge_into(states: &mut HashMap<Id, GroupState>, parts: Pile<(Id, GroupState)>) {
+/// The state of each group that has `parts`.
+fn merged(parts: Pile<(Id, GroupState)>) -> HashMap<Id, GroupState> {
+    let mut states = HashMap::<Id, GroupState>::new();
     for (key, part) in parts.into_items() {
         match states.entry(key) {
             hash_map::Entry::Occupied(state) => state.into_mut().merge(part),
             hash_map::Entry::Vacant(place) => _ = place.insert(part),
         }
     }
+    states
 }
 
-/// The states of the members that have come to some groups, and the members that have left them.
-type Changes = (Pile<(Id, GroupState)>, Pile<(Id, Departure)>);
+/// For some groups: their stored states, the states of the members that have come, and the members that have left.
+type Changes = (Pile<(Id, GroupState)>, (Pile<(Id, GroupState)>, Pile<(Id, Departure)>));
 
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) -> Result<(), Error> {
-        let mut results = None;
+        let mut results = Vec::new();
         if self.complete_in.is_none() {
             let members = self.join_all(&groups.clauses, worker);
             let mut parts = self.reduce(members, groups, worker);
             let own_key = groups.only_key.filter(|key| worker.store.partition(key.partition()).is_some());
             parts.items.extend(worker.exchange, own_key.map(|key| (key, GroupState::new(groups))));
-            let buckets = buckets_for(parts.bytes, worker.exchange);
-            for parts in parts.into_buckets(buckets, worker.exchange) {
-                let mut states = HashMap::new();
-                merge_into(&mut states, parts);
-                results = results
-                    .into_iter()
-                    .chain([replace(&[], states, buckets, groups, worker)])
-                    .reduce(Candidates::with);
-            }
+            self.finish(parts, Buckets::WHOLE, groups, worker, &mut results);
         } else if let Some(changes) = self.changes(&groups.clauses, worker) {
             let mut departures = Keyed::new();
             if let Some(lost) = self.lost(groups.clauses.iter(), &changes, worker)? {
@@ -167,55 +117,81 @@ impl State {
                 departures = departures.into_owners(worker.exchange);
             }
             let gained = self.gained(&groups.clauses, &changes, worker);
-            let arrivals = self.reduce(gained, groups, worker);
-            let buckets = buckets_for(arrivals.bytes + departures.bytes, worker.exchange);
-            let arrivals = arrivals.into_buckets(buckets, worker.exchange);
-            for changes in arrivals.into_iter().zip(departures.into_buckets(buckets, worker.exchange)) {
-                let more = self.update(changes, buckets, groups, worker)?;
-                results = results.into_iter().chain(more).reduce(Candidates::with);
+            let mut arrivals = self.reduce(gained, groups, worker);
+            let (bytes, mut keys) = (arrivals.bytes + departures.bytes, Pile::default());
+            if bytes == 0 {
+                return Ok(());
+            }
+            arrivals.list_keys(&mut keys, worker.exchange);
+            departures.list_keys(&mut keys, worker.exchange);
+            let old = read_states(keys, Buckets::WHOLE.divide(bytes, worker.exchange), groups, worker);
+
+            let exchange = &mut *worker.exchange;
+            let buckets = Buckets::WHOLE.divide(bytes + old.bytes, exchange);
+            let moves =
+                zip(arrivals.into_buckets(buckets, exchange), departures.into_buckets(buckets, exchange));
+            for changes in zip(old.into_buckets(buckets, exchange), moves) {
+                let parts = self.update(changes, groups, worker)?;
+                self.finish(parts, buckets, groups, worker, &mut results);
             }
         }
-        if let Some(results) = results {
+        if let Some(results) = results.into_iter().reduce(Candidates::with) {
             self.file(results, worker);
         }
         Ok(())
     }
 
-    /// The candidates that bring the groups of one of so many `buckets` up to date, unless no worker has any.
+    /// The parts of the new states of the groups that have changed.
     fn update(
         &mut self,
-        (parts, departures): Changes,
-        buckets: usize,
+        (old, (arrivals, departures)): Changes,
         groups: &Groups,
         worker: &mut Context,
-    ) -> Result<Option<Candidates>, Error> {
-        let (mut arrivals, departures) = (HashMap::new(), Vec::from_iter(departures.into_items()));
-        merge_into(&mut arrivals, parts);
-        let mut keys = Vec::from_iter(arrivals.keys().copied().chain(departures.iter().map(|it| it.0)));
-        keys.sort_unstable_by_key(|&key| (key.partition(), key));
-        keys.dedup();
-        if !worker.exchange.complete(Any(!keys.is_empty())) {
-            return Ok(None);
+    ) -> Result<Keyed<GroupState>, Error> {
+        let (mut states, mut unknown) = (HashMap::<_, _>::from_iter(old.into_items()), BTreeSet::new());
+        for (key, more) in arrivals.into_items() {
+            match states.get_mut(&key) {
+                Some(state) => state.merge(more),
+                None => _ = unknown.insert(key),
+            }
         }
-        let mut states = read_states(&keys, groups, worker);
-        for (key, more) in arrivals {
-            states.entry(key).and_modify(|state| state.merge(more));
-        }
-        for (key, Departure { value, times }) in departures {
-            let Some(state) = states.get_mut(&key) else { continue };
-            state.members -= times;
-            if !state.accumulator.remove(value.as_ref(), times) {
+        for (key, Departure { value, times }) in departures.into_items() {
+            let is_known = states.get_mut(&key).is_some_and(|state| {
+                state.members -= times;
+                state.accumulator.remove(value.as_ref(), times)
+            });
+            if !is_known {
                 states.remove(&key);
+                unknown.insert(key);
             }
         }
 
-        let unknown = Vec::from_iter(keys.iter().copied().filter(|key| !states.contains_key(key)));
         let joins = Joins::of_keys(groups, &worker.replicated.cardinalities);
         let given = as_triples(&unknown, groups, worker.store).counted(worker.exchange);
         let members = self.join_again(&joins, &given, worker)?;
-        states.extend(unknown.into_iter().map(|key| (key, GroupState::new(groups))));
-        merge_into(&mut states, self.reduce(members, groups, worker).items);
-        Ok(Some(replace(&keys, states, buckets, groups, worker)))
+        let mut parts = self.reduce(members, groups, worker);
+        let afresh = unknown.into_iter().map(|key| (key, GroupState::new(groups)));
+        parts.items.extend(worker.exchange, states.into_iter().chain(afresh));
+        Ok(parts)
+    }
+
+    /// Adds to `results` the candidates for the groups with these `parts`, which are those of one of the `buckets`.
+    fn finish(
+        &self,
+        parts: Keyed<GroupState>,
+        buckets: Buckets,
+        groups: &Groups,
+        worker: &mut Context,
+        results: &mut Vec<Candidates>,
+    ) {
+        let buckets = buckets.divide(parts.bytes, worker.exchange);
+        for parts in parts.into_buckets(buckets, worker.exchange) {
+            let mut states = Vec::from_iter(merged(parts));
+            states.sort_unstable_by_key(|&(key, _)| (key.partition(), key));
+            let old_keys =
+                Vec::from_iter(states.iter().map(|it| it.0).filter(|_| self.complete_in.is_some()));
+            results.push(replace(&old_keys, states, buckets.total, groups, worker));
+        }
     }
 
     /// The states of the members that a join has `found`, at the owners of their keys. A group's may be in several parts.
@@ -247,7 +223,7 @@ impl State {
 /// the `keys`.
 fn replace(
     keys: &[Id],
-    states: HashMap<Id, GroupState>,
+    states: Vec<(Id, GroupState)>,
     buckets: usize,
     groups: &Groups,
     worker: &mut Context,
@@ -255,9 +231,6 @@ fn replace(
     let (mut texts, mut triples, mut text) = (Interner::default(), Vec::new(), Vec::new());
     let tuning = &worker.store.execution.tuning;
     let are_few = states.len() * buckets <= tuning.few_groups_max;
-    // In order, so that the same input gives the same ids.
-    let mut states = Vec::from_iter(states);
-    states.sort_unstable_by_key(|&(key, _)| key);
     for (key, state) in states {
         let exists = state.members > 0 || groups.only_key.is_some();
         if let Some(result) = state.accumulator.result().filter(|_| exists) {
@@ -335,24 +308,25 @@ fn stored(relation: Id, keys: &[Id], store: &Store) -> Vec<Entry> {
     found
 }
 
-fn read_states(keys: &[Id], groups: &Groups, worker: &mut Context) -> HashMap<Id, GroupState> {
-    let entries = stored(groups.states, keys, worker.store);
-    let labels =
-        fetch_texts(entries.iter().map(|entry| entry.value()).collect(), worker.store, worker.exchange);
-    let mut states = HashMap::new();
-    labels.for_each(
-        &entries,
-        |entry| entry.value(),
-        worker.store,
-        |entry, label| {
-            states.insert(entry.key(), GroupState::from_label(label));
-        },
-    );
+/// The stored states of the groups with these `keys`, which are read in `buckets`.
+fn read_states(keys: Pile<Id>, buckets: Buckets, groups: &Groups, worker: &mut Context) -> Keyed<GroupState> {
+    let mut states = Keyed::new();
+    for keys in buckets.deal(keys, |&key| key, worker.exchange) {
+        let mut sorted = BTreeSet::new();
+        sorted.extend(keys.into_items().map(|key| (key.partition(), key)));
+        let entries = stored(groups.states, &Vec::from_iter(sorted.into_iter().map(|it| it.1)), worker.store);
+        let label = |entry: &Entry| entry.value();
+        let labels = fetch_texts(entries.iter().map(label).collect(), worker.store, worker.exchange);
+        labels.for_each(&entries, label, worker.store, |entry, label| {
+            states.push(worker.exchange, (entry.key(), GroupState::from_label(label)));
+        });
+    }
+    states.bytes = worker.exchange.complete(Sum(states.bytes));
     states
 }
 
 /// The `keys` as [`Joins::of_keys`] wants them.
-fn as_triples(keys: &[Id], groups: &Groups, store: &Store) -> Triples {
+fn as_triples(keys: &BTreeSet<Id>, groups: &Groups, store: &Store) -> Triples {
     let mut triples = Triples::none(store);
     for partition in &mut triples.partitions {
         let own = keys.iter().filter(|key| key.partition() == partition.index);

@@ -20,6 +20,7 @@
 mod changes;
 mod groups;
 mod joins;
+mod keyed;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
