@@ -12,6 +12,3 @@ also stops serving until it is restarted. In the second case it tells the rest o
 **Tests.** `consensus/tests/cluster/forks.rs`, and `a_paused_node_that_has_followed_a_later_group_raises_the_alarm_over_a_purge` in `storage/catalog.rs`.
 
 **Cost.** A node that is turned away is sent the catalog once. One that has given way needs a restart.
-
-**One script was adapted.** `consensus-node-number-changes` can no longer set its scene: a running node that a recovered group does not know now waits to be restarted,
-where it used to join under another's number. That is still a bug, so its copy in `known_issues/` demands the joining which the original took for granted.

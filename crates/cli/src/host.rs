@@ -48,7 +48,19 @@ pub fn fit_allocator(budget_bytes: Option<u64>) -> io::Result<()> {
         Some(..SMALL_BYTES) => FRUGAL.to_vec(),
         _ => vec![("MIMALLOC_PURGE_DELAY", "10000")],
     };
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).envs(settings).exec())
+    Err(start_anew(&settings))
+}
+
+/// Runs this process's command line again in its place, with more `settings` in the environment. Returns only if that fails.
+pub fn start_anew(settings: &[(&str, &str)]) -> io::Error {
+    // Its file may have been replaced by an upgrade.
+    let file = std::env::current_exe().ok().filter(|path| path.exists());
+    match file.map_or_else(tessera_sandbox::own_executable, Ok) {
+        Ok(file) => {
+            Command::new(file).args(std::env::args_os().skip(1)).envs(settings.iter().copied()).exec()
+        }
+        Err(error) => error,
+    }
 }
 
 /// Catches SIGINT and SIGTERM from now on, and completes at the first.

@@ -16,12 +16,13 @@
 //! 2. `raft`: one instance, with its log, state machine and messages. It knows nothing of the node around it.
 //! 3. `state`, which is all that a node's tasks share, `calls` between nodes, and `seeds`, which say what cluster it is of.
 //! 4. `instances` starts and stops instances, and `commit` asks the leader to write or read.
-//! 5. `history`, and `handle`, which has the public ways to propose and read.
+//! 5. `history`, `afresh`, and `handle`, which has the public ways to propose and read.
 //! 6. The tasks: `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
 //!
 //! Async code is compiled in the crate that polls it. So the main entry points return boxed futures, which
 //! spares their callers compiling this crate and openraft again.
 
+mod afresh;
 mod calls;
 mod checked;
 mod commit;

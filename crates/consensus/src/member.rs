@@ -24,7 +24,7 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
-        node.follow(self.leader).await?;
+        node.follow(self.leader.clone()).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
@@ -32,9 +32,9 @@ impl Request for Heartbeat {
         // A founder has the whole catalog already, and the leader shows that it is committed.
         if let Some(instance) = instance.as_ref().filter(|_| node.position().epoch < epoch) {
             let replica = instance.applied.borrow().replica.clone();
-            node.take_in(epoch, CatchUp::Replica(replica));
+            node.take_from(&self.leader, CatchUp::Replica(replica))?;
         }
-        node.take_in(epoch, self.news);
+        node.take_from(&self.leader, self.news)?;
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             position: node.position(),
@@ -64,6 +64,15 @@ impl Request for Ping {
 }
 
 impl Consensus {
+    /// Takes in a leader's news, unless its group has gone on without some of what this process has seen.
+    fn take_from(&self, leader: &Leader, news: CatchUp) -> Result<(), Error> {
+        if self.take_in(leader.epoch, news) {
+            return Ok(());
+        }
+        self.start_afresh(leader.clone(), "the new group of voters may lack some of what this node has seen");
+        Err(self.waiting())
+    }
+
     /// Pushes show that the leader can call this node. A firewall may still bar the other way.
     pub(crate) async fn ping_leader(self) {
         loop {

@@ -47,7 +47,7 @@ impl Consensus {
             };
             *self.0.working_relay.lock() = relay.filter(|_| news.is_some());
             match news {
-                Some(news) => self.take_in(position.epoch, news),
+                Some(news) => _ = self.take_in(position.epoch, news),
                 None => sleep(WAIT_MAX).await,
             }
         }

@@ -89,6 +89,17 @@ impl Replica {
         (self.epoch, self.applied.map_or((0, 0), |last| (last.leader_id.term, last.index)))
     }
 
+    /// Whether it has applied all that an `earlier` replica has, in that order and with the same outcomes. The ids of proposals are random,
+    /// so the latest of them name a history. False if it has gone on for so long that it no longer remembers them.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        let Some(last) = earlier.proposals.back() else { return true };
+        let shared = self.proposals.iter().rev().skip_while(|id| *id != last);
+        let is_alike = |(own, its): (&u64, &u64)| own == its && self.verdicts[own] == earlier.verdicts[its];
+        self.verdicts.contains_key(last)
+            && self.catalog.revision >= earlier.catalog.revision
+            && shared.zip(earlier.proposals.iter().rev()).all(is_alike)
+    }
+
     /// Roughly the size of what grows with the number of batches, once encoded.
     pub fn bytes(&self) -> usize {
         let Catalog { batches, restore, .. } = &*self.catalog;
@@ -199,6 +210,28 @@ mod tests {
             apply(&Proposal::new(after, Command::SetRules { rules: Rules::default() }));
         }
         assert_eq!(apply(&first), (None, 1));
+    }
+
+    #[test]
+    fn a_replica_continues_only_those_whose_proposals_it_has_applied_in_the_same_order() {
+        let after = |ids: &[u64]| {
+            let mut replica = Replica::default();
+            for &id in ids {
+                replica.apply_once(&Proposal { id, ..Proposal::new(0, Command::Elected { term: 1 }) }, 1);
+            }
+            replica
+        };
+        let cases: [(&[u64], &[u64], bool); 6] = [
+            (&[], &[1], true),
+            (&[1, 2], &[1, 2], true),
+            (&[1, 2], &[1, 2, 3], true),
+            (&[1, 2], &[1], false),
+            (&[1, 2], &[1, 3, 4], false),
+            (&[1, 2, 3], &[1, 4, 3], false),
+        ];
+        for (earlier, later, expected) in cases {
+            assert_eq!(after(later).continues(&after(earlier)), expected, "{earlier:?}, {later:?}");
+        }
     }
 
     #[test]

@@ -59,6 +59,7 @@ impl Consensus {
             network,
             is_confirmed: Default::default(),
             has_given_way: Default::default(),
+            restart_for: Default::default(),
             other_leader: Default::default(),
             identity: identity.into(),
             saving_identity: Default::default(),

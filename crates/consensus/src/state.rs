@@ -54,6 +54,8 @@ pub(crate) struct Shared {
     pub is_confirmed: AtomicBool,
     /// Whether this process has left its group for good, since the history has forked.
     pub has_given_way: AtomicBool,
+    /// The leader whose group only a [new process](crate::afresh) can join.
+    pub restart_for: watch::Sender<Option<Leader>>,
     /// A leader of this cluster whose group this node cannot join, and who may lack some of its history.
     pub other_leader: watch::Sender<Option<Leader>>,
     /// Who has probed this node, by address.
@@ -153,11 +155,18 @@ impl Consensus {
     }
 
     /// Brings this node's copy forward, by as much of the news from `epoch` as follows on from it.
-    pub(crate) fn take_in(&self, epoch: Epoch, news: CatchUp) {
+    /// False if it is of a later group that does not continue the copy, which then stays as it is.
+    pub(crate) fn take_in(&self, epoch: Epoch, news: CatchUp) -> bool {
+        let mut continues = true;
         self.0.copy.send_if_modified(|copy| {
             let before = copy.replica.position();
             match news {
-                CatchUp::Replica(whole) if whole.position() > before => *copy = Applied::new(whole),
+                CatchUp::Replica(whole) if whole.position() > before => {
+                    continues = whole.epoch == before.epoch || whole.continues(&copy.replica);
+                    if continues {
+                        *copy = Applied::new(whole);
+                    }
+                }
                 CatchUp::Entries(entries) if epoch == before.epoch => {
                     for entry in entries {
                         if entry.log_id.index == copy.replica.position().index + 1 {
@@ -173,6 +182,7 @@ impl Consensus {
             }
             changed
         });
+        continues
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -204,6 +214,22 @@ impl Consensus {
             self.0.other_leader.send_replace(Some(leader));
         }
         Err(Error::unavailable("a later leader than the one that it hears of"))
+    }
+
+    /// Stops serving, and follows no leader any more.
+    pub(crate) fn give_way(&self) {
+        self.0.has_given_way.store(true, SeqCst);
+        self.0.leader.send_replace(None);
+        *self.0.pushed_at.lock() = None;
+        *self.0.lost_at.lock() = Instant::now();
+        self.wait_for(String::new());
+    }
+
+    /// The same, and asks for a [new process](crate::afresh) that can follow this leader.
+    pub(crate) fn start_afresh(&self, leader: Leader, why: &str) {
+        tracing::warn!("starting afresh, as {why}");
+        self.give_way();
+        self.0.restart_for.send_replace(Some(leader));
     }
 
     pub(crate) fn has_given_way(&self) -> bool {

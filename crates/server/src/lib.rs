@@ -18,10 +18,19 @@ use tokio_util::sync::CancellationToken;
 /// How long the requests under way may take to finish when the node is told to stop.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
 
-/// Runs a node until `stop` completes.
+/// What is to become of the process once its node has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sequel {
+    /// It was told to stop.
+    Exit,
+    /// It must be started again with the same settings, as what it has in memory no longer holds.
+    StartAfresh,
+}
+
+/// Runs a node until `stop` completes, or it has to start afresh.
 ///
 /// Async code is compiled in the crate that polls it. Without the boxes, the caller would compile the whole node again.
-pub fn run_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, anyhow::Result<()>> {
+pub fn run_until(config: Config, stop: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, anyhow::Result<Sequel>> {
     Box::pin(live(config, stop))
 }
 
@@ -31,7 +40,7 @@ pub fn serve_as_sandbox() -> std::io::Result<()> {
     tessera_sandbox::serve(parsers.into_iter().chain(tessera_read::sandbox_entries()).collect())
 }
 
-async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Result<Sequel> {
     let secret = config.secret().context("cannot read the secret")?;
     let tls = config.tls.as_ref().map(tessera_http::tls_acceptor).transpose().context("cannot set up TLS")?;
     let claim = data_directory::claim(&config.data)
@@ -51,7 +60,10 @@ async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<
     tracing::info!(listen = node.config.listen, machine = node.config.machine, "started");
 
     tokio::select! {
-        () = stop => {}
+        biased;
+        () = &mut stop => {}
+        // As in a crash, the requests under way are broken off.
+        () = node.consensus.until_restart_is_due() => return Ok(Sequel::StartAfresh),
         error = data_directory::until_lost(&node.config.data, &claim) => {
             return Err(error).context("the data directory is lost");
         }
@@ -63,7 +75,7 @@ async fn live(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<
     }
     node.stopped.cancel();
     node.consensus.shutdown().await;
-    Ok(())
+    Ok(Sequel::Exit)
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

@@ -10,6 +10,7 @@ use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
 use tessera_client::Url;
 use tessera_node::{AllowedService, Config, TlsFiles};
+use tessera_server::Sequel;
 use tracing_subscriber::EnvFilter;
 
 use super::Command;
@@ -148,7 +149,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     // The process ends now. Shutting the runtime down first would panic the threads that wait on its timers.
     std::mem::forget(runtime);
-    outcome
+    match outcome? {
+        Sequel::Exit => Ok(()),
+        Sequel::StartAfresh => Err(host::start_anew(&[])).context("cannot start afresh"),
+    }
 }
 
 /// Reads the command line again, with the file's values in place of the built-in defaults.

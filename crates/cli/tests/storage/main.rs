@@ -1,6 +1,7 @@
 //! Batches, their copies and the running of nodes, against real processes.
 
 mod access;
+mod afresh;
 mod alarm;
 mod bad_disks;
 mod batches;

@@ -7,12 +7,11 @@
 //! earlier epoch, but its successor can.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{RETRY_PAUSE, compare};
 use crate::calls::Request;
@@ -73,7 +72,7 @@ impl Consensus {
     }
 
     /// `reported` has the groups that have been told, each with how far this node's history went then.
-    async fn meet(
+    pub(crate) async fn meet(
         &self,
         leader: &Leader,
         reported: &mut BTreeSet<(Epoch, Option<Rank>)>,
@@ -113,11 +112,7 @@ impl Consensus {
         if !is_stranger && self.was_pushed_within(LEADER_LOST) {
             return;
         }
-        self.0.has_given_way.store(true, SeqCst);
-        self.0.leader.send_replace(None);
-        *self.0.pushed_at.lock() = None;
-        *self.0.lost_at.lock() = Instant::now();
-        self.wait_for(String::new());
+        self.give_way();
         tracing::error!("the history has forked, and this node gives way to the group of {}", leader.address);
         // That group may not know all of this one's nodes.
         if is_stranger {

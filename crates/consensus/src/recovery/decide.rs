@@ -21,6 +21,13 @@ pub struct Epoch {
 /// A group founded by force outranks any that the missing voters might found among themselves.
 pub(super) const FORCED_EPOCHS: u64 = 1 << 32;
 
+impl Epoch {
+    /// Whether an operator has overridden the voters since that epoch.
+    pub(super) fn overrides(self, earlier: Self) -> bool {
+        self.count / FORCED_EPOCHS > earlier.count / FORCED_EPOCHS
+    }
+}
+
 /// Orders the entries of all groups: the epoch, then the term and the index.
 pub type Rank = (Epoch, (u64, u64));
 

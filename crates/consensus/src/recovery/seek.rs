@@ -115,7 +115,8 @@ impl Consensus {
             observations.iter().any(|it| it.profile.address == **address || it.profile.disk == **disk)
         };
         if surveyed.voter_count() == 1
-            && let Some((address, _)) = members.disks.iter().find(|it| !has_answered(it))
+            && let Some((address, _)) =
+                self.possible_members(&observations, &members).await?.iter().find(|it| !has_answered(it))
         {
             return Err(
                 format!("the member at {address}, which may have become a voter; or {OVERRIDE}").into()
@@ -129,6 +130,25 @@ impl Consensus {
         }
         self.confirm_cluster(surveyed.best.epoch.cluster, &members).await.map_err(Wait::after)?;
         Ok(surveyed)
+    }
+
+    /// The disks of the `members`, by address, and of those that only the other logs list. An override may have lost their joining, and
+    /// they may have joined again since, although they are no seeds.
+    async fn possible_members(
+        &self,
+        observations: &[Observation],
+        members: &Members,
+    ) -> Result<BTreeMap<String, u64>, Wait> {
+        let mut disks = members.disks.clone();
+        for observation in observations {
+            let Some(log) = &observation.witness.log_end else { continue };
+            let listed = self.members_known_to(&observation.profile.address, log.epoch.cluster).await;
+            let listed = listed.map_err(Wait::after)?.disks.into_iter();
+            disks.extend(
+                listed.filter(|(address, disk)| !members.lists(address) && !members.has_removed(*disk)),
+            );
+        }
+        Ok(disks)
     }
 
     async fn check_seeds(&self, bootstrap: &Bootstrap, members: &Members) -> Result<(), Wait> {
@@ -151,6 +171,14 @@ impl Consensus {
         let mut refusal = None;
         for leader in latest.into_values() {
             if self.is_unknown_to(&leader).await {
+                // Without an operator's word, that group may be the one that went on from old disks.
+                if leader.epoch.overrides(self.position().epoch) {
+                    self.start_afresh(
+                        leader,
+                        "an operator has had the cluster go on from before this node joined",
+                    );
+                    return Err("a restart".into());
+                }
                 refusal = Some(
                     format!(
                         "its own leader or a restart, as the group of {} does not know it",

@@ -197,3 +197,22 @@ async fn an_only_voter_goes_on_although_it_has_heard_of_the_leader_that_it_repla
     cluster.kill([0]).await;
     cluster.check_nothing_lost().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_voter_of_an_override_waits_for_nodes_that_may_have_joined_it_again() {
+    let mut cluster = Cluster::new(4);
+    cluster.seeds = vec![0, 1, 2];
+    cluster.create(0..3).await;
+    cluster.kill([2]).await;
+    cluster.start([3]).await;
+    cluster.ready().await;
+    eventually("its vote", || cluster.voters().contains(&3)).await;
+    cluster.save(3).await;
+    cluster.kill([0, 1, 3]).await;
+    cluster.start([2]).await;
+    cluster.node(2).force_recovery().await.unwrap();
+    cluster.kill([2]).await;
+    // This disk would be the same if node 3 had come back since, and had saved batches.
+    cluster.start(0..3).await;
+    cluster.check_refuses(2, &format!("the member at {}", cluster.address(3))).await;
+}
