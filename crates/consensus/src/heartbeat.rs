@@ -31,6 +31,16 @@ pub struct Heartbeat {
     pub slow: BTreeSet<NodeId>,
 }
 
+/// Whom a node can call. The leader can call it in any case.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Leader,
+    /// The other voters, and for some time now not the leader.
+    OtherVoters,
+    /// Not the leader, and perhaps nobody.
+    Unknown,
+}
+
 /// A node's answer to a heartbeat.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct HeartbeatReply {
@@ -38,8 +48,7 @@ pub struct HeartbeatReply {
     pub position: Position,
     /// Its live instance in the leader's group.
     pub instance: Option<InstanceId>,
-    /// It can be called by the leader, but cannot call it.
-    pub is_mute: bool,
+    pub reach: Reach,
     /// Its disk hangs or takes no writes, so it is to be taken for dead.
     pub disk_fails: bool,
     /// It gets the log from another node.

@@ -17,7 +17,7 @@
 //! 3. `state`, which is all that a node's tasks share, `calls` between nodes, and `seeds`, which say what cluster it is of.
 //! 4. `instances` starts and stops instances, and `commit` asks the leader to write or read.
 //! 5. `history`, `afresh`, and `handle`, which has the public ways to propose and read.
-//! 6. The tasks: `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
+//! 6. The tasks: `ping`, `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
 //!
 //! Async code is compiled in the crate that polls it. So the main entry points return boxed futures, which
 //! spares their callers compiling this crate and openraft again.
@@ -38,6 +38,7 @@ mod instances;
 mod jobs;
 mod leader;
 mod member;
+mod ping;
 mod raft;
 mod read;
 mod record_file;

@@ -2,19 +2,16 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tessera_catalog::{Command, Holder, NodeId, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
-use crate::heartbeat::{Heartbeat, HeartbeatReply, LEADER_LOST, Leader};
+use crate::heartbeat::{Heartbeat, HeartbeatReply, LEADER_LOST, Leader, Reach};
 use crate::replica::CatchUp;
 use crate::system::blocking;
 use crate::{Consensus, Error};
 
 pub const NOT_ACCEPTED: &str = "the catalog to accept this node: ";
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Request for Heartbeat {
@@ -23,7 +20,7 @@ impl Request for Heartbeat {
 
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
-        let is_mute = node.0.unreachable_leader.lock().as_ref() == Some(&self.leader);
+        let reach = node.reach_of(&self.leader);
         node.follow(self.leader.clone()).await?;
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
@@ -39,27 +36,11 @@ impl Request for Heartbeat {
             incarnation: node.0.profile.incarnation,
             position: node.position(),
             instance: instance.map(|instance| instance.id),
-            is_mute,
+            reach,
             disk_fails: node.disk_fails(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
         })
-    }
-}
-
-/// Answered only by this leader.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Ping(Leader);
-
-impl Request for Ping {
-    const NAME: &'static str = "cluster.ping";
-    type Reply = ();
-
-    async fn answer(self, node: Consensus) -> Result<(), Error> {
-        node.check_cluster(self.0.epoch.cluster)?;
-        (node.0.profile.address == self.0.address)
-            .then_some(())
-            .ok_or(Error::unavailable("another node was meant"))
     }
 }
 
@@ -71,16 +52,6 @@ impl Consensus {
         }
         self.start_afresh(leader.clone(), "the new group of voters may lack some of what this node has seen");
         Err(self.waiting())
-    }
-
-    /// Pushes show that the leader can call this node. A firewall may still bar the other way.
-    pub(crate) async fn ping_leader(self) {
-        loop {
-            sleep(PING_INTERVAL).await;
-            let Some(leader) = self.recent_leader() else { continue };
-            let is_reached = self.call(&leader.address, Ping(leader.clone()), PING_TIME_MAX).await.is_ok();
-            *self.0.unreachable_leader.lock() = (!is_reached).then_some(leader);
-        }
     }
 
     /// Says what is wrong with the disk, such as "hangs". Meanwhile this node is not ready and does not lead, and the
@@ -126,6 +97,8 @@ impl Consensus {
     }
 
     async fn report_in(&self) -> Result<(), Error> {
+        // One that reaches the leader only with small calls would be called down again at once.
+        let is_in_touch = self.recent_leader().is_some_and(|leader| self.reach_of(&leader) == Reach::Leader);
         match self.holder() {
             _ if self.disk_fails() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
@@ -133,9 +106,7 @@ impl Consensus {
                 self.wait_for("its disk to be rid of what was purged".into());
                 Ok(())
             }
-            Some(holder) if !self.local().is_up(holder.node) && self.recent_leader().is_some() => {
-                self.check_files(holder).await
-            }
+            Some(holder) if !self.local().is_up(holder.node) && is_in_touch => self.check_files(holder).await,
             _ => Ok(()),
         }
     }

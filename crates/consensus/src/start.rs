@@ -16,7 +16,7 @@ use crate::history::{self, HistoryFile};
 use crate::history::{Confirm, Forked, SendCatalog};
 use crate::identity::Identity;
 use crate::instances::{Fence, Found, SendLog, StartInstance, StopInstance};
-use crate::member::Ping;
+use crate::ping::Ping;
 use crate::raft::earlier::InstanceLogs;
 use crate::raft::{self};
 use crate::read::SharedRead;
@@ -77,7 +77,7 @@ impl Consensus {
             started_at: Instant::now(),
             pushed_at: Default::default(),
             lost_at: (Instant::now() + PATIENCE).into(),
-            unreachable_leader: Default::default(),
+            reach: Default::default(),
             fitness: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),

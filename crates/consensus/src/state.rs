@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::heartbeat::{HeartbeatReply, Leader};
+use crate::heartbeat::{HeartbeatReply, Leader, Reach};
 use crate::history::{HistoryFile, Progress};
 use crate::identity::Identity;
 use crate::raft::Instance;
@@ -80,7 +80,8 @@ pub(crate) struct Shared {
     pub pushed_at: Mutex<Option<Instant>>,
     /// When reads stop waiting, unless a leader with a quorum is heard from before.
     pub lost_at: Mutex<Instant>,
-    pub unreachable_leader: Mutex<Option<Leader>>,
+    /// What became of the last ping, and whom it was for.
+    pub reach: Mutex<Option<(Leader, Reach)>>,
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::state::{LeaderState, quorum_silence};
 use crate::entry::Proposal;
-use crate::heartbeat::{Heartbeat, HeartbeatReply};
+use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::verdict;
 
@@ -70,9 +70,13 @@ impl LeaderState {
             };
             let reply = answer.ok().and_then(Result::ok);
             position = reply.map(|reply| reply.position);
+            match reply {
+                Some(reply) => self.latest_replies.lock().insert(node, reply),
+                None => self.latest_replies.lock().remove(&node),
+            };
             let reply = reply.filter(|reply| reply.incarnation == member.profile.incarnation);
             self.set_reply(node, reply);
-            if reply.is_some_and(|reply| !reply.is_mute && !reply.disk_fails) {
+            if reply.is_some_and(|reply| reply.reach == Reach::Leader && !reply.disk_fails) {
                 silence.store(0, Relaxed);
             } else if is_dead {
                 // A closed port, another process or a failing disk is no sign of mere slowness, so there is no need to wait.

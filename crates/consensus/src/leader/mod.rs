@@ -55,9 +55,15 @@ impl Consensus {
         self.follow(leader.clone()).await.ok();
         self.0.heartbeat_replies.send_replace(BTreeMap::new());
         let mut applied = instance.applied.clone();
-        let (slow, changing) = (self.slow_nodes().into(), Default::default());
-        let state =
-            Arc::new(LeaderState { node: self.clone(), instance, leader, predecessor, slow, changing });
+        let state = Arc::new(LeaderState {
+            node: self.clone(),
+            instance,
+            leader,
+            predecessor,
+            slow: self.slow_nodes().into(),
+            latest_replies: Default::default(),
+            changing: Default::default(),
+        });
         let push = async {
             let (mut followers, mut served) = (JoinSet::new(), None);
             loop {

@@ -1,6 +1,6 @@
 //! What the leader's tasks share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tessera_catalog::NodeId;
 
 use crate::Consensus;
-use crate::heartbeat::Leader;
+use crate::heartbeat::{HeartbeatReply, Leader};
 use crate::raft::Instance;
 
 pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -23,6 +23,8 @@ pub struct LeaderState {
     /// The leader before, whose silence caused the election.
     pub predecessor: Option<String>,
     pub slow: Mutex<BTreeSet<NodeId>>,
+    /// From whichever process has each member's address. One that cannot call the leader cannot join either.
+    pub latest_replies: Mutex<BTreeMap<NodeId, HeartbeatReply>>,
     pub changing: tokio::sync::Mutex<()>,
 }
 

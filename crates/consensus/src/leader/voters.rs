@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tessera_catalog::{NodeId, Profile, policy};
+use tessera_catalog::{Catalog, NodeId, Profile, policy};
 use tokio::time::{sleep, timeout};
 
 use super::state::LeaderState;
 use crate::Error;
-use crate::heartbeat::HeartbeatReply;
+use crate::heartbeat::Reach;
 use crate::instances::{StartInstance, StopInstance};
 use crate::recovery::{InstanceId, Location};
 
@@ -44,7 +44,7 @@ impl LeaderState {
         let (voting, passed_over) = (current.keys().copied().collect(), unfit.keys().copied().collect());
         let wanted = policy::voters(&replica.catalog, &voting, &passed_over);
 
-        if let Some(successor) = self.successor(&current, &replies) {
+        if let Some(successor) = self.successor(&replica.catalog, &current) {
             self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
             return Err(Error::unavailable("the leader is unfit, and hands over"));
         }
@@ -97,21 +97,32 @@ impl LeaderState {
         failure.map_or(Ok(()), Err)
     }
 
-    /// Who should lead instead, if this node is slow, its disk fails, or most voters cannot call it.
-    fn successor(
-        &self,
-        voters: &BTreeMap<NodeId, InstanceId>,
-        replies: &BTreeMap<NodeId, HeartbeatReply>,
-    ) -> Option<InstanceId> {
+    /// Who should lead instead, if this node is slow, its disk fails, or too many cannot call it.
+    fn successor(&self, catalog: &Catalog, voters: &BTreeMap<NodeId, InstanceId>) -> Option<InstanceId> {
+        let replies = self.latest_replies.lock().clone();
         let others = voters.iter().filter(|(_, instance)| **instance != self.instance.id);
         let others = others.filter_map(|(node, instance)| {
             Some((node, replies.get(node).filter(|it| it.instance == Some(*instance))?))
         });
-        let is_unfit = 2 * others.clone().filter(|(_, reply)| reply.is_mute).count() > voters.len()
-            || self.node.is_slow()
-            || self.node.disk_fails();
+        let cut_off = others.clone().filter(|(_, reply)| reply.reach != Reach::Leader).count();
+        let is_unfit = 2 * cut_off > voters.len() || self.node.is_slow() || self.node.disk_fails();
+
+        let machines_that_reach = |reach: Reach| {
+            let nodes =
+                replies.iter().filter(|(node, it)| it.reach == reach && catalog.nodes.contains_key(*node));
+            catalog.machines(nodes.map(|(node, _)| *node))
+        };
+        // At worst the cluster then has to do without this machine instead.
+        let gained = machines_that_reach(Reach::OtherVoters);
+        let is_in_the_way =
+            gained > 1 || (gained == 1 && machines_that_reach(Reach::Leader) < catalog.copies.batch);
+        // The last leader may have handed over for the same reason.
+        let is_new = |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.nodes[node].profile.address);
+
         let slow = self.node.slow_nodes();
-        let fit = others.filter(|(node, reply)| is_unfit && !slow.contains(node) && !reply.disk_fails);
+        let fit = others.filter(|(node, reply)| {
+            (is_unfit || (is_in_the_way && is_new(node))) && !slow.contains(node) && !reply.disk_fails
+        });
         fit.max_by_key(|(_, reply)| reply.position)?.1.instance
     }
 

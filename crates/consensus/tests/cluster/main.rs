@@ -4,6 +4,7 @@ mod copies;
 mod forks;
 mod harness;
 mod late;
+mod links;
 mod waiting;
 mod wrong_disks;
 

@@ -1,0 +1,94 @@
+//! Firewalls, and links that are slow or lose large packets.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::pending;
+use tessera_catalog::{Command, Rules};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, eventually, retry};
+
+/// How long so many bytes take to reach the node. `None` if they never do.
+type Delay = fn(usize) -> Option<Duration>;
+
+async fn pass_on(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWriteExt + Unpin,
+    delay: Delay,
+) -> Option<()> {
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let bytes = from.read(&mut buffer).await.ok().filter(|bytes| *bytes > 0)?;
+        match delay(bytes) {
+            Some(time) => sleep(time).await,
+            None => pending().await,
+        }
+        to.write_all(&buffer[..bytes]).await.ok()?;
+    }
+}
+
+/// Stands between a node and its callers. Once it is aborted, only the connections that have been made go on.
+fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut node = TcpStream::connect(node).await.ok()?;
+                [&caller, &node].iter().for_each(|socket| _ = socket.set_nodelay(true));
+                let ((asked, mut answering), (mut answered, asking)) = (caller.split(), node.split());
+                tokio::select! {
+                    ended = pass_on(asked, asking, delay) => ended,
+                    _ = tokio::io::copy(&mut answered, &mut answering) => None,
+                }
+            });
+        }
+    })
+}
+
+fn rules_of(bytes: usize) -> Rules {
+    Arc::new(vec![tessera_rules::RuleFile { name: "long".into(), text: "#".repeat(bytes) }])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_that_cannot_be_called_hands_over_to_nodes_that_have_yet_to_join() {
+    let mut cluster = Cluster::created(5).await;
+    cluster.save(0).await;
+    cluster.kill(0..5).await;
+    cluster.start_unreachable(0).await;
+    cluster.start(1..5).await;
+    eventually("the others ready", || (1..5).all(|node| cluster.node(node).is_ready())).await;
+    cluster.save(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_takes_no_new_connections_hands_over_although_the_voters_have_theirs() {
+    let mut cluster = Cluster::created(7).await;
+    let (leader, voters) = (cluster.leader().await, cluster.voters());
+    let others = Vec::from_iter((0..7).filter(|node| !voters.contains(node)));
+    cluster.kill(others.clone()).await;
+    let firewall = link(cluster.intercept(leader).await, |_| Some(Duration::ZERO));
+    for voter in &voters {
+        // Leaves it with connections to spare.
+        let (node, command) = (cluster.node(*voter), Command::SetRules { rules: Rules::default() });
+        futures::future::join_all((0..10).map(|_| retry(async || node.propose(command.clone()).await))).await;
+    }
+    firewall.abort();
+    cluster.seeds = voters;
+    cluster.start(others.clone()).await;
+    eventually("those two ready", || others.iter().all(|node| cluster.node(*node).is_ready())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_receives_only_small_packets_hands_over() {
+    let mut cluster = Cluster::created(4).await;
+    let leader = cluster.leader().await;
+    link(cluster.intercept(leader).await, |bytes| (bytes <= 1400).then_some(Duration::ZERO));
+    let leads = |node: usize| cluster.node(node).leadership().borrow().is_some();
+    eventually("another leader", || (0..4).any(|node| node != leader && leads(node))).await;
+    let node = cluster.node((leader + 1) % 4);
+    retry(async || node.propose(Command::SetRules { rules: rules_of(5000) }).await).await;
+}

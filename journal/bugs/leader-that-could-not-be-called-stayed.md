@@ -1,0 +1,13 @@
+# A leader that others could not call stayed in office
+
+**Showed as** `operations-firewalled-node-leads-restart`, `operations-leader-takes-no-connections` and `operations-stalled-link-blocks-runs`: one machine with a firewall or a wrong MTU stopped the cluster.
+
+**Cause.** The leader handed over only if most voters said that they could not call it. It dropped the answers of processes that had not joined, which they cannot without calling it.
+It did not count other nodes, nor ask whether those left could work. And the ping was so small that it passed where large packets did not.
+
+**Fix** (`consensus/ping`, `leader/voters`). Every answer counts. A node that fails three times tries the other voters, and says so if it reaches them. The leader hands over if two machines say that,
+or one without which batches lack copies; but not back to its predecessor. Every tenth ping carries 10 kB each way. A node for which only those stall is called down, and stays so until one passes.
+
+**Tests.** The first three of `consensus/tests/cluster/links.rs`.
+
+**Cost.** 2 kB a second each way between each node and the leader. A wrong MTU takes up to 11 s to notice. The ping and the answer to a heartbeat have changed.
