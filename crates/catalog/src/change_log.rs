@@ -112,6 +112,11 @@ impl Catalog {
         version == 0 || (self.closures.contains_key(&version) && (version >= self.oldest_kept() || is_held()))
     }
 
+    /// The size of the steps that are kept as their rows.
+    pub fn kept_changes_bytes(&self) -> u64 {
+        self.change_log.bytes
+    }
+
     /// The two versions whose step is to be recorded next.
     pub fn next_step(&self) -> Option<(u64, u64)> {
         let (head, first_from) = (self.change_log.head, |from| Some(*self.closures.range(from..).next()?.0));

@@ -17,6 +17,8 @@ use crate::{Consensus, Error};
 /// A call, with the code that answers it.
 pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
+    /// Whether it or its reply may be as large as the catalog. Only the time in which it makes no progress is then limited.
+    const IS_TRANSFER: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     fn answer(self, node: Consensus) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
@@ -106,10 +108,13 @@ impl Consensus {
         request: R,
         limit: Duration,
     ) -> Result<Result<R::Reply, Error>, PeerError> {
-        if to != self.0.profile.address {
-            return self.0.network.call_anyone(to, &Wire(request), limit).await;
+        if to == self.0.profile.address {
+            self.answer_here(request, limit).await
+        } else if R::IS_TRANSFER {
+            self.0.network.transfer(to, &Wire(request), limit).await
+        } else {
+            self.0.network.call_anyone(to, &Wire(request), limit).await
         }
-        self.answer_here(request, limit).await
     }
 
     async fn answer_here<R: Request>(

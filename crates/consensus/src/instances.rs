@@ -249,6 +249,7 @@ pub struct SendLog(pub LogEnd);
 
 impl Request for SendLog {
     const NAME: &'static str = "raft.log";
+    const IS_TRANSFER: bool = true;
     type Reply = Replica;
 
     async fn answer(self, node: Consensus) -> Result<Replica, Error> {
@@ -264,6 +265,7 @@ pub struct Found(pub Replica);
 
 impl Request for Found {
     const NAME: &'static str = "raft.found";
+    const IS_TRANSFER: bool = true;
     type Reply = ();
 
     async fn answer(self, node: Consensus) -> Result<(), Error> {

@@ -16,6 +16,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 impl Request for Heartbeat {
     const NAME: &'static str = "catalog.heartbeat";
+    const IS_TRANSFER: bool = true;
     type Reply = HeartbeatReply;
 
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {

@@ -20,7 +20,7 @@ const RECENT_MIN: usize = 256;
 /// A follower has to apply these within one call.
 const ENTRIES_AT_ONCE_MAX: usize = 2048;
 
-/// The least speed at which a replica is taken to be encoded, sent, decoded and stored.
+/// The least speed at which a replica is taken to be encoded, decoded and stored. Sending may take any time, so long as it makes progress.
 const TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
 
 /// How far a replica has come. Later is greater, across groups too.
@@ -100,10 +100,14 @@ impl Replica {
             && shared.zip(earlier.proposals.iter().rev()).all(is_alike)
     }
 
-    /// Roughly the size of what grows with the number of batches, once encoded.
+    /// Roughly the size of what grows in it, once encoded.
     pub fn bytes(&self) -> usize {
-        let Catalog { batches, restore, .. } = &*self.catalog;
+        let Catalog { batches, restore, files, versions, rules, rule_sets, .. } = &*self.catalog;
+        let rule_files = rule_sets.values().chain([rules]).flat_map(|rules| rules.iter());
         200 * (batches.len() + restore.as_ref().map_or(0, |restore| restore.awaited.len()))
+            + 50 * (files.len() + versions.len())
+            + rule_files.map(|file| file.text.len()).sum::<usize>()
+            + self.catalog.kept_changes_bytes() as usize
     }
 
     /// What to add to the time limit of any step that handles all of it.

@@ -65,6 +65,7 @@ impl Consensus {
             saving_identity: Default::default(),
             callers: Default::default(),
             callers_committed: Default::default(),
+            founding: Default::default(),
             history_progress: watch::Sender::new(history::Progress::of(&history)),
             history: Arc::new(history.into()),
             logs: logs.into(),

@@ -63,6 +63,9 @@ pub(crate) struct Shared {
     /// The latest committed entry that any of them has told of, since this node last had a leader.
     pub callers_committed: Mutex<Option<Rank>>,
 
+    /// Has a reader for each group that this node is founding.
+    pub founding: tokio::sync::RwLock<()>,
+
     pub history: Arc<Mutex<HistoryFile>>,
     pub history_progress: watch::Sender<Progress>,
 

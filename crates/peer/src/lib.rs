@@ -14,6 +14,7 @@ mod error;
 pub mod fuzzing;
 mod network;
 mod pool;
+mod progress;
 mod quota;
 mod secret;
 mod throttle;

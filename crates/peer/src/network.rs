@@ -15,12 +15,14 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::AsyncWrite;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::addressee::Declined;
 use crate::pool::Pool;
+use crate::progress::{Progress, Watched};
 use crate::quota::{FREE_BYTES, Quota};
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
@@ -50,6 +52,12 @@ enum Handler {
     /// From a message and where the request starts in it, to the frame of the reply.
     Call(Arc<dyn Fn(Vec<u8>, usize) -> ReplyFrame + Send + Sync>),
     Channel(Arc<dyn Fn(Channel) -> BoxFuture<'static, ()> + Send + Sync>),
+}
+
+/// What the time limit of a call is on.
+enum Limit {
+    Total(Duration),
+    Stall(Duration),
 }
 
 type ReplyFrame = BoxFuture<'static, io::Result<Vec<u8>>>;
@@ -92,7 +100,7 @@ impl Network {
         request: &C,
         time_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        self.call_at(&to.address, Some(to.name), request, time_limit).await
+        self.call_at(&to.address, Some(to.name), request, Limit::Total(time_limit)).await
     }
 
     /// Calls whoever has the `address`. This is for finding out who that is, and for requests that say themselves whom they are for.
@@ -102,7 +110,17 @@ impl Network {
         request: &C,
         time_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        self.call_at(address, None, request, time_limit).await
+        self.call_at(address, None, request, Limit::Total(time_limit)).await
+    }
+
+    /// The same for a request or reply that may be huge. It takes as long as it needs, unless nothing is sent or received for `stall_limit`.
+    pub async fn transfer<C: Call>(
+        &self,
+        address: &str,
+        request: &C,
+        stall_limit: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        self.call_at(address, None, request, Limit::Stall(stall_limit)).await
     }
 
     async fn call_at<C: Call>(
@@ -110,11 +128,22 @@ impl Network {
         address: &str,
         name: Option<ProcessName>,
         request: &C,
-        time_limit: Duration,
+        limit: Limit,
     ) -> Result<C::Reply, PeerError> {
         let frame = wire::encode_frame(&(C::NAME, name, request))?;
-        let reply = timeout(time_limit, self.exchange(address, frame)).await;
-        let reply = reply.unwrap_or(Err(PeerError::TimedOut)).inspect_err(|_| self.pool.forget(address))?;
+        let progress = Progress::new();
+        let late = async {
+            match limit {
+                Limit::Total(time) => sleep(time).await,
+                Limit::Stall(time) => progress.until_stalled(time).await,
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.exchange(address, frame, &progress) => reply,
+            () = late => Err(PeerError::TimedOut),
+        };
+        let reply = reply.inspect_err(|_| self.pool.forget(address))?;
         let reply: Result<C::Reply, Declined> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
         // A new connection may well reach the right process.
         reply.map_err(|declined| declined.into_error(C::NAME)).inspect_err(|_| self.pool.forget(address))
@@ -191,19 +220,29 @@ impl Network {
         }
     }
 
-    async fn exchange(&self, address: &str, frame: Vec<u8>) -> Result<Vec<u8>, PeerError> {
+    async fn exchange(
+        &self,
+        address: &str,
+        frame: Vec<u8>,
+        progress: &Progress,
+    ) -> Result<Vec<u8>, PeerError> {
         let mut connection = match self.pool.take(address) {
             Some(connection) => connection,
             None => self.dial(address).await?,
         };
-        self.write_frame(&mut connection, &frame).await?;
+        let mut watched = Watched(&mut connection, progress);
+        self.write_frame(&mut watched, &frame).await?;
         drop(frame);
-        let reply = wire::read_frame(&mut connection).await?;
+        let reply = wire::read_frame(&mut watched).await?;
         self.pool.give_back(address, connection);
         Ok(reply)
     }
 
-    async fn write_frame(&self, connection: &mut Connection, mut frame: &[u8]) -> io::Result<()> {
+    async fn write_frame(
+        &self,
+        connection: &mut (impl AsyncWrite + Unpin),
+        mut frame: &[u8],
+    ) -> io::Result<()> {
         let mut bytes = frame.len().min(UNTHROTTLED_BYTES);
         loop {
             wire::write(connection, &frame[..bytes]).await?;

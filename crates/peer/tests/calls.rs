@@ -202,3 +202,22 @@ async fn a_call_has_room_for_the_catalog_of_a_long_history() {
     let (address, request) = (echoing(&network(None)).await, Echo(vec![7; 257 << 20].into()));
     assert!(network(None).call(&address, &request, PATIENCE).await.unwrap() == request.0);
 }
+
+#[tokio::test]
+async fn a_transfer_outlasts_its_limit_for_as_long_as_it_makes_progress() {
+    let (server, (listener, slow)) = (network(None), listen().await);
+    let served = tessera_peer::offset_port(&echoing(&server).await.address, 1).unwrap();
+    server.handle(|Hang| std::future::pending());
+    tokio::spawn(async move {
+        let (mut asked, mut answering) = listener.accept().await.unwrap().0.into_split();
+        let (mut answered, mut asking) = tokio::net::TcpStream::connect(served).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut asked, &mut asking).await });
+        while let Ok(byte) = tokio::io::AsyncReadExt::read_u8(&mut answered).await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            _ = answering.write_u8(byte).await;
+        }
+    });
+    let (caller, request, limit) = (network(None), Echo(vec![7; 120].into()), Duration::from_secs(5));
+    assert_eq!(caller.transfer(&slow.address, &request, limit).await.unwrap(), request.0);
+    assert!(matches!(caller.transfer(&slow.address, &Hang, limit / 50).await, Err(PeerError::TimedOut)));
+}

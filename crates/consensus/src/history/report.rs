@@ -30,6 +30,7 @@ pub(crate) struct SendCatalog(Epoch);
 
 impl Request for SendCatalog {
     const NAME: &'static str = "history.catalog";
+    const IS_TRANSFER: bool = true;
     type Reply = Replica;
 
     async fn answer(self, node: Consensus) -> Result<Replica, Error> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,12 +12,14 @@ use tessera_peer::PeerError;
 use tokio::time::{sleep, timeout};
 
 use super::state::{LeaderState, quorum_silence};
+use crate::Error;
 use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::verdict;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
+/// These two limit the time without progress.
 const PUSH_TIME_MAX: Duration = Duration::from_secs(4);
 const REPLICA_TIME_MAX: Duration = Duration::from_secs(15);
 
@@ -26,6 +29,8 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_DOWN: u32 = 30;
 /// The leader before had been silent for about so long when the election began.
 const TICKS_OF_ELECTION: u32 = 20;
+
+type Answer = Result<Result<HeartbeatReply, Error>, PeerError>;
 
 impl LeaderState {
     /// Ends once the node has been removed.
@@ -50,16 +55,11 @@ impl LeaderState {
             let state = applied.borrow_and_update().clone();
             let current = state.replica.catalog.nodes.get(&node);
             member = current.cloned().unwrap_or(member);
-            let (news, limit) = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
-                Some(entries) => (CatchUp::Entries(entries), PUSH_TIME_MAX),
-                None => (
-                    CatchUp::Replica(state.replica.clone()),
-                    REPLICA_TIME_MAX + state.replica.transfer_time(),
-                ),
+            let address = &member.profile.address;
+            let answer = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
+                Some(entries) => self.send(address, CatchUp::Entries(entries), PUSH_TIME_MAX).await,
+                None => self.send_replica(address, silence).await,
             };
-            let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
-            let push = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };
-            let answer = self.node.deliver(&member.profile.address, push, limit).await;
             let is_dead = match &answer {
                 Ok(Ok(reply)) => {
                     reply.disk_fails
@@ -95,6 +95,29 @@ impl LeaderState {
                 Some(_) if matches!(timeout(HEARTBEAT, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
                 _ => sleep(TICK).await,
             }
+        }
+    }
+
+    async fn send(&self, address: &str, news: CatchUp, limit: Duration) -> Answer {
+        let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
+        let heartbeat = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };
+        self.node.deliver(address, heartbeat, limit).await
+    }
+
+    /// Waits for its turn. The node has just answered, so however long all this takes, it is not called gone for that.
+    async fn send_replica(&self, address: &str, silence: &AtomicU32) -> Answer {
+        let send = async {
+            let _turn = self.replicas_under_way.acquire().await;
+            let replica = self.instance.applied.borrow().replica.clone();
+            let limit = REPLICA_TIME_MAX + replica.transfer_time();
+            self.send(address, CatchUp::Replica(replica), limit).await
+        };
+        let mut send = pin!(send);
+        loop {
+            match timeout(TICK, &mut send).await {
+                Ok(answer) => return answer,
+                Err(_) => silence.fetch_min(TICKS_UNTIL_DOWN, Relaxed),
+            };
         }
     }
 

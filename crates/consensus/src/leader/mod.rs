@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -21,6 +22,8 @@ use crate::heartbeat::Leader;
 use crate::raft::Instance;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Each whole replica that is being sent takes its size in memory, and a share of the link that Raft needs too.
+const REPLICAS_AT_ONCE_MAX: usize = 4;
 
 impl Consensus {
     pub(crate) async fn lead_when_elected(self) {
@@ -62,6 +65,8 @@ impl Consensus {
             predecessor,
             slow: self.slow_nodes().into(),
             latest_replies: Default::default(),
+            replicas_under_way: Semaphore::new(REPLICAS_AT_ONCE_MAX),
+            started: Default::default(),
             changing: Default::default(),
         });
         let push = async {

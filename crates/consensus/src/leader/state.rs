@@ -8,10 +8,12 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tessera_catalog::NodeId;
+use tokio::sync::Semaphore;
 
 use crate::Consensus;
 use crate::heartbeat::{HeartbeatReply, Leader};
 use crate::raft::Instance;
+use crate::recovery::InstanceId;
 
 pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
 
@@ -25,6 +27,9 @@ pub struct LeaderState {
     pub slow: Mutex<BTreeSet<NodeId>>,
     /// From whichever process has each member's address. One that cannot call the leader cannot join either.
     pub latest_replies: Mutex<BTreeMap<NodeId, HeartbeatReply>>,
+    pub replicas_under_way: Semaphore,
+    /// The latest instance that each node was given.
+    pub started: Mutex<BTreeMap<NodeId, InstanceId>>,
     pub changing: tokio::sync::Mutex<()>,
 }
 

@@ -51,7 +51,7 @@ impl LeaderState {
 
         let instance_for = async |node: &NodeId| match (current.get(node), replies.get(node)) {
             (instance, Some(reply)) if instance.is_none() || reply.instance.as_ref() != instance => {
-                self.new_instance(profile(node)).await
+                self.new_instance(*node, profile(node)).await
             }
             (Some(instance), _) => Ok(*instance),
             (None, _) => Err(Error::unavailable(format!("node {node} does not answer"))),
@@ -71,7 +71,9 @@ impl LeaderState {
         }
 
         let membership = replica.membership.membership();
-        let idle: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        let mut idle: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        // Those may still be receiving the catalog.
+        idle.retain(|id| !wanted.iter().any(|node| self.started.lock().get(node) == Some(id)));
         if *membership.get_joint_config() != [instances.clone()] && !instances.is_empty() {
             tracing::info!(voters = ?wanted, "changing the voters");
             let _changing = self.changing.lock().await;
@@ -127,9 +129,10 @@ impl LeaderState {
     }
 
     /// Returns once the instance has everything that was committed when it was started.
-    async fn new_instance(&self, profile: &Profile) -> Result<InstanceId, Error> {
+    async fn new_instance(&self, node: NodeId, profile: &Profile) -> Result<InstanceId, Error> {
         let take = StartInstance { epoch: self.instance.epoch, incarnation: profile.incarnation };
         let id = self.node.call(&profile.address, take, STEP_TIME_MAX).await?;
+        self.started.lock().insert(node, id);
         let location = Location { disk: profile.disk, address: profile.address.clone() };
         let index = self.change(ChangeMembers::AddNodes([(id, location)].into())).await?;
         let mut metrics = self.instance.raft.metrics();

@@ -19,7 +19,7 @@ use crate::entry::{LogId, Types, Vote};
 use crate::recovery::{Epoch, InstanceId, Location};
 use crate::replica::Replica;
 
-/// Longer than openraft asks for: a late answer from a busy machine is better than none.
+/// Of time without progress. Longer than openraft asks for: a late answer from a busy machine is better than none.
 const TIME_MAX: Duration = Duration::from_secs(3);
 
 pub type Raft = openraft::Raft<Types, Machine>;
@@ -145,7 +145,7 @@ impl RaftNetworkFactory<Types> for Transport {
 
 impl Link {
     async fn send<M: Message>(&self, message: M, limit: Duration) -> Result<M::Reply, Unreachable<Types>> {
-        let reply = self.network.call_anyone(&self.address, &To(self.instance, message), limit).await;
+        let reply = self.network.transfer(&self.address, &To(self.instance, message), limit).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
     }
 }

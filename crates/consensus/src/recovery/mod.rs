@@ -81,6 +81,7 @@ impl Consensus {
             rules,
         })?;
 
+        let _founding = self.0.founding.read().await;
         let everyone = witnesses(observations);
         let promised = everyone.iter().map(|witness| witness.promised.count).max().unwrap_or(0);
         let epoch = Epoch { count: promised + 1, nonce: random(), cluster: random() };
@@ -121,6 +122,7 @@ impl Consensus {
         let bootstrap = Bootstrap::new(&witnesses, witnesses_needed).ok_or_else(no_log)?;
         self.check_unclaimed(bootstrap.best.epoch.cluster, &members).await?;
         self.accept_cluster(bootstrap.best.epoch.cluster).await?;
+        let _founding = self.0.founding.read().await;
         let mut epoch = bootstrap.epoch(random());
         epoch.count += FORCED_EPOCHS;
         let founders = self.fence(&bootstrap.to_fence(), epoch, slack).await;
@@ -166,6 +168,7 @@ impl Consensus {
     }
 
     async fn recover(&self, bootstrap: &Bootstrap, slack: Duration) -> Result<(), Error> {
+        let _founding = self.0.founding.read().await;
         let epoch = bootstrap.epoch(random());
         tracing::info!(
             epoch = epoch.count,

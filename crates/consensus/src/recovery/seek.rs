@@ -91,6 +91,9 @@ impl Consensus {
 
     async fn plan_founding(&self, observations: Vec<Observation>) -> Result<Bootstrap, Wait> {
         let bootstrap = self.judge(&observations).await?;
+        if let Some(founder) = observations.iter().find(|it| it.is_founding) {
+            return Err(format!("{} to send the catalog to the voters", founder.profile.address).into());
+        }
         if bootstrap.has_live_quorum {
             return Ok(bootstrap);
         }

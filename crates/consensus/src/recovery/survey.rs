@@ -39,6 +39,8 @@ pub struct Observation {
     pub is_orphan: bool,
     /// How much longer a founding takes for the size of its catalog.
     pub transfer_time: Duration,
+    /// It is founding a group, and has not stalled. Another founder would undo its work.
+    pub is_founding: bool,
     /// Who else is worth asking.
     others: Vec<String>,
 }
@@ -102,6 +104,7 @@ impl Request for Probe {
             witness,
             leader: node.recent_leader(),
             is_orphan,
+            is_founding: node.0.founding.try_write().is_err(),
             others,
         })
     }

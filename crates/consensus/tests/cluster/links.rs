@@ -92,3 +92,33 @@ async fn a_leader_that_receives_only_small_packets_hands_over() {
     let node = cluster.node((leader + 1) % 4);
     retry(async || node.propose(Command::SetRules { rules: rules_of(5000) }).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_catalog_comes_back_over_slow_links() {
+    let mut cluster = Cluster::new(3);
+    cluster.start(0..3).await;
+    // The catalog has them twice, and so takes over 16 s to send.
+    cluster.node(0).init(3, rules_of(8 << 20)).await.ok();
+    cluster.ready().await;
+    cluster.kill(0..3).await;
+    for node in 0..3 {
+        cluster.start_unreachable(node).await;
+        link(cluster.intercept(node).await, |bytes| Some(Duration::from_micros(bytes as u64)));
+    }
+    cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_voter_gets_its_vote_back_although_the_catalog_takes_long_to_send() {
+    let mut cluster = Cluster::new(3);
+    cluster.seeds = vec![0, 1, 2];
+    cluster.start(0..3).await;
+    cluster.node(0).init(3, rules_of(1 << 20)).await.ok();
+    cluster.ready().await;
+    let voter = (cluster.leader().await + 1) % 3;
+    cluster.kill([voter]).await;
+    cluster.start_unreachable(voter).await;
+    // Over 8 s.
+    link(cluster.intercept(voter).await, |bytes| Some(Duration::from_micros(4 * bytes as u64)));
+    cluster.ready().await;
+}
