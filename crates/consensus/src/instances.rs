@@ -153,14 +153,21 @@ impl Consensus {
     ) -> Result<(), Error> {
         self.stop_instance(kept).await?;
         (kept.fenced_for, kept.is_tidy) = (None, false);
-        self.belong_to(instance.0.cluster).await?;
+        self.check_cluster(instance.0.cluster)?;
         let dir = self.0.config.dir.clone();
         let path = new_instance_file(&dir);
         // Keeps the files of instances that fail one after another from piling up.
         if instance_files(&dir)?.len() > 1 {
             blocking(move || best_log(&dir)).await??;
         }
-        let instance = Instance::start(path, instance, state, self.0.network.clone()).await?;
+        let log = Instance::store(path, instance.1, state).await?;
+        // Only now: nodes that belong to a cluster of which none has a log could neither go on, nor create another.
+        if let Err(error) = self.belong_to(instance.0.cluster).await {
+            log.close().await;
+            blocking(move || fs::remove_file(&log.path)).await??;
+            return Err(error);
+        }
+        let instance = Instance::start(log, instance, self.0.network.clone()).await?;
         tracing::info!(epoch = instance.epoch.count, "started a Raft instance");
         self.0.instance.send_replace(Some(Arc::new(instance)));
         Ok(())

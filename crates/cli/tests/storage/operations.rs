@@ -203,3 +203,16 @@ fn a_node_of_up_can_be_started_again_by_its_command_line() {
         Running(cluster.command(&arguments).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     assert_eq!(retried(|| cluster.put_batch(2, "a", lines(0..1))).status, 201);
 }
+
+#[test]
+fn init_can_be_repeated_after_a_crash_before_the_first_log_was_stored() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    (0..3).for_each(|node| cluster.start_node(node, &[("TESSERA_FAILPOINTS", "catalog-before-sync=crash")]));
+    wait_until("a node crashes", || {
+        cluster.get(0, "/healthz").status == 200
+            && cluster.send(0, "POST", "/admin/init", "application/json", r#"{"nodes": 3}"#).status == 0
+    });
+    crate::catalog::stop_all(&mut cluster);
+    cluster.start_all();
+    cluster.init();
+}

@@ -34,18 +34,22 @@ pub struct Instance {
 }
 
 impl Instance {
-    /// A founder starts from the state that it is given. Any other instance starts empty, as a learner.
+    /// A founder's log starts from the state that it is given. Any other instance starts empty, as a learner.
+    pub async fn store(path: PathBuf, id: InstanceId, founding: Option<Replica>) -> io::Result<Log> {
+        let log = Log::create(path).await?;
+        if let Some(replica) = founding {
+            log.found(id, replica).await?;
+        }
+        Ok(log)
+    }
+
+    /// Runs an instance on the log that was [stored](Self::store) for it.
     pub fn start(
-        path: PathBuf,
+        log: Log,
         (epoch, id): (Epoch, InstanceId),
-        founding: Option<Replica>,
         network: Network,
     ) -> BoxFuture<'static, Result<Self, Error>> {
         Box::pin(async move {
-            let log = Log::create(path).await?;
-            if let Some(replica) = founding {
-                log.found(id, replica).await?;
-            }
             let machine = Machine::new(log.clone());
             let applied = machine.watch();
             let transport = transport::Transport { network, epoch };
@@ -120,13 +124,8 @@ mod tests {
         replica.applied = Some(LogId::new_term_index(0, 1));
         replica.membership =
             StoredMembership::new(replica.applied, Membership::new(vec![[1].into()], nodes).unwrap());
-        let start = Instance::start(
-            dir.path().join("seat"),
-            (Epoch::default(), 1),
-            Some(replica),
-            Network::new(None),
-        );
-        let instance = start.await.unwrap();
+        let log = Instance::store(dir.path().join("seat"), 1, Some(replica)).await.unwrap();
+        let instance = Instance::start(log, (Epoch::default(), 1), Network::new(None)).await.unwrap();
         instance.applied.clone().wait_for(|it| it.replica.catalog.term > 0).await.unwrap();
         let sizes = || Vec::from_iter(instance.log.log_end().unwrap().voters.iter().map(BTreeMap::len));
         while sizes() == [1] {

@@ -59,7 +59,10 @@ impl Consensus {
         let started = Instant::now();
         let mut observations = loop {
             let observations = self.survey(Vec::new(), true).await;
-            if observations.iter().any(|observation| observation.cluster.is_some()) {
+            // A crash may have come between a node's first log and its identity. The cluster is then founded on that log.
+            let has_first_log =
+                |it: &Observation| it.witness.log_end.as_ref().is_some_and(|log| log.last.0 == 0);
+            if observations.iter().any(|it| it.cluster.is_some() || has_first_log(it)) {
                 return Err(Refusal::AlreadyCreated.into());
             } else if let Some(orphan) = observations.iter().find(|observation| observation.is_orphan) {
                 return Err(Refusal::HasBatches(orphan.profile.address.clone()).into());
