@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::Request;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, LEADER_LOST, Leader, Reach};
 use crate::replica::CatchUp;
-use crate::system::blocking;
+use crate::system::{blocking, random};
 use crate::{Consensus, Error};
 
 pub const NOT_ACCEPTED: &str = "the catalog to accept this node: ";
@@ -123,6 +123,14 @@ impl Consensus {
     }
 
     async fn join(&self) -> Result<(), Error> {
+        if let Some(leader) = self.leader_if_disk_is_a_neighbours().await {
+            self.remember(|identity| identity.disk = random()).await?;
+            self.start_afresh(
+                leader,
+                "its disk is a copy of another member's, and now has a name of its own",
+            );
+            return Err(self.waiting());
+        }
         // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
         let after = self.committed().await?.position;
         let joined = self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await;
@@ -132,6 +140,17 @@ impl Consensus {
             self.0.other_leader.send_replace(leader);
         }
         joined.map(drop)
+    }
+
+    /// The leader, if this node is at one member's address with a copy of the disk on which another is running. It would be turned away, or
+    /// take that one's place. Under a new name the disk counts as a replacement. A node that has merely moved finds nobody on its disk.
+    async fn leader_if_disk_is_a_neighbours(&self) -> Option<Leader> {
+        let (leader, own) = (self.0.leader.borrow().clone()?, &self.0.profile);
+        let disks = self.members_known_to(&leader.address, leader.epoch.cluster).await.ok()?.disks;
+        disks.get(&own.address).filter(|disk| **disk != own.disk)?;
+        let (address, _) = disks.iter().find(|(_, disk)| **disk == own.disk)?;
+        let neighbour = self.identify(address).await.ok()?.profile;
+        (neighbour.disk == own.disk && neighbour.incarnation != own.incarnation).then_some(leader)
     }
 
     async fn check_files(&self, holder: Holder) -> Result<(), Error> {

@@ -32,7 +32,7 @@ pub struct Identify(String);
 
 #[derive(Serialize, Deserialize)]
 pub struct Affiliation {
-    profile: Profile,
+    pub profile: Profile,
     cluster: Option<u64>,
     pub lists_caller: bool,
     has_leader: bool,

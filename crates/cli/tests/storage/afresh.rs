@@ -84,3 +84,29 @@ fn nodes_whose_joining_an_override_has_lost_join_again_in_any_order() {
     await_three_copies(&cluster, 3);
     tessera_on(&cluster, 2, &["run"]);
 }
+
+#[test]
+fn a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place() {
+    for is_whole_restart in [false, true] {
+        let mut cluster = Cluster::start(TESSERA, 3);
+        save_batches(&cluster, "early", 1);
+        let members = |cluster: &Cluster| {
+            let nodes = cluster.status(0)["nodes"].as_array().unwrap().clone();
+            Vec::from_iter(nodes.iter().map(|node| (node["id"].clone(), node["address"].clone())))
+        };
+        let before = members(&cluster);
+        cluster.kill(2);
+        cluster.kill(1);
+        copy_folder(&cluster.data(1), &cluster.data(2));
+        if is_whole_restart {
+            cluster.kill(0);
+        }
+        cluster.start_node(1, &[]);
+        wait_until("the neighbour runs", || cluster.get(1, "/healthz").status == 200);
+        cluster.start_all();
+        cluster.wait_ready();
+        save_batches(&cluster, "late", 1);
+        await_three_copies(&cluster, 2);
+        assert_eq!(members(&cluster), before);
+    }
+}
