@@ -13,5 +13,4 @@ the record shows two machines while its nodes come back, and the cluster would t
 `two_changes_of_copies_at_once_both_take_effect` (storage).
 
 **Cost.** Two commands are added, at the end, so logs of 0.2 still read. A number that 0.2 has frozen looks like one that was named, and needs `admin copies`.
-Nodes of one host that are restarted *in turn* under a new name are two machines for a while. If that raises the copies above the machines, batches
-get 503 until an operator lowers them.
+That let a [renamed host](copies-rose-with-a-renamed-host.md) raise the copies.

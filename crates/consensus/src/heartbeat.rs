@@ -45,6 +45,8 @@ pub enum Reach {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub incarnation: u64,
+    /// Names the running kernel, whatever the machine is called.
+    pub host: Option<u128>,
     pub position: Position,
     /// Its live instance in the leader's group.
     pub instance: Option<InstanceId>,

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::Request;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, LEADER_LOST, Leader, Reach};
 use crate::replica::CatchUp;
-use crate::system::{blocking, random};
+use crate::system::{blocking, boot_id, random};
 use crate::{Consensus, Error};
 
 pub const NOT_ACCEPTED: &str = "the catalog to accept this node: ";
@@ -35,6 +35,7 @@ impl Request for Heartbeat {
         node.take_from(&self.leader, self.news)?;
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
+            host: boot_id(),
             position: node.position(),
             instance: instance.map(|instance| instance.id),
             reach,

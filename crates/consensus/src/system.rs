@@ -8,3 +8,12 @@ pub fn random() -> u64 {
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<T> {
     Ok(tokio::task::spawn_blocking(work).await?)
 }
+
+/// Drawn at random when the kernel started, where the system tells.
+pub fn boot_id() -> Option<u128> {
+    static ID: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| {
+        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+    });
+    *ID
+}

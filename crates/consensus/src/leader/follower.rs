@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tessera_catalog::{Command, Health, Holder, NodeId};
+use tessera_catalog::{Catalog, Command, Health, Holder, NodeId};
 use tessera_peer::PeerError;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::state::{LeaderState, quorum_silence};
 use crate::Error;
@@ -29,6 +29,9 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_DOWN: u32 = 30;
 /// The leader before had been silent for about so long when the election began.
 const TICKS_OF_ELECTION: u32 = 20;
+
+/// A host that has had two machine names for this long is taken for two machines.
+const RENAMING_TIME_MAX: Duration = Duration::from_secs(600);
 
 type Answer = Result<Result<HeartbeatReply, Error>, PeerError>;
 
@@ -171,14 +174,33 @@ impl LeaderState {
 
     /// Has the copies grow once there are more machines, as when members have moved, or a drain was called off.
     pub(super) async fn raise_copies(&self) {
+        let mut renamed_since = None;
         loop {
             sleep(TICK).await;
-            let (catalog, answering) =
+            let (catalog, mut answering) =
                 (self.instance.applied.borrow().replica.catalog.clone(), self.node.answering());
+            let renamed = self.perhaps_being_renamed(&catalog);
+            renamed_since = (!renamed.is_empty()).then(|| renamed_since.unwrap_or_else(Instant::now));
+            if renamed_since.is_some_and(|since| since.elapsed() < RENAMING_TIME_MAX) {
+                answering.retain(|holder| !renamed.contains(&holder.node));
+            }
             if catalog.copies_with(&answering) != catalog.copies {
                 self.write(Command::RaiseCopies { answering }).await;
             }
         }
+    }
+
+    /// Where the nodes of one host go by just two machine names, those with the second. That is how a host looks while
+    /// its nodes are restarted in turn under a new name.
+    fn perhaps_being_renamed(&self, catalog: &Catalog) -> Vec<NodeId> {
+        let mut hosts = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for (id, reply) in self.node.0.heartbeat_replies.borrow().iter() {
+            if let Some((host, node)) = reply.host.zip(catalog.nodes.get(id)) {
+                hosts.entry(host).or_default().entry(&node.profile.machine).or_default().push(*id);
+            }
+        }
+        let twice_named = hosts.into_values().filter(|names| names.len() == 2);
+        twice_named.filter_map(|names| names.into_values().next_back()).flatten().collect()
     }
 
     fn set_reply(&self, node: NodeId, reply: Option<HeartbeatReply>) {

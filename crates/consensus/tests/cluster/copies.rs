@@ -27,3 +27,17 @@ async fn copies_grow_when_members_move_apart_but_not_when_their_host_is_renamed(
     }
     eventually("three copies", || cluster.node(0).local().copies == Copies { batch: 3, segment: 2 }).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_stay_while_the_nodes_of_a_renamed_host_are_restarted_in_turn() {
+    let mut cluster = Cluster::new(3);
+    (cluster.machine, cluster.seeds) = (Some("old-name"), vec![0, 1, 2]);
+    cluster.create(0..3).await;
+    cluster.machine = Some("new-name");
+    for node in 0..3 {
+        cluster.kill([node]).await;
+        cluster.start([node]).await;
+        cluster.ready().await;
+    }
+    assert_eq!(cluster.node(0).read().await.unwrap().copies, Copies { batch: 1, segment: 1 });
+}
