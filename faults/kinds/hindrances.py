@@ -84,6 +84,21 @@ def dataflow_cut(t):
     t.network.heal()
 
 
+def wrong_mtu(t):
+    """The leader receives no large packet from the other nodes, but can still call them."""
+    victim = t.ranked()[0]
+    others, name = t.others(victim), f"wide-{len(t.history.events)}"
+    t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
+    t.progress.save(others, name, data.deep(name, lanes=500))
+    t.strike("wrong MTU", victim)
+    large = f"tcp dport {PORT + 1}-{PORT + 9} meta length > 1400"
+    t.network.drop([node.number for node in t.nodes], [victim.number], large)
+    with t.timing("get around a link that loses large packets"):
+        t.progress.finish(others, t.progress.start_run(others, rebuild=True))
+    t.network.heal()
+    t.progress.export(others)
+
+
 def hail_of_withdrawals(t):
     """They come faster than a rebuild, and a version must be published before they run out."""
     nodes, name = t.others(), f"hail-{len(t.history.events)}"

@@ -133,9 +133,9 @@ impl Call for TermText {
     type Reply = Option<String>;
 }
 
-/// Asks whether a node can be reached.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ping;
+/// Asks whether a node can be reached, with a request of so many bytes more.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Ping(pub Vec<u8>);
 
 impl Call for Ping {
     const NAME: &'static str = "run.ping";

@@ -34,7 +34,7 @@ const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Starts this node's part in runs.
 pub fn start(node: &Arc<Node>) {
-    node.network.handle(async |calls::Ping| ());
+    node.network.handle(async |_: calls::Ping| ());
     node.spawn("coordinator", coordinator::start(node));
     node.spawn("member", member::take_part(node.clone()));
     node.spawn("merge", merge::keep_merging(node.clone()));

@@ -118,7 +118,8 @@ async fn ping_nodes(node: &Node) -> BTreeSet<NodeId> {
     let catalog = node.consensus.local();
     let answers = catalog.usable_nodes().into_iter().map(async |id| {
         let to = tessera_consensus::addressee(&catalog, id);
-        let ping = node.network.call(&to, &Ping, PING_TIME_MAX);
+        let request = Ping::default();
+        let ping = node.network.call(&to, &request, PING_TIME_MAX);
         node.while_up(id, ping).await.is_ok_and(|answer| answer.is_ok()).then_some(id)
     });
     join_all(answers).await.into_iter().flatten().collect()
