@@ -35,7 +35,7 @@ const byRule = (rule, repeated) =>
 /** The tooltip has the batch's whole id, with the hash that `tessera ingest` appends to a file's name, and the graphs. */
 function asserted(batch, graphs) {
   const title = `batch ${batch}\nheld by ${graphs.map((graph) => graph ?? "the unnamed graph").join(", ")}`;
-  return Object.assign(badge(`asserted in ${batch.replace(/-[0-9a-f]{16}$/, "")}`), { title });
+  return Object.assign(badge(`asserted in ${batch.replace(/-[0-9a-f]{16,32}$/, "")}`), { title });
 }
 
 /** A condition's text has IRIs, and an axiom's has that of whatever has no label. */

@@ -2,13 +2,15 @@
 //!
 //! The hash is a sum over the rows, so it depends neither on how the text was compressed or cut nor on how chunks are
 //! encoded. In a patch, where order matters, each row is weighted by its place. It guards against
-//! mistakes, not malice: whoever forged a collision would only fail to save their own batch.
+//! mistakes, not malice, so an upload that has the hash of a saved batch is [compared](crate::comparison) with that too.
 //!
 //! Additions to the unnamed graph hash as they did in 0.1, whose backups record these hashes.
 
 use tessera_api::{BatchKind, Source};
 use tessera_rdf::{Action, Chunk, Scope};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+
+use crate::comparison::KeyedSum;
 
 /// Any odd number with well-mixed bits.
 const PLACE_FACTOR: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
@@ -19,6 +21,8 @@ pub(crate) struct ContentHash {
     /// What the next row is multiplied by.
     weight: u128,
     triples: u64,
+    /// Of the same rows. It is not recorded.
+    pub keyed: KeyedSum,
 }
 
 impl ContentHash {
@@ -28,17 +32,18 @@ impl ContentHash {
             (BatchKind::Add, None) => 0,
             _ => xxh3_128_with_seed(graph.as_deref().unwrap_or_default().as_bytes(), *kind as u64),
         };
-        Self { sum, weight: 1, triples: 0 }
+        Self { sum, weight: 1, triples: 0, keyed: KeyedSum::EMPTY }
     }
 
-    pub fn of(chunk: &Chunk, kind: BatchKind) -> Self {
+    pub fn of(chunk: &Chunk, kind: BatchKind, keyed: KeyedSum) -> Self {
         let hash =
             |term| xxh3_128(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes();
         let terms: Vec<_> = chunk.terms.iter().map(hash).collect();
         let factor = if kind == BatchKind::Patch { PLACE_FACTOR } else { 1 };
-        let mut whole = Self { sum: 0, weight: 1, triples: chunk.triples.len() as u64 };
-        let mut add_row =
-            |row: u128| whole = whole.followed_by(Self { sum: row, weight: factor, triples: 0 });
+        let (mut sum, mut weight) = (0_u128, 1_u128);
+        let mut add_row = |row: u128| {
+            (sum, weight) = (sum.wrapping_add(weight.wrapping_mul(row)), weight.wrapping_mul(factor));
+        };
         for (action, graph, triples) in chunk.changes() {
             let operation = xxh3_128_with_seed(chunk.graph(graph).unwrap_or_default(), action as u64);
             let seed = if (action, graph) == (Action::Add, None) { 0 } else { operation as u64 };
@@ -49,7 +54,7 @@ impl ContentHash {
                 add_row(xxh3_128_with_seed(triple.map(|term| terms[term as usize]).as_flattened(), seed));
             }
         }
-        whole
+        Self { sum, weight, triples: chunk.triples.len() as u64, keyed }
     }
 
     #[inline]
@@ -58,11 +63,17 @@ impl ContentHash {
             sum: self.sum.wrapping_add(self.weight.wrapping_mul(later.sum)),
             weight: self.weight.wrapping_mul(later.weight),
             triples: self.triples + later.triples,
+            keyed: self.keyed.followed_by(later.keyed),
         }
     }
 
     pub fn triples(self) -> u64 {
         self.triples
+    }
+
+    /// How many triples a `recorded` hash is of.
+    pub fn triples_in(recorded: [u8; 32]) -> u64 {
+        u64::from_le_bytes(*recorded[16..].first_chunk().expect("16 bytes"))
     }
 
     /// Whether `other` is the hash of as many triples.
@@ -80,7 +91,8 @@ impl ContentHash {
 fn only_a_patch_depends_on_its_order_and_nothing_on_where_it_is_cut() {
     use tessera_rdf::{Format, parse_document};
     let hash = |kind, pieces: &[&str]| {
-        let of = |piece| ContentHash::of(&parse_document(piece, Format::Patch).unwrap(), kind);
+        let of =
+            |piece| ContentHash::of(&parse_document(piece, Format::Patch).unwrap(), kind, KeyedSum::EMPTY);
         let start = ContentHash::new(&Source { kind, ..Source::default() });
         pieces.iter().map(of).fold(start, ContentHash::followed_by).to_bytes()
     };

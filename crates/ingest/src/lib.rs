@@ -9,6 +9,7 @@
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 pub mod backup;
+mod comparison;
 mod content;
 mod content_hash;
 mod copies;

@@ -18,6 +18,7 @@ use tessera_rdf::{Chunk, Opening, Piece, Survivors};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
@@ -39,6 +40,7 @@ const LATER_TESTS_MAX: usize = 500;
 /// What the pieces of one upload share.
 struct UploadState {
     content: Content,
+    sent: SentRows,
     /// `None` if the batch has been saved before, so that its content is only compared.
     job: Option<JobId>,
     files_made: AtomicU64,
@@ -68,7 +70,11 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let (_turn, job, state) = self.begin(&new.id, content, Purpose::Upload).await?;
-        let outcome = self.receive(new, opening, pieces, state).await;
+        let id = new.id.clone();
+        let outcome = match self.receive(new, opening, pieces, state.clone()).await {
+            Ok((false, batch)) => self.compare(&id, &state.sent).await.map(|()| (false, batch)),
+            outcome => outcome,
+        };
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
             job.close().await;
@@ -87,6 +93,7 @@ impl Uploads {
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
+            *state.sent.whole.lock() = Some(sent);
             return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
         }
         record::check_imports(&imports)?;
@@ -98,6 +105,7 @@ impl Uploads {
         let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
+        *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
         let (shared, catalog) = (state.clone(), self.node.consensus.local());
         let mut held = tokio::task::spawn_blocking(move || shared.content.closing(&catalog))
@@ -220,8 +228,10 @@ impl Uploads {
         } else {
             Some(self.node.consensus.open(purpose).await?)
         };
+        let saved = catalog.batches.get(id);
+        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.blank_memory);
         let state =
-            UploadState { content, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
+            UploadState { content, sent, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
         Ok((turn.map_err(Error::internal)?, job, Arc::new(state)))
     }
 
@@ -255,7 +265,8 @@ impl Uploads {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let _place = place;
                     let admit = move |chunk| {
-                        Ok((ContentHash::of(&chunk, state.content.kind), admit(&state.content, chunk)?))
+                        let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk));
+                        Ok((hash, admit(&state.content, chunk)?))
                     };
                     uploads.digest(piece?, core.map_err(Error::internal)?, admit, file).await
                 }))

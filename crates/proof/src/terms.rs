@@ -42,6 +42,15 @@ impl TermTable {
         Ok(keys.into_iter().zip(terms).map(|(key, term)| key.unwrap_or_else(|| absent(term))).collect())
     }
 
+    /// The same for those that the closure has.
+    pub fn stored_ids(&self, terms: &[String]) -> Result<Vec<Option<Id>>, Error> {
+        self.closure.keys(View::Stored, &Vec::from_iter(terms.iter().map(String::as_bytes)))
+    }
+
+    pub fn is_absent(&self, id: Id) -> bool {
+        self.absent_text(id).is_some()
+    }
+
     pub fn kind(&self, id: Id) -> Kind {
         self.absent_text(id).map_or(id.kind(), |text| Kind::of(&text))
     }

@@ -7,9 +7,9 @@
 //! worse than relabel a structure that is the same.
 
 use hashbrown::HashMap;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Action, Chunk, ChunkBuilder, Kind, Scope, Terms, term_hash};
+use crate::{Action, Chunk, ChunkBuilder, IdentityHash, Kind, Scope, Terms, term_hash};
 
 /// How many triples far a colour looks. It is fixed, so that no component's labels depend on another's.
 const ROUNDS: usize = 6;
@@ -143,7 +143,7 @@ fn labels(colours: &[u64], components: &[usize], graph: Option<&[u8]>) -> Vec<(u
     for component in nodes.chunk_by(|&a, &b| components[a] == components[b]) {
         let shape = component.iter().fold(0, |shape, &node| hash([shape, colours[node]]));
         let copy = *copies.entry(shape).and_modify(|copy| *copy += 1).or_default();
-        let name = xxh3_128(&[&shape.to_le_bytes(), &copy.to_le_bytes(), graph.unwrap_or_default()].concat());
+        let name = IdentityHash::of(&[&shape.to_le_bytes(), &copy.to_le_bytes(), graph.unwrap_or_default()]);
         component.iter().enumerate().for_each(|(rank, &node)| labels[node] = (name, rank));
     }
     labels

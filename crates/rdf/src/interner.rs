@@ -3,9 +3,16 @@
 //! The table is our own so that the slots of many terms can be fetched before the first is needed. The terms of a chunk or
 //! a partition are more than a core's cache holds, and waiting for memory was most of the cost.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use std::{hint::black_box, mem};
 
-use crate::{Terms, term_hash};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Terms;
+
+/// Without it, a file could bring any number of terms with one tag, and each would be compared with all before it.
+static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
 
 const SLOTS_MIN: usize = 64;
 /// How many terms wait for memory together.
@@ -43,8 +50,7 @@ pub(crate) struct Tagged<'a> {
 impl<'a> Tagged<'a> {
     #[inline]
     pub fn new(text: &'a [u8]) -> Self {
-        // The upper half of the hash picks the partition, so within a partition only the lower varies.
-        Self { text, tag: term_hash(text) as u32 }
+        Self { text, tag: xxh3_64_with_seed(text, *SEED) as u32 }
     }
 }
 

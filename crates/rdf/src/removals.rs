@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use xxhash_rust::xxh3::xxh3_128_with_seed;
-
-use crate::{Action, Chunk, ChunkBuilder};
+use crate::{Action, Chunk, ChunkBuilder, IdentityHash};
 
 /// A chunk's number in the list, and an operation's number in the chunk.
 type Place = (u32, u32);
@@ -35,9 +33,9 @@ impl Removals {
             match action {
                 Action::Add => {}
                 Action::Clear => drop(self.cleared.insert(graph, place)),
-                Action::Delete | Action::DeleteEverywhere => self
-                    .deleted
-                    .extend(triples.iter().map(|it| (quad_hash(self.seed, &terms, graph, it), place))),
+                Action::Delete | Action::DeleteEverywhere => {
+                    self.deleted.extend(triples.iter().map(|it| (quad_hash(&terms, graph, it), place)))
+                }
             }
         }
     }
@@ -73,7 +71,7 @@ impl Removals {
     }
 
     fn last_removal(&self, terms: &[u128], graph: u128, triple: &[u32; 3]) -> Option<Place> {
-        let deleted_from = |graph| self.deleted.get(&quad_hash(self.seed, terms, graph, triple));
+        let deleted_from = |graph| self.deleted.get(&quad_hash(terms, graph, triple));
         self.cleared.get(&graph).max(deleted_from(graph)).max(deleted_from(EVERY_GRAPH)).copied()
     }
 
@@ -101,7 +99,7 @@ impl Survivors {
         let terms = term_hashes(self.seed, chunk);
         for (_, graph, triples) in chunk.changes() {
             let graph = graph_hash(&terms, graph);
-            self.quads.extend(triples.iter().map(|triple| quad_hash(self.seed, &terms, graph, triple)));
+            self.quads.extend(triples.iter().map(|triple| quad_hash(&terms, graph, triple)));
         }
     }
 
@@ -111,7 +109,7 @@ impl Survivors {
         for (action, graph, triples) in chunk.changes() {
             let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
             for triple in triples {
-                if self.quads.contains(&quad_hash(self.seed, &terms, graph, triple)) {
+                if self.quads.contains(&quad_hash(&terms, graph, triple)) {
                     left.push(action, name, triple.map(|position| chunk.terms.get(position as usize)));
                 }
             }
@@ -121,16 +119,16 @@ impl Survivors {
 }
 
 fn term_hashes(seed: u64, chunk: &Chunk) -> Vec<u128> {
-    chunk.terms.iter().map(|term| xxh3_128_with_seed(term, seed)).collect()
+    chunk.terms.iter().map(|term| IdentityHash::of(&[&seed.to_le_bytes(), term])).collect()
 }
 
 fn graph_hash(terms: &[u128], graph: Option<u32>) -> u128 {
     graph.map_or(0, |position| terms[position as usize])
 }
 
-fn quad_hash(seed: u64, terms: &[u128], graph: u128, triple: &[u32; 3]) -> u128 {
+fn quad_hash(terms: &[u128], graph: u128, triple: &[u32; 3]) -> u128 {
     let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
-    xxh3_128_with_seed([graph, subject, predicate, object].map(u128::to_le_bytes).as_flattened(), seed)
+    IdentityHash::of(&[[graph, subject, predicate, object].map(u128::to_le_bytes).as_flattened()])
 }
 
 #[cfg(test)]

@@ -11,7 +11,6 @@ use std::time::Duration;
 use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, StepRows};
 use tessera_node::{Error, now_ms};
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::admission::Weight;
 use crate::versions::{VersionReader, Versions};
@@ -187,7 +186,7 @@ fn sign(row: &[u8]) -> i8 {
 
 /// That of the row's triple, in halves so that a map's entries need no padding.
 fn hash(row: &[u8], seed: u64) -> [u64; 2] {
-    let whole = xxh3_128_with_seed(&row[1..], seed);
+    let whole = tessera_rdf::IdentityHash::of(&[&seed.to_le_bytes(), &row[1..]]);
     [whole as u64, (whole >> 64) as u64]
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use sha2::{Digest, Sha256};
 use tessera_expression::{Aggregate, Formula};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -250,13 +251,34 @@ impl UpperRule {
         variable: usize,
         solution: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> String {
+        let mut hash = Sha256::new();
+        self.describe_node(variable, solution, |bytes| hash.update(bytes));
+        let hash = u128::from_be_bytes(*hash.finalize().first_chunk().expect("SHA-256 gives 32 bytes"));
+        format!("{MADE_NODE_PREFIX}{hash:032x}")
+    }
+
+    /// The same in a closure that release 0.2 made, where two solutions could be made to share a node.
+    pub fn blank_node_of_0_2(
+        &self,
+        variable: usize,
+        solution: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> String {
         let mut hash = Xxh3::new();
-        hash.update(&self.identity.to_le_bytes());
-        hash.update(&(variable as u64).to_le_bytes());
-        for term in solution {
-            hash.update(term.as_ref());
-            hash.update(b"\n");
-        }
+        self.describe_node(variable, solution, |bytes| hash.update(bytes));
         format!("{MADE_NODE_PREFIX}{:032x}", hash.digest128())
+    }
+
+    fn describe_node(
+        &self,
+        variable: usize,
+        solution: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        mut take: impl FnMut(&[u8]),
+    ) {
+        take(&self.identity.to_le_bytes());
+        take(&(variable as u64).to_le_bytes());
+        for term in solution {
+            take(term.as_ref());
+            take(b"\n");
+        }
     }
 }

@@ -114,17 +114,21 @@ impl Partition {
             return ids;
         }
         let mut hashes = Vec::from_iter(terms.iter().map(index_hash).zip(0..));
-        hashes.sort_unstable_by_key(|&(hash, _)| hash);
+        // Any number of terms may have one hash. So each stored one is listed once, and is then searched for among the wanted.
+        hashes.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(terms.get(b.1))));
+        let groups = Vec::from_iter(hashes.chunk_by(|a, b| a.0 == b.0));
         let mut index = self.term_index();
         let (mut candidates, mut entries) = (Vec::new(), Vec::new());
-        for (hash, position) in hashes {
-            let mut span = Span::key(Id::MIN, Id::from_bits(hash.into()));
+        for (number, group) in groups.iter().enumerate() {
+            let mut span = Span::key(Id::MIN, Id::from_bits(group[0].0.into()));
             while index.read(&mut span, &mut entries) {
-                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, position)));
+                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, number)));
             }
         }
-        self.visit_terms(candidates, |(sequence, position), text| {
-            if text == terms.get(position) {
+        self.visit_terms(candidates, |(sequence, number), text| {
+            let group = groups[number];
+            let first = if group.len() == 1 { 0 } else { group.partition_point(|it| terms.get(it.1) < text) };
+            for &(_, position) in group[first..].iter().take_while(|it| terms.get(it.1) == text) {
                 ids[position] = Some(Id::new(Kind::of(text), self.index, sequence));
             }
         });

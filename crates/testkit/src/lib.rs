@@ -4,6 +4,7 @@
 //! `TESSERA_REQUIRE_SHARED=1` it fails instead, so that continuous integration cannot skip it unnoticed.
 
 pub mod cluster;
+pub mod collisions;
 
 use std::fs::File;
 use std::io::Write;

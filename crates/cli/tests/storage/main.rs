@@ -7,6 +7,7 @@ mod bad_disks;
 mod batches;
 mod catalog;
 mod closures;
+mod collisions;
 mod copies;
 mod costly;
 mod costly_variants;

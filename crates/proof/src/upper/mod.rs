@@ -139,10 +139,17 @@ impl<'a> UpperProver<'a> {
         let values = solutions.iter().flat_map(|row| variables.iter().filter_map(|&it| row.binding[it]));
         let texts = terms.least_texts(values)?;
         for &node in &rule.blank_nodes {
-            let label = |row: &Row| {
-                rule.blank_node(node, variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))
+            let solution = |row: &Row| {
+                Vec::from_iter(variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))
             };
-            let ids = terms.ids(&Vec::from_iter(solutions.iter().map(label)))?;
+            let labels = solutions.iter().map(|row| rule.blank_node(node, solution(row)));
+            let mut ids = terms.ids(&Vec::from_iter(labels))?;
+            // The version may be one that release 0.2 has left.
+            let absent = Vec::from_iter((0..ids.len()).filter(|&row| terms.is_absent(ids[row])));
+            let labels = absent.iter().map(|&row| rule.blank_node_of_0_2(node, solution(&solutions[row])));
+            for (row, old) in absent.iter().zip(terms.stored_ids(&Vec::from_iter(labels))?) {
+                ids[*row] = old.unwrap_or(ids[*row]);
+            }
             solutions.iter_mut().zip(ids).for_each(|(row, id)| row.binding[node] = Some(id));
         }
         Ok(())

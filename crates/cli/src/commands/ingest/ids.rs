@@ -9,7 +9,8 @@ use std::io::{self, BufRead, BufReader};
 
 use anyhow::Context;
 use tessera_api::{Batch, ListedBatch};
-use tessera_rdf::means_unnamed_graph;
+use tessera_rdf::{IdentityHash, means_unnamed_graph};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::spool::BUFFER_BYTES;
 use super::{Ingest, Upload};
@@ -82,8 +83,9 @@ impl Ingest {
         if let Some(known) = upload.derived_id.get() {
             return Ok(known);
         }
-        let id = derive_id(upload, self.args.replace);
-        let id = id.with_context(|| format!("cannot read {}", upload.path.display()))?;
+        let ids = derive_ids(upload, self.args.replace);
+        let [id, id_of_0_2] = ids.with_context(|| format!("cannot read {}", upload.path.display()))?;
+        let id = if self.client.batch(&id_of_0_2)?.is_some() { id_of_0_2 } else { id };
         Ok(upload.derived_id.get_or_init(|| id))
     }
 }
@@ -95,18 +97,23 @@ impl Upload {
     }
 }
 
-fn derive_id(
+/// The id, and the one that release 0.2 gave, which two files can be made to share.
+fn derive_ids(
     Upload { path, stamp, graph, is_import, imports, .. }: &Upload,
     replace: bool,
-) -> io::Result<String> {
-    let mut content = xxhash_rust::xxh3::Xxh3::new();
+) -> io::Result<[String; 2]> {
+    let (mut hash, mut hash_of_0_2) = (IdentityHash::default(), Xxh3::new());
+    let mut take = |bytes: &[u8]| {
+        hash.update(bytes);
+        hash_of_0_2.update(bytes);
+    };
     if let Some(graph) = graph {
-        content.update(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
+        take(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
     }
-    imports.iter().for_each(|iri| content.update(format!(" <{iri}>").as_bytes()));
+    imports.iter().for_each(|iri| take(format!(" <{iri}>").as_bytes()));
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
     while let bytes @ [_, ..] = file.fill_buf()? {
-        content.update(bytes);
+        take(bytes);
         let read = bytes.len();
         file.consume(read);
     }
@@ -115,5 +122,6 @@ fn derive_id(
     let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
     let name: String = name.chars().take(100).map(plain).collect();
     let prefix = if *is_import { IMPORT_PREFIX } else { "" };
-    Ok(format!("{prefix}{name}-{:016x}", content.digest()))
+    Ok([format!("{:032x}", hash.finish()), format!("{:016x}", hash_of_0_2.digest())]
+        .map(|hash| format!("{prefix}{name}-{hash}")))
 }

@@ -9,7 +9,7 @@ use oxrdf::{BlankNode, Triple, Variable};
 use oxrdfio::{RdfFormat, RdfSerializer};
 use sparesults::{QueryResultsFormat, QueryResultsSerializer};
 use spargebra::Query;
-use xxhash_rust::xxh3::xxh3_128;
+use tessera_rdf::IdentityHash;
 
 use self::xml::{EscapeReturns, RdfXmlWriter, check_characters};
 use super::evaluate::Evaluator;
@@ -164,7 +164,7 @@ fn construct(
                 else {
                     continue;
                 };
-                let hash = xxh3_128(&[&*subject.text, &predicate.text, &object.text].join(&b' '));
+                let hash = IdentityHash::of(&[&subject.text, b" ", &predicate.text, b" ", &object.text]);
                 let lasting = may_repeat && !places.iter().any(is_fresh);
                 if if lasting { in_graph.insert(hash) } else { in_solution.insert(hash) } {
                     held.grow(if lasting { REMEMBERED_BYTES } else { 0 })?;

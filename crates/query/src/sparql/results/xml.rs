@@ -11,7 +11,7 @@ use oxrdf::vocab::xsd;
 use oxrdf::{BlankNode, NamedNode, NamedOrBlankNode, Term, Triple};
 use quick_xml::escape::escape;
 use regex::Regex;
-use xxhash_rust::xxh3::xxh3_128;
+use tessera_rdf::IdentityHash;
 
 use crate::Error;
 use crate::error::Result;
@@ -117,6 +117,6 @@ fn attribute(name: &str, value: &str) -> String {
 fn node_id(node: &BlankNode) -> String {
     match LAST_NAME.find(node.as_str()) {
         Some(name) if name.start() == 0 => attribute("rdf:nodeID", node.as_str()),
-        _ => attribute("rdf:nodeID", &format!("_{:032x}", xxh3_128(node.as_str().as_bytes()))),
+        _ => attribute("rdf:nodeID", &format!("_{:032x}", IdentityHash::of(&[node.as_str().as_bytes()]))),
     }
 }
