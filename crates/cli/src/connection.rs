@@ -11,7 +11,7 @@ use crate::exit::bad_input;
 use crate::output::tell;
 
 /// Where `tessera up` listens unless it is told otherwise.
-const DEFAULT_URL: &str = "http://127.0.0.1:7400";
+const DEFAULT_URL: &str = "127.0.0.1:7400";
 /// The same reason for a retry is printed no more often than this.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -25,7 +25,7 @@ pub struct Connection {
     /// A token from `tessera token`, if the cluster has a secret
     #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// For https, trust the certificates in this PEM file instead of the system's
+    /// Trust the certificates in this PEM file instead of the system's. A URL without a scheme is then https
     #[arg(long, env = "TESSERA_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Whether to compress plain files for upload [default: unless the cluster is on this machine]

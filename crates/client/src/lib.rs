@@ -84,7 +84,11 @@ impl Client {
     }
 
     fn on(runtime: Arc<Runtime>, settings: Settings, preferred: usize) -> Result<Self, Error> {
-        let nodes = settings.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        // Whoever has asked for TLS in any way must not have a token sent in plain, for want of a scheme.
+        let is_https = |url: &String| url.trim().to_ascii_lowercase().starts_with("https://");
+        let wants_tls = settings.authorities.is_some() || settings.urls.iter().any(is_https);
+        let scheme = if wants_tls { "https" } else { "http" };
+        let nodes = settings.urls.iter().map(|url| parse_url(url, scheme)).collect::<Result<Vec<_>, _>>()?;
         if nodes.is_empty() {
             return Err(Error::Settings("no node's URL was given".into()));
         }
@@ -141,9 +145,13 @@ impl Client {
     }
 }
 
-fn parse_url(text: &str) -> Result<Url, Error> {
+fn parse_url(text: &str, default_scheme: &str) -> Result<Url, Error> {
     let text = text.trim();
-    let url = if text.contains("://") { Url::parse(text) } else { Url::parse(&format!("http://{text}")) };
+    let url = if text.contains("://") {
+        Url::parse(text)
+    } else {
+        Url::parse(&format!("{default_scheme}://{text}"))
+    };
     let url = url.ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     url.ok_or_else(|| Error::Settings(format!("{text:?} is not a URL such as http://HOST:PORT")))
 }

@@ -20,7 +20,7 @@ use tessera_node::{Node, now_ms};
 use tessera_rdf::{Compression, Format};
 use tessera_read::Reads;
 
-use crate::body::reader;
+use crate::body::{reader, while_wanted};
 use crate::output::body;
 use crate::{Caller, Problem, Role};
 
@@ -94,6 +94,7 @@ pub(crate) async fn save_body(
     body: Body,
 ) -> Result<(bool, Batch), Problem> {
     let (format, compression) = encoding(headers)?;
+    let (body, _until_answered) = while_wanted(body);
     Ok(uploads.save_text(new, reader(&uploads.node, body), format, compression).await?)
 }
 

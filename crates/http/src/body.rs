@@ -19,6 +19,7 @@ use tessera_node::Node;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Problem;
 
@@ -131,4 +132,17 @@ pub(crate) fn reader(node: &Arc<Node>, body: Body) -> impl Read + Send + use<> {
     let bytes =
         body.into_data_stream().inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
     SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
+}
+
+/// A body that fails once the guard is dropped, so that no thread goes on waiting for it.
+pub(crate) fn while_wanted(body: Body) -> (Body, DropGuard) {
+    let unwanted = CancellationToken::new();
+    let guard = unwanted.clone().drop_guard();
+    let parts =
+        futures::stream::try_unfold((body.into_data_stream(), unwanted), async |(mut parts, unwanted)| {
+            let part = unwanted.run_until_cancelled(parts.try_next()).await;
+            let part = part.ok_or_else(|| axum::Error::new("the request has been answered"))??;
+            Ok::<_, axum::Error>(part.map(|part| (part, (parts, unwanted))))
+        });
+    (Body::from_stream(parts), guard)
 }

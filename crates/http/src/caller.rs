@@ -1,9 +1,11 @@
 //! Who sent a request, and the log of who changed or copied what.
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::Request;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, Uri};
 use tessera_read::Principal;
@@ -24,6 +26,8 @@ pub(crate) struct Caller {
     method: Method,
     uri: Uri,
     change: OnceLock<String>,
+    /// Whether it has shown itself to be a SPARQL update, however badly formed.
+    is_update: AtomicBool,
     /// Unset if the client left without an answer, in which case the change may yet have been made.
     status: OnceLock<StatusCode>,
 }
@@ -31,7 +35,18 @@ pub(crate) struct Caller {
 impl Caller {
     pub(crate) fn new(request: &Request, role: Role, name: Option<String>, address: IpAddr) -> Arc<Self> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        Arc::new(Self { role, name, address, method, uri, change: OnceLock::new(), status: OnceLock::new() })
+        let media_type = request.headers().get(CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+        let is_update =
+            String::from_utf8_lossy(&media_type.unwrap_or_default()).contains("sparql-update").into();
+        let (change, status) = Default::default();
+        let caller = Self { role, name, address, method, uri, change, is_update, status };
+        caller.note_parameters(caller.uri.query().unwrap_or_default().as_bytes());
+        Arc::new(caller)
+    }
+
+    /// Looks for an update among those of a URL or a form.
+    pub fn note_parameters(&self, encoded: &[u8]) {
+        self.is_update.fetch_or(form_urlencoded::parse(encoded).any(|(name, _)| name == "update"), Relaxed);
     }
 
     /// That of a request to any route that needs a role.
@@ -63,7 +78,8 @@ impl Drop for Caller {
     fn drop(&mut self) {
         let path = self.uri.path();
         let wanted = match path {
-            "/sparql" if self.change.get().is_none() => return,
+            "/sparql" if self.is_update.load(Relaxed) || self.change.get().is_some() => "a change",
+            "/sparql" => return,
             _ if !self.method.is_safe() => "a change",
             _ if path.starts_with("/admin/backup") => "a backup",
             "/store" => "an export",
@@ -71,8 +87,12 @@ impl Drop for Caller {
             _ if path.starts_with("/versions/") && path.matches('/').count() > 2 => "an export",
             _ => return,
         };
-        let is_logged = |pair: &&str| LOGGED_PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
-        let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter(is_logged));
+        let logged = |pair: &str| {
+            let (name, _) = form_urlencoded::parse(pair.as_bytes()).next()?;
+            let value = pair.find('=').map_or("", |start| &pair[start..]);
+            LOGGED_PARAMETERS.contains(&&*name).then(|| format!("{name}{value}"))
+        };
+        let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter_map(logged));
         let uri = if query.is_empty() { path.to_owned() } else { format!("{path}?{}", query.join("&")) };
         tracing::info!(
             target: "tessera::audit",

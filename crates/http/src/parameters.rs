@@ -10,7 +10,7 @@ use axum::http::{HeaderName, Method, StatusCode};
 use tessera_query::View;
 use tessera_query::sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX};
 
-use crate::Problem;
+use crate::{Caller, Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
@@ -71,15 +71,19 @@ impl Parameters {
     /// From the URL and, in a POST, from the body.
     pub async fn read(head: &Parts, body: Body) -> Result<Self, Problem> {
         let mut parameters = Self::default();
-        parameters.set_all(head.uri.query().unwrap_or_default().as_bytes())?;
+        let in_url = parameters.set_all(head.uri.query().unwrap_or_default().as_bytes());
         if head.method != Method::POST {
-            return Ok(parameters);
+            return in_url.map(|()| parameters);
         }
         // Percent-encoding takes up to three bytes for one.
         let too_long =
             |error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("cannot read the query: {error}"));
         let body = axum::body::to_bytes(body, 3 * QUERY_BYTES_MAX + 1024).await.map_err(too_long)?;
         let content_type = header(head, CONTENT_TYPE).to_ascii_lowercase().replace([' ', '"'], "");
+        if content_type.starts_with("application/x-www-form-urlencoded") {
+            Caller::of(head).note_parameters(&body);
+        }
+        in_url?;
         let text = || str::from_utf8(&body).map_err(|_| Problem::bad_request("the body is not UTF-8"));
         match content_type.strip_suffix(";charset=utf-8").unwrap_or(&content_type) {
             "application/x-www-form-urlencoded" => parameters.set_all(&body)?,

@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use socket2::TcpKeepalive;
 use tessera_node::TlsFiles;
 use tessera_peer::Unauthenticated;
 use tokio::net::{TcpListener, TcpStream};
@@ -33,6 +34,7 @@ use crate::unread::Outlet;
 const CONNECTIONS_MAX: usize = 4096;
 /// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
 const BUFFER_BYTES_MAX: usize = 96 << 10;
+const PROBE_EVERY: Duration = Duration::from_secs(15);
 
 /// Reads the certificate and its key.
 pub fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
@@ -89,7 +91,24 @@ async fn serve_client(
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+    // A client's system may forget the connection without a word, if it could not send all that it had.
+    let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
     let socket = SharedSocket::new(socket);
+    tokio::select! {
+        biased;
+        ended = answer_requests(socket.clone(), tls, routes, client, stop) => ended,
+        () = socket.hang_up() => Ok(()),
+    }
+}
+
+async fn answer_requests(
+    socket: SharedSocket,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+    client: ClientConnection,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
     let stream = match tls {
         Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket.clone())).await??),
         None => Either::Right(socket.clone()),

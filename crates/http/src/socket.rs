@@ -1,18 +1,22 @@
 //! A client's socket, of which a request can ask whether the client has hung up.
 //!
 //! hyper notices that only when it next reads. By then a node that wakes from a pause may have carried out a request that was given up long ago.
+//! And it does not read while it has bytes in hand, such as a line end after a query, or a body that is not being taken.
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Clones are the same socket, which closes with the last.
 #[derive(Clone)]
@@ -21,6 +25,16 @@ pub(crate) struct SharedSocket(Arc<Mutex<TcpStream>>);
 impl SharedSocket {
     pub fn new(socket: TcpStream) -> Self {
         Self(Arc::new(Mutex::new(socket)))
+    }
+
+    /// Returns soon after the client has hung up.
+    pub async fn hang_up(&self) {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            if self.has_hung_up() {
+                return;
+            }
+        }
     }
 
     pub fn has_hung_up(&self) -> bool {

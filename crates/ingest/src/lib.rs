@@ -18,6 +18,7 @@ mod purge;
 mod record;
 pub mod salvage;
 mod shared;
+mod turns;
 mod upload;
 
 use std::io::Read;
@@ -32,6 +33,7 @@ use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Sc
 use tokio::sync::Semaphore;
 
 pub use self::shared::Uploads;
+use self::turns::{Pace, Timed, Turns};
 
 const ID_BYTES_MAX: usize = 255;
 
@@ -94,7 +96,7 @@ impl Uploads {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
             blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
-            turns: Semaphore::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
+            turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
@@ -104,6 +106,7 @@ impl Uploads {
     }
 
     /// Saves `text` as a batch, and says whether that is new. An addition whose text is a patch is a patch.
+    /// A read of `text` may still be waiting when this returns, and holds memory until the caller makes it fail.
     pub async fn save_text(
         self: &Arc<Self>,
         mut new: NewBatch,
@@ -118,9 +121,14 @@ impl Uploads {
             }
             new.kind = BatchKind::Patch;
         }
-        let pieces = Pieces::new(text, format, compression, scope, &self.memory);
+        let pace = Pace::default();
+        let pieces = Pieces::new(Timed(text, pace.clone()), format, compression, scope, &self.memory);
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
-        self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))).await
+        let room = pieces.room();
+        tokio::select! {
+            saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
+            error = self.turns.until_in_the_way(&pace, room) => Err(error),
+        }
     }
 
     /// The same for chunks, which are asked for on a thread that may block.

@@ -10,6 +10,8 @@ use tessera_node::Node;
 use tessera_rdf::Budget;
 use tokio::sync::Semaphore;
 
+use crate::turns::Turns;
+
 /// The uploads to this node.
 pub struct Uploads {
     /// The node that they arrive at.
@@ -17,7 +19,7 @@ pub struct Uploads {
     pub(crate) memory: Budget,
     /// In KiB, for the blank nodes of replacements.
     pub(crate) blank_memory: Arc<Semaphore>,
-    pub(crate) turns: Semaphore,
+    pub(crate) turns: Turns,
     /// Pieces between being cut and having their copies.
     pub(crate) pieces: Arc<Semaphore>,
     /// Pieces being parsed.

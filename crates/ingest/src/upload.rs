@@ -15,17 +15,16 @@ use tessera_failpoints::failpoint;
 use tessera_node::files::label_of;
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece, Survivors};
-use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
+use crate::turns::Turn;
 use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
 
-/// How long to wait for a turn among the uploads.
-const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 /// How far the pieces may run ahead of one that is held up. Finished ones take next to no memory.
 const PIECES_AHEAD_MAX: usize = 1024;
 /// A batch that took long to send is not thrown away for a short election.
@@ -69,7 +68,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, job, state) = self.begin(&new.id, content, Purpose::Upload).await?;
+        let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Purpose::Upload).await?;
         let id = new.id.clone();
         let outcome = match self.receive(new, opening, pieces, state.clone()).await {
             Ok((false, batch)) => self.compare(&id, &state.sent).await.map(|()| (false, batch)),
@@ -192,7 +191,7 @@ impl Uploads {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
         let mut content = Content::new(source.kind, None, self.blank_memory.clone());
         content.survivors = survivors;
-        let (_turn, _job, state) = self.begin(&id, content, Purpose::Write).await?;
+        let (_turn, _job, state) = self.begin(&id, "a restore", content, Purpose::Write).await?;
         let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
@@ -212,11 +211,11 @@ impl Uploads {
     async fn begin(
         &self,
         id: &str,
+        sender: &str,
         content: Content,
         purpose: Purpose,
-    ) -> Result<(SemaphorePermit<'_>, Option<OpenJob>, Arc<UploadState>), Error> {
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.turns.acquire()).await;
-        let turn = turn.map_err(|_| Error::unavailable("this node is busy with other uploads"))?;
+    ) -> Result<(Turn, Option<OpenJob>, Arc<UploadState>), Error> {
+        let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog().await?;
         let job = if catalog.batches.contains_key(id) {
             None
@@ -232,7 +231,7 @@ impl Uploads {
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.blank_memory);
         let state =
             UploadState { content, sent, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
-        Ok((turn.map_err(Error::internal)?, job, Arc::new(state)))
+        Ok((turn, job, Arc::new(state)))
     }
 
     /// The outcome for a batch that was saved before.

@@ -1,9 +1,9 @@
 //! Claims a data directory: one node at a time, and only in a format that this build understands.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub const CATALOG: &str = "catalog";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
 pub fn claim(directory: &Path) -> anyhow::Result<File> {
-    fs::create_dir_all(directory)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     set_aside_if(&directory.join("FORMAT"), Path::is_dir)?;
     let mut file = File::options().read(true).append(true).create(true).open(directory.join("FORMAT"))?;
     match file.try_lock() {
@@ -47,7 +47,21 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
     }
     set_aside_misplaced(directory)?;
     sync_ancestors(&directory.canonicalize()?)?;
+    if let Err(error) = shut_out_others(directory) {
+        tracing::warn!(%error, "every user of this machine can read the data directory: run `chmod o= DIRECTORY`");
+    }
     Ok(file)
+}
+
+/// For a directory that an operator or an earlier release has made. Its group may be meant to read it.
+fn shut_out_others(directory: &Path) -> io::Result<()> {
+    const OTHERS: u32 = 0o007;
+    const STICKY: u32 = 0o1000;
+    match directory.metadata()?.mode() {
+        mode if mode & OTHERS == 0 => Ok(()),
+        mode if mode & STICKY != 0 => Err(io::Error::other("it is one that all users share")),
+        mode => fs::set_permissions(directory, Permissions::from_mode(mode & !OTHERS)),
+    }
 }
 
 /// Any of them may be new, if only from a start that crashed. One that cannot be read was not made by a node.

@@ -20,6 +20,8 @@ const NODE_NAME: &str = "node.tessera.invalid";
 /// What precedes an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+const SECRET_BYTES_MIN: usize = 16;
+
 /// The cluster's shared secret.
 #[derive(Clone)]
 pub struct Secret(hkdf::Prk);
@@ -34,12 +36,12 @@ impl Secret {
     pub fn read(path: &Path) -> io::Result<Self> {
         let content = std::fs::read(path)?;
         match content.trim_ascii() {
-            [] => Err(io::Error::new(io::ErrorKind::InvalidData, "the secret file is empty")),
+            bytes if bytes.len() >= SECRET_BYTES_MIN => Ok(Self::new(bytes)),
             bytes => {
-                if bytes.len() < 16 {
-                    tracing::warn!("the secret is short enough to be guessed: use 32 random bytes");
-                }
-                Ok(Self::new(bytes))
+                let fault = if bytes.is_empty() { "is empty" } else { "is short enough to be guessed" };
+                let advice = "Make one with `head -c 32 /dev/urandom | base64`, and new tokens with that";
+                let message = format!("the secret file {fault}: it needs {SECRET_BYTES_MIN} bytes. {advice}");
+                Err(io::Error::new(io::ErrorKind::InvalidData, message))
             }
         }
     }

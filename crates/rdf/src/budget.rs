@@ -33,6 +33,15 @@ struct Usage {
     growing_bytes: usize,
     /// The stream that may go beyond what is shared freely.
     favoured: Option<Stream>,
+    /// How many streams wait for room.
+    waiting: usize,
+}
+
+impl Usage {
+    /// What counts against the part that is shared.
+    fn shared_bytes(&self) -> usize {
+        self.growing_bytes - self.favoured.as_ref().map_or(0, |stream| stream.load(Relaxed))
+    }
 }
 
 /// Counts what one stream's rooms hold together, and is its identity.
@@ -84,6 +93,12 @@ impl Room {
         Self { pool: self.pool.clone(), stream: self.stream.clone(), bytes: 0, may_grow: true }
     }
 
+    /// Whether this is of the favoured stream, and another is waiting.
+    pub fn keeps_others_waiting(&self) -> bool {
+        let usage = self.pool.lock();
+        usage.waiting > 0 && usage.favoured.as_ref().is_some_and(|it| Arc::ptr_eq(it, &self.stream))
+    }
+
     /// The size at which a piece should end, to leave some room for a long line.
     pub(crate) fn ample_bytes(&self) -> usize {
         let elsewhere = self.stream.load(Relaxed) - self.bytes;
@@ -110,12 +125,15 @@ impl Room {
             )));
         }
         let must_wait = |usage: &mut Usage| {
-            let needs_favour = usage.growing_bytes + more > pool.shared_bytes();
+            let needs_favour = usage.shared_bytes() + more > pool.shared_bytes();
             (needs_favour && !Arc::ptr_eq(usage.favoured.get_or_insert_with(|| stream.clone()), stream))
                 || usage.held_bytes + more > pool.bytes
         };
-        let waited = pool.changed.wait_timeout_while(pool.lock(), WAIT_TIME_MAX, must_wait);
+        let mut usage = pool.lock();
+        usage.waiting += 1;
+        let waited = pool.changed.wait_timeout_while(usage, WAIT_TIME_MAX, must_wait);
         let (mut usage, wait) = waited.expect("no panic while counting");
+        usage.waiting -= 1;
         if wait.timed_out() {
             return Err(io::Error::other("the node's memory is taken by other uploads").into());
         }
@@ -140,8 +158,8 @@ impl Room {
     }
 
     fn give_back(&self, held_bytes: usize, growing_bytes: usize) {
-        self.stream.fetch_sub(growing_bytes, Relaxed);
         let mut usage = self.pool.lock();
+        self.stream.fetch_sub(growing_bytes, Relaxed);
         usage.held_bytes -= held_bytes;
         usage.growing_bytes -= growing_bytes;
         if usage.growing_bytes <= self.pool.shared_bytes() {
@@ -177,4 +195,12 @@ fn streams_that_each_need_most_of_the_budget_all_finish_within_it() {
         }
     });
     assert_eq!(budget.0.lock().held_bytes, 0);
+}
+
+#[test]
+fn a_stream_with_most_of_the_budget_leaves_the_shared_part_to_others() {
+    let budget = Budget::new(16 << 20);
+    let (mut large, mut small) = (budget.room(), budget.room());
+    large.grow_to(12 << 20, "a window").unwrap();
+    small.grow_to(4 << 20, "a line").unwrap();
 }

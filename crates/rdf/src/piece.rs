@@ -91,6 +91,11 @@ impl<'a> Pieces<'a> {
         Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
 
+    /// An empty room of this stream, by which to ask about it.
+    pub fn room(&self) -> Room {
+        self.room.another()
+    }
+
     /// Cuts after about `bytes` of N-Triples, rather than 32 MiB.
     #[must_use]
     pub fn with_piece_bytes(self, bytes: usize) -> Self {

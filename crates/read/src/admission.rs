@@ -50,6 +50,8 @@ pub(crate) struct Admission {
     /// In KiB.
     large_proofs: Arc<Semaphore>,
     large_proofs_max: usize,
+    /// Each large proof that waits for room holds a clone.
+    large_proofs_waiting: Arc<()>,
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     owner_permits: [Arc<Semaphore>; 5],
@@ -75,6 +77,7 @@ impl Admission {
             export_threads: semaphore(config.memory().export_threads() as usize),
             large_proofs: semaphore(large_proofs_max),
             large_proofs_max,
+            large_proofs_waiting: Arc::default(),
             audits: audits.clone(),
             owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
                 .map(semaphore),
@@ -113,7 +116,14 @@ impl Admission {
     /// A proof may be as large as its sandbox could send, and the node holds it until its client has read it. One of more
     /// `bytes` than there is room for goes alone.
     pub async fn large_proof(&self, bytes: usize) -> Result<Permit, Error> {
+        let _waiting = self.large_proofs_waiting.clone();
         queue_for(&self.large_proofs, (bytes >> 10).min(self.large_proofs_max) as u32, "large proofs").await
+    }
+
+    /// Tells whether a large proof is waiting for room.
+    pub fn is_proof_room_wanted(&self) -> Box<dyn Fn() -> bool + Send + Sync> {
+        let waiting = Arc::downgrade(&self.large_proofs_waiting);
+        Box::new(move || waiting.strong_count() > 1)
     }
 
     pub async fn audit(&self) -> Result<Permit, Error> {

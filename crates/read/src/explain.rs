@@ -63,8 +63,10 @@ impl Queries {
                     drop(room);
                     room = Some(admission.large_proof(proof.bytes() + graph_bytes).await?);
                 }
+                let is_in_the_way = room.is_some().then(|| admission.is_proof_room_wanted());
                 let written = output(self.versions.node.stopped.child_token(), move |out| {
                     let _until_done = (turn, room);
+                    out.is_in_the_way = is_in_the_way;
                     let written = match format {
                         ProofFormat::Json => proof.write_json(&origins, out),
                         ProofFormat::Text => proof.write_text(&origins, out),

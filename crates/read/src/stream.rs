@@ -8,7 +8,7 @@
 use std::io;
 use std::io::Write;
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -24,6 +24,9 @@ pub(crate) const PIECE_BYTES: usize = 1 << 18;
 pub(crate) const QUEUED_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// The answer is broken off if its client reads nothing for this long.
 pub(crate) const STALL_TIME_MAX: Duration = Duration::from_secs(60);
+/// A client that has kept its writer waiting for this long in all is slow.
+const SLOW_AFTER: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// More than a node has connections, so that no writer waits for another's client.
 const WRITERS_MAX: usize = 1 << 14;
 /// The node decodes a query's stages, which may nest deeply. Only the pages that are touched cost memory.
@@ -53,6 +56,9 @@ pub(crate) struct OutputWriter {
     buffer: Vec<u8>,
     messages: mpsc::Sender<OutputPiece>,
     runtime: Handle,
+    /// Whether others want what the writer holds. The answer is then broken off if its client is slow.
+    pub is_in_the_way: Option<Box<dyn Fn() -> bool + Send + Sync>>,
+    waited: Duration,
 }
 
 impl OutputWriter {
@@ -62,8 +68,23 @@ impl OutputWriter {
         room.ok().and_then(Result::ok).map(drop).ok_or_else(stopped_reading)
     }
 
-    fn send(&self, message: OutputPiece) -> io::Result<()> {
-        self.runtime.block_on(self.room(STALL_TIME_MAX))?;
+    fn send(&mut self, message: OutputPiece) -> io::Result<()> {
+        let (started, before) = (Instant::now(), self.waited);
+        loop {
+            let room = self.runtime.block_on(self.room(LOOK_EVERY));
+            self.waited = before + started.elapsed();
+            let gives_way = self.waited > SLOW_AFTER && self.is_in_the_way.as_ref().is_some_and(|is| is());
+            match room {
+                Ok(()) => break,
+                Err(_) if gives_way => {
+                    return Err(io::Error::other("the client reads too slowly, and others are waiting"));
+                }
+                Err(error) if self.messages.is_closed() || started.elapsed() > STALL_TIME_MAX => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
         self.messages.try_send(message).map_err(|_| stopped_reading())
     }
 }
@@ -105,11 +126,18 @@ pub(crate) async fn output(
     let (wanted, runtime) = (cancelled.drop_guard(), Handle::current());
     WRITERS.spawn_blocking(move || {
         let _on_the_node = runtime.enter();
-        let mut writer = OutputWriter { buffer: Vec::new(), messages, runtime: Handle::current() };
+        let mut writer = OutputWriter {
+            buffer: Vec::new(),
+            messages,
+            runtime: Handle::current(),
+            is_in_the_way: None,
+            waited: Duration::ZERO,
+        };
         let last = match produce(&mut writer) {
             Ok(()) => OutputPiece::Last(std::mem::take(&mut writer.buffer).into_boxed_slice().into()),
             Err(error) => OutputPiece::Failed(error),
         };
+        writer.is_in_the_way = None;
         drop(writer.send(last));
     });
     let first = match received.recv().await {

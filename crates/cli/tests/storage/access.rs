@@ -1,6 +1,7 @@
 //! Tokens, secrets, TLS, pages of other origins, and the audit log.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -88,6 +89,32 @@ fn clients_can_use_tls() {
     let url = format!("https://{}", cluster.address(0));
     cluster.tessera(&["init", "--nodes", "1", "--url", &url, "--ca-file", &certificate]);
     assert_eq!(cluster.get(0, "/healthz").status, 0, "plain HTTP is not served");
+    cluster.tessera(&["status", "--url", &cluster.address(0), "--ca-file", &certificate]);
+}
+
+#[test]
+fn a_secret_that_can_be_guessed_is_refused() {
+    let cluster = Cluster::stopped(TESSERA, 1);
+    let secret = cluster.directory().join("secret");
+    for (text, is_accepted) in [("a", false), ("fifteen letters \n", false), ("sixteen letters!", true)] {
+        fs::write(&secret, text).unwrap();
+        let made =
+            cluster.command(&["token", "--role", "read", "--secret-file"]).arg(&secret).output().unwrap();
+        assert_eq!(made.status.success(), is_accepted, "{made:?}");
+    }
+}
+
+#[test]
+fn other_users_cannot_read_a_data_directory_even_an_old_one() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let data = cluster.data(0);
+    let mode = || data.metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode(), 0o700);
+    cluster.kill(0);
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.start_all();
+    cluster.wait_ready();
+    assert_eq!(mode(), 0o750);
 }
 
 /// A cluster of one node that has a secret and logs JSON, and a token of alice's with each role.
@@ -158,6 +185,30 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
     ]);
     assert_eq!(Value::from_iter(changes.map(|line| json!(fields.map(|it| &line["fields"][it])))), expected);
     assert!(!log.contains("private") && !log.contains(&write));
+}
+
+#[test]
+fn no_spelling_and_no_refusal_keeps_a_request_out_of_the_audit_log() {
+    let (cluster, [read, ..]) = guarded_cluster("");
+    let (form, update) = ("application/x-www-form-urlencoded", "application/sparql-update");
+    // (method, path, media type, body, batch, the URI that is logged)
+    let cases = [
+        ("GET", "/store?%67raph=x:g&%78=private", form, "", "a", Some("/store?graph=x:g")),
+        ("POST", "/sparql", update, "CLEAR ALL", "..", Some("/sparql")),
+        ("POST", "/sparql?timeout=soon", form, "query=ASK {}", "a", None),
+        ("POST", "/sparql?timeout=soon", form, "upd%61te=CLEAR ALL", "a", Some("/sparql")),
+        ("POST", "/sparql", form, "wait=long&update=CLEAR ALL", "a", Some("/sparql")),
+        ("GET", "/sparql?wait=true&update=CLEAR+ALL", form, "", "a", Some("/sparql?wait=true")),
+    ];
+    for (method, path, media_type, body, batch, _) in cases {
+        let headers =
+            [("authorization", &*basic(&read)), ("content-type", media_type), ("tessera-batch", batch)];
+        retried(|| request(method, &cluster.url(0, path), &headers, body.as_bytes()));
+    }
+    let log = cluster.log(0);
+    let lines = log.lines().flat_map(serde_json::from_str::<Value>).map(|line| line["fields"].clone());
+    let logged = lines.filter(|it| it["role"] == "read" && it["status"] != 503).map(|it| it["uri"].clone());
+    assert_eq!(Vec::from_iter(logged), Vec::from_iter(cases.iter().filter_map(|case| case.5)));
 }
 
 #[test]

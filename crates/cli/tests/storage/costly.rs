@@ -282,6 +282,51 @@ fn rules_end_at_their_limits() {
 }
 
 #[test]
+fn work_ends_with_a_client_whose_last_bytes_are_unread() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let query = format!("ASK {{ FILTER {} }}", nested("(!", "1", ")", 60));
+    let line = |n: usize| {
+        format!(
+            "# {}\n<e:s> <e:p> {}1 .\n",
+            numbered(16, |part| format!("{:x}", xxhash_rust::xxh3::xxh3_128(&(16 * n + part).to_le_bytes()))),
+            "1,".repeat(100_000 + n)
+        )
+    };
+    let archive = zstd::encode_all(numbered(1_000, line).as_bytes(), 1).unwrap();
+    let requests = [
+        (
+            format!("POST /sparql?timeout=1800 HTTP/1.1\r\ncontent-type: {QUERY}"),
+            query.len(),
+            (query + "\r\n").into_bytes(),
+        ),
+        (
+            "PUT /batches/a HTTP/1.1\r\ncontent-type: text/turtle\r\ncontent-encoding: zstd".into(),
+            1 << 30,
+            archive.repeat(10),
+        ),
+    ];
+    for (head, length, body) in requests {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        let request = [format!("{head}\r\ncontent-length: {length}\r\n\r\n").into_bytes(), body].concat();
+        assert!(socket.write(&request).unwrap() > 0);
+        wait_until("a sandbox is busy", || cluster.family(0)[1..].iter().any(|it| it.cpu_ticks > 30));
+        // A plain close would still send the rest.
+        socket2::SockRef::from(&socket).set_linger((length == 1 << 30).then_some(Duration::ZERO)).unwrap();
+        drop(socket);
+        wait_until_the_sandbox_is_gone(&cluster);
+    }
+}
+
+fn wait_until_the_sandbox_is_gone(cluster: &Cluster) {
+    wait_until("the sandbox is gone", || {
+        let sandbox = cluster.family(0).into_iter().nth(1);
+        assert!(sandbox.as_ref().is_none_or(|it| it.cpu_ticks < 900), "it works on until its limit");
+        sandbox.is_none()
+    });
+}
+
+#[test]
 fn work_ends_with_its_client_or_its_node() {
     let mut cluster = Cluster::start(TESSERA, 1);
     let query =
@@ -299,11 +344,7 @@ fn work_ends_with_its_client_or_its_node() {
     };
     for request in [&query, &upload] {
         drop(begin(&cluster, request));
-        wait_until("the sandbox is gone", || {
-            let sandbox = cluster.family(0).into_iter().nth(1);
-            assert!(sandbox.as_ref().is_none_or(|it| it.cpu_ticks < 900), "it works on until its limit");
-            sandbox.is_none()
-        });
+        wait_until_the_sandbox_is_gone(&cluster);
     }
     let (_client, sandbox) = (begin(&cluster, &query), cluster.family(0)[1].id);
     cluster.kill(0);

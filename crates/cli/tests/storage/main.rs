@@ -19,6 +19,7 @@ mod large;
 mod last_copies;
 mod late;
 mod operations;
+mod slow_clients;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;

@@ -1,0 +1,124 @@
+//! Divides the turns for uploads among their senders, and breaks off a slow upload that keeps others waiting.
+//!
+//! A client may be as slow as it likes, within the limits on any request, for as long as nobody waits for what it holds.
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessera_node::Error;
+use tessera_rdf::Room;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// How long to wait for a turn.
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
+/// An upload is slow once it is this far behind a rate.
+const LAG_MAX: Duration = Duration::from_secs(10);
+/// In bytes a second, for keeping a turn, and for keeping the memory that only one upload at a time may have.
+const RATES_MIN: [u32; 2] = [1_000, 64_000];
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Turns {
+    all: Arc<Semaphore>,
+    /// A sender waits here first, so that it can fill neither the turns nor the queue for them.
+    by_sender: Mutex<HashMap<String, Weak<Semaphore>>>,
+    each_max: usize,
+    waiting: AtomicUsize,
+}
+
+/// Given back when dropped.
+pub(crate) type Turn = [OwnedSemaphorePermit; 2];
+
+impl Turns {
+    pub fn new(count: usize) -> Self {
+        let (by_sender, waiting) = Default::default();
+        Self { all: Arc::new(Semaphore::new(count)), by_sender, each_max: count - count / 4, waiting }
+    }
+
+    pub async fn take(&self, sender: &str) -> Result<Turn, Error> {
+        let own = self.of_sender(sender);
+        self.waiting.fetch_add(1, Relaxed);
+        let _waiting = scopeguard::guard((), |()| _ = self.waiting.fetch_sub(1, Relaxed));
+        let turn =
+            async { Some([own.acquire_owned().await.ok()?, self.all.clone().acquire_owned().await.ok()?]) };
+        let turn = tokio::time::timeout(QUEUE_TIME_MAX, turn).await;
+        turn.ok().flatten().ok_or_else(|| Error::unavailable("this node is busy with other uploads"))
+    }
+
+    fn of_sender(&self, sender: &str) -> Arc<Semaphore> {
+        let mut by_sender = self.by_sender.lock();
+        by_sender.retain(|_, own| own.strong_count() > 0);
+        by_sender.get(sender).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let own = Arc::new(Semaphore::new(self.each_max));
+            by_sender.insert(sender.to_owned(), Arc::downgrade(&own));
+            own
+        })
+    }
+
+    /// Returns once the upload that has this `pace` and `room` must give way to others.
+    pub async fn until_in_the_way(&self, pace: &Pace, room: Room) -> Error {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let [is_stalled, is_slow] = pace.0.lock().are_behind();
+            if (is_stalled && self.waiting.load(Relaxed) > 0) || (is_slow && room.keeps_others_waiting()) {
+                return Error::unavailable(
+                    "the upload comes too slowly, and others are waiting for its place",
+                );
+            }
+        }
+    }
+}
+
+/// How long a client has kept this node waiting. Time in which the node does not ask for more is not counted.
+#[derive(Clone, Default)]
+pub(crate) struct Pace(Arc<Mutex<Lags>>);
+
+#[derive(Default)]
+struct Lags {
+    /// Behind each of [`RATES_MIN`]. A client cannot be ahead.
+    behind: [Duration; 2],
+    waiting_since: Option<Instant>,
+}
+
+impl Lags {
+    fn waited(&self) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn are_behind(&self) -> [bool; 2] {
+        self.behind.map(|lag| self.waiting_since.is_some() && lag + self.waited() > LAG_MAX)
+    }
+}
+
+/// A body whose reads are timed.
+pub(crate) struct Timed<R>(pub R, pub Pace);
+
+impl<R: Read> Read for Timed<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(body, Pace(lags)) = self;
+        lags.lock().waiting_since = Some(Instant::now());
+        let bytes = body.read(buffer)?;
+        let mut lags = lags.lock();
+        let waited = lags.waited();
+        for (lag, rate) in lags.behind.iter_mut().zip(RATES_MIN) {
+            // An old pause is soon made up for.
+            *lag = (*lag + waited).min(2 * LAG_MAX).saturating_sub(Duration::from_secs(bytes as u64) / rate);
+        }
+        lags.waiting_since = None;
+        Ok(bytes)
+    }
+}
+
+#[test]
+fn one_sender_leaves_turns_to_others() {
+    use futures::FutureExt;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (_entered, turns) = (runtime.enter(), Turns::new(8));
+    let take_all = |sender| Vec::from_iter(std::iter::from_fn(|| turns.take(sender).now_or_never()));
+    for _ in 0..2 {
+        assert_eq!(["a", "a", "b"].map(take_all).each_ref().map(Vec::len), [6, 0, 2]);
+    }
+}
