@@ -13,8 +13,9 @@ were rewritten with them. The restore put lost batches after all others, and swa
   records the lost patches and replacements that were purged as withdrawn.
 - Nothing goes before a patch or replacement that the cluster has purged. A lost batch for the graph of such a replacement is refused, or withdrawn.
 
-**What cannot be mended.** If both sides have purged a patch since the fork, no disk knows any more what either deleted: that is what a purge is
-for. Then neither deletes what the other side added after the fork.
+**What cannot be mended.** If the cluster has purged a patch since the fork, no disk knows any more what that deleted: that is what a purge is
+for. So it deletes nothing from the lost batches (`storage-purged-patch-misses-lost-batch`). If the lost side has purged one too, that likewise deletes
+nothing from the cluster's batches that stay before it.
 
 **Tests.** `lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all` and
 `a_backup_keeps_the_record_of_a_version_that_lists_batches_again` in `catalog/tests/lost.rs`;

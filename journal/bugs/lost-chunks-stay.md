@@ -5,10 +5,11 @@ its old chunk was still on a disk, where it could raise the alarm again.
 
 **Cause.** Nodes keep the chunks of jobs that the catalog never opened. The lost side's ids could lie above the cluster's next one.
 
-**Fix.** A restore of lost history raises the next id by 2^44, more than thousands of recoveries do. That also covers a node that returns only
-after the restore, and has nothing to report.
+**Fix.** A node that reports lost history first has the catalog pass over the ids of its chunks. The restore closes those, and 2^44 more,
+which is more than thousands of recoveries pass over. That covers a node that returns only after the restore, and has nothing to report.
 
-**Test.** `a_restore_closes_the_jobs_of_the_lost_history` in `catalog/tests/lost.rs`.
+**Tests.** `a_restore_closes_the_jobs_of_the_lost_history` in `catalog/tests/lost.rs`;
+`forks::the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids`.
 
-**Cost.** Files get longer names. A node that returns later and has lost both its history files no longer raises the alarm over that history's chunks.
+**Cost.** The log has a new command, and files get longer names. A node that returns later and has lost both its history files no longer raises the alarm over that history's chunks.
 Before, it did so one time in two.

@@ -138,6 +138,8 @@ pub enum Command {
         changes: Vec<Event>,
         rules: Option<Rules>,
     },
+    /// A node that knows of lost history has a chunk of this job. The ids up to it are passed over, so that a restore closes them.
+    SkipThrough { job: JobId },
 }
 
 impl Command {

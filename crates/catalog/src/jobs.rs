@@ -57,6 +57,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// A stray file's name must not use up the ids.
+    pub(crate) fn skip_through(&mut self, job: JobId) {
+        if (self.next_job..1 << 62).contains(&job.0) {
+            self.skipped_jobs.push(self.next_job..job.0 + 1);
+            self.next_job = job.0 + 1;
+        }
+    }
+
     pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
         self.check_current(owner)?;
         if let Purpose::Read(version) = *purpose {

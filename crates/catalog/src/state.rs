@@ -117,6 +117,7 @@ impl Catalog {
                 self.check_serving()?
             }
             C::Recovered { jobs_skipped } => self.skip_jobs(*jobs_skipped)?,
+            C::SkipThrough { job } => self.skip_through(*job),
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Ready { holder, missing } => self.ready(*holder, missing)?,

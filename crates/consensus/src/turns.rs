@@ -111,6 +111,7 @@ impl Ordering {
             | C::NoteEffect { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
+            | C::SkipThrough { .. }
             | C::Open { .. }
             | C::NoteSpeeds { .. }
             | C::Place { .. }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tessera_catalog::{FileId, JobId};
 use tessera_rdf::Chunk;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
@@ -205,4 +206,29 @@ fn a_disk_is_salvaged_although_only_one_of_its_history_files_knows_of_the_cluste
     };
     cluster.files(KNOWING).into_iter().filter(is_our_base).for_each(|path| fs::remove_file(path).unwrap());
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "batch base may hold purged triples");
+}
+
+#[test]
+fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
+    let theirs = |cluster: &Cluster| save(cluster, "lost", &["lost"]);
+    let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
+    // As if the lost side had been through restores of its own.
+    cluster.kill(KNOWING);
+    let id = FileId { job: JobId(1 << 50), number: 0 };
+    let mut stored =
+        fs::read(cluster.files(KNOWING).iter().find(|it| !chunk_terms(it).is_empty()).unwrap()).unwrap();
+    let (end, path) = (stored.len(), cluster.data(KNOWING).join(format!("files/{id}")));
+    let checksum = tessera_node::files::label_of(id, &stored[..end - 16]).checksums.whole;
+    stored[end - 8..].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, stored).unwrap();
+    let reports = |cluster: &Cluster| {
+        cluster.log(KNOWING).matches("ERROR tessera_consensus::history: the cluster has lost").count()
+    };
+    let before = reports(&cluster);
+    cluster.start_all();
+    wait_until("it reports again", || reports(&cluster) > before);
+
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
+    wait_until("the chunk is deleted", || !path.exists());
 }

@@ -168,9 +168,14 @@ impl Consensus {
     }
 
     async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
-        let epoch = replica.epoch;
+        let (epoch, catalog) = (replica.epoch, replica.catalog.clone());
         let events = self.events_lacking(replica, compare).await?;
         if !events.is_empty() {
+            let unknown_chunks = self.0.config.unknown_chunks.clone();
+            let chunks = blocking(move || unknown_chunks(&catalog)).await?.unwrap_or_default();
+            if let Some(job) = chunks.iter().map(|chunk| chunk.job).max() {
+                self.propose_after(self.position(), Command::SkipThrough { job }).await?;
+            }
             self.propose_after(self.position(), self.report_of(events)).await?;
             if let Err(refusal) = self.local().check_serving() {
                 tracing::error!("{refusal}");
