@@ -72,13 +72,55 @@ impl Case {
                 if rng.u8(..12) == 0 { "\"a\"".into() } else { name(format!("n{}", rng.u8(..objects))) };
             triples.push([name(format!("n{}", rng.u8(..12))), name(predicate), object]);
         }
-        let mut increments = vec![Vec::new(); rng.usize(1..=4)];
-        for triple in triples {
-            let increment = rng.usize(..increments.len());
-            increments[increment].push(triple);
-        }
-        Self { seed, rules: with_equality(rules), increments }
+        Self { seed, rules: with_equality(rules), increments: spread(triples, &mut rng) }
     }
+
+    /// Rules ask for two different values, among equal, malformed and unknown ones. Some only seem to treat the two alike.
+    pub fn random_different_values(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let rules = [
+            ("?x :p ?a, ?b", "?x :both :n0"),
+            ("?c :single ?p . ?x ?p ?a, ?b", "?x :in ?c"),
+            ("?c :one ?p . ?x :in ?c ; ?p ?a, ?b", "?x :twice ?p"),
+            (
+                "?c :one ?p ; :of ?d . ?x ?p ?a, ?b . ?a tessera:inDatatype ?d . ?b tessera:inDatatype ?d",
+                "?x :in ?c",
+            ),
+            (":n1 :q ?a, ?b", ":n1 = :n2"),
+            ("?x :q ?a, ?b . ?x :in ?y", "?x = ?y"),
+            ("?x :p ?a, ?b . ?a tessera:inDatatype 'xsd:integer'", "?x :number :n0"),
+            ("?x :p ?a ; :q ?b", "?x :mixed :n0"),
+            ("?x :q ?a, ?b", "?x :p ?a"),
+        ];
+        let rule = |(body, head)| format!("{{ {body} . ?a tessera:differentValue ?b }} => {{ {head} }}");
+        let rules = rules.into_iter().filter(|_| rng.bool()).map(rule).collect();
+        let typed = |text, datatype| format!("\"{text}\"^^<http://www.w3.org/2001/XMLSchema#{datatype}>");
+        let numbers = ["x", "1", "01", "2"].map(|text| typed(text, "integer"));
+        let values = [&numbers[..], &[typed("1", "unknown"), "\"a\"".into(), name("n1")]].concat();
+        let mut triples = vec![[name("n0"), name("of"), "\"xsd:integer\"".into()]];
+        triples.extend(
+            [("single", "p"), ("one", "p"), ("one", "q")].map(|(kind, it)| ["n0", kind, it].map(name)),
+        );
+        for _ in 0..rng.usize(6..30) {
+            let [subject, other] = [6, 2].map(|count| name(format!("n{}", rng.u8(..count))));
+            triples.push(match rng.u8(..12) {
+                0 => [subject, SAME_AS.into(), other],
+                1..4 => [subject, name("in"), other],
+                it => [subject, name(["p", "q"][it as usize % 2]), values[rng.usize(..values.len())].clone()],
+            });
+        }
+        Self { seed, rules: with_equality(rules), increments: spread(triples, &mut rng) }
+    }
+}
+
+/// The `triples` in a few increments.
+fn spread(triples: Vec<Triple>, rng: &mut Rng) -> Vec<Vec<Triple>> {
+    let mut increments = vec![Vec::new(); rng.usize(1..=4)];
+    for triple in triples {
+        let increment = rng.usize(..increments.len());
+        increments[increment].push(triple);
+    }
+    increments
 }
 
 fn name(local: impl std::fmt::Display) -> String {

@@ -53,6 +53,11 @@ fn with_literals_in_the_place_of_predicates() {
 }
 
 #[test]
+fn with_rules_that_ask_for_different_values() {
+    check_cases(Case::random_different_values, 0..80, check_in_any_way);
+}
+
+#[test]
 fn with_cliques_from_equivalences_and_keys() {
     check_cases(Case::random_cliques, 0..120, check_in_any_way);
 }

@@ -130,6 +130,11 @@ fn wide_helper_relations_follow_deletions_and_equalities() {
 }
 
 #[test]
+fn different_values_follow_deletions() {
+    check_cases(Case::random_different_values, 0..20, check_history);
+}
+
+#[test]
 fn cliques_from_equivalences_and_keys_follow_deletions() {
     check_cases(Case::random_cliques, 0..30, check_history);
 }

@@ -13,7 +13,7 @@ use tessera_testkit::{python, shared};
 
 /// (asserted, derived by the files that `owl-rl` has beyond `owl-horst`)
 #[rustfmt::skip]
-const OWL_RL: [(&str, &str); 38] = [
+const OWL_RL: [(&str, &str); 40] = [
     (":R owl:someValuesFrom owl:Thing ; owl:onProperty :p . :x :p 1", ":x a :R"),
     (":R owl:maxCardinality 1 ; owl:onProperty :p . :u a :R ; :p :x, :y, 'text' . :v :p :x, :z", ":x = :y . :y = :x"),
     (":R owl:maxCardinality 01 ; owl:onProperty :p . :u a :R ; :p :x, :y", ""),
@@ -46,6 +46,11 @@ const OWL_RL: [(&str, &str); 38] = [
       :z a :C ; :o 0 ; :p 0 ; :q 2 ; :r 3 ; :s 4", ":x = :y . :y = :x"),
     (":C owl:hasKey (:p :q :r :s) . :x a :C ; :p 1 ; :q 2 ; :r 3 ; :s 4 . :y a :C ; :p 1 ; :q 2 ; :r 3 ; :s 4 . \
       :z a :C ; :p 1 ; :q 0 ; :r 3 ; :s 4", ":x = :y . :y = :x"),
+    (":C owl:hasKey (:a :b :c :d :e :f) . :x a :C ; :a 1 ; :b 2 ; :c 3 ; :d 4 ; :e 5 ; :f 6 . :y a :C ; :a 1 ; :b 2 ; :c 3 ; :d 4 ; :e 5 ; :f 6 . \
+      :z a :C ; :a 1 ; :b 2 ; :c 3 ; :d 4 ; :e 5 ; :f 0", ":x = :y . :y = :x"),
+    (":C owl:hasKey (:a :b :c :d :e :f :g :h) . :x a :C ; :a 1 ; :b 2 ; :c 3 ; :d 4 ; :e 5 ; :f 6 ; :g 7 ; :h 8 . \
+      :y a :C ; :a 1 ; :b 2 ; :c 3 ; :d 4 ; :e 5 ; :f 6 ; :g 7 ; :h 8 . :z a :C ; :a 1 ; :b 0 ; :c 3 ; :d 4 ; :e 5 ; :f 6 ; :g 7 ; :h 8",
+        ":x = :y . :y = :x"),
 
     (":x owl:differentFrom :x, :y", ":x t:violates t:eq-diff1"),
     ("[] a owl:AllDifferent ; owl:members (:x :y :x)", ":x t:violates t:eq-diff2"),

@@ -124,9 +124,12 @@ impl DataValue {
 
     /// Whether both are values, and not the same.
     pub fn differs_from(&self, other: &Self) -> bool {
-        let is_known =
-            |it: &Self| !matches!(it, Self::IllTyped | Self::Temporal(Temporal { is_exact: false, .. }));
-        self != other && is_known(self) && is_known(other)
+        self != other && self.is_known() && other.is_known()
+    }
+
+    /// Whether it is a value that can be told from all others.
+    pub fn is_known(&self) -> bool {
+        !matches!(self, Self::IllTyped | Self::Temporal(Temporal { is_exact: false, .. }))
     }
 
     /// Whether it is in the `datatype` with that prefixed name. It is in none that is not known.

@@ -33,6 +33,8 @@ pub enum BuiltIn {
     DifferentValue,
     InDatatype,
     NotInDatatype,
+    /// The left side may have a [different value](Self::DifferentValue) from something. No rule can write it, but plans use it.
+    HasKnownValue,
 }
 
 impl BuiltIn {
@@ -69,6 +71,7 @@ impl BuiltIn {
             Self::DifferentValue => "urn:tessera:differentValue",
             Self::InDatatype => "urn:tessera:inDatatype",
             Self::NotInDatatype => "urn:tessera:notInDatatype",
+            Self::HasKnownValue => "urn:tessera:hasKnownValue",
         }
     }
 
@@ -161,6 +164,7 @@ impl ValueTest {
             BuiltIn::DifferentValue => DataValue::of(&left)
                 .zip(DataValue::of(&right))
                 .is_some_and(|(one, other)| one.differs_from(&other)),
+            BuiltIn::HasKnownValue => DataValue::of(&left).is_some_and(|it| it.is_known()),
             BuiltIn::InDatatype => is_in_datatype() == Some(true),
             BuiltIn::NotInDatatype => is_in_datatype() == Some(false),
             order => order.by_values(&left, &right) == Some(true),

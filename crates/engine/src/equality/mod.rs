@@ -48,16 +48,24 @@ pub(crate) fn merge(
     rewrite::rewrite((&replacements, are_all), same_as, store, exchange, statistics)
 }
 
-/// The links that are yet to be merged, or as many as fit. Merging retires a link or restates it in the new terms, so
-/// those that had to be dropped can always be read from the delta. Takes an exchange.
-pub(crate) fn links_in_delta(same_as: Id, store: &Store, exchange: &mut Exchange) -> Links<Id> {
-    let (mut found, mut entries) = (Links::default().find_more(exchange), Vec::new());
+/// Adds to `links` those that the triples of some `predicates` make, or as many as fit. Merging retires a link or restates it in the new terms, so
+/// those that had to be dropped can always be read again. Takes an exchange.
+pub(crate) fn read_links(
+    links: &mut Links<Id>,
+    predicates: &[(Id, Age)],
+    store: &Store,
+    exchange: &mut Exchange,
+) {
+    let (mut found, mut entries) = (links.find_more(exchange), Vec::new());
     for stored in store.stored() {
-        let (mut reader, mut span) =
-            (store.reader(stored, Order::BySubject, Age::Delta), Span::predicate(same_as));
-        while !found.has_dropped && reader.read(&mut span, &mut entries) {
-            entries.iter().filter_map(|&entry| link(entry)).for_each(|link| found.push(link));
+        for &(predicate, age) in predicates {
+            let (mut reader, mut span) =
+                (store.reader(stored, Order::BySubject, age), Span::predicate(predicate));
+            while !found.has_dropped && reader.read(&mut span, &mut entries) {
+                entries.iter().filter_map(|&entry| link(entry)).for_each(|link| found.push(link));
+            }
         }
     }
-    Links::exchange(found, (), exchange).0
+    let more = links.send(found, exchange);
+    exchange.complete(more);
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tessera_store::Span;
+use tessera_store::{Id, Span};
 
 use super::{JOIN, UPKEEP, Worker};
 use crate::{
@@ -10,9 +10,9 @@ use crate::{
     execution::Error,
     load::number,
     maintain::Context,
-    operators::{Candidates, Derivations, Inserted, JoinInput, RunAhead, insert, join, range_index},
+    operators::{Candidates, Derivations, Inserted, JoinInput, Links, RunAhead, insert, join, range_index},
     plan::{Plan, Planner},
-    state::{Purpose, Replicated},
+    state::{Age, Purpose, Replicated},
 };
 
 impl Worker<'_> {
@@ -74,7 +74,11 @@ impl Worker<'_> {
     /// Returns whether the closing added anything.
     pub(super) fn equate(&mut self, Inserted { mut links, changed }: Inserted) -> bool {
         self.update_program();
+        let equating = self.equating();
         let Self { execution, program, store, replicated, exchange, statistics, .. } = self;
+        if !equating.is_empty() {
+            equality::read_links(&mut links, &equating, store, exchange);
+        }
         let mut grown = program.functionals();
         grown.retain(|it| {
             replicated.cardinalities.get(it.predicate).delta > execution.tuning.round_cost_triples
@@ -97,11 +101,25 @@ impl Worker<'_> {
             );
             links = self.insert(rewritten).links;
             if let Some(same_as) = self.program.constants.same_as().filter(|_| some_were_dropped) {
-                links = equality::links_in_delta(same_as, &self.store, &mut self.exchange);
+                let predicates = [&[(same_as, Age::Delta)], &equating[..]].concat();
+                links = Links::default();
+                equality::read_links(&mut links, &predicates, &self.store, &mut self.exchange);
             }
             self.update_program();
         }
         self.close_equivalences(changed && self.execution.rules.equality)
+    }
+
+    /// The predicates whose new triples are merged at once, as if they were `sameAs`. The rules would get there a round later, and in
+    /// that round another could join them in pairs. That matters only if they are many.
+    fn equating(&self) -> Vec<(Id, Age)> {
+        let (predicates, age) = self.program.equating();
+        let are_many = |predicate: &&Id| {
+            let count = self.replicated.cardinalities.get(**predicate);
+            let new = if age == Age::Delta { count.delta } else { count.all() };
+            new.saturating_mul(new) > self.execution.tuning.round_cost_triples
+        };
+        predicates.iter().filter(are_many).map(|&predicate| (predicate, age)).collect()
     }
 
     /// Those with very many new pairs wait for as long as the other rules `may_merge` terms. Returns whether anything was added.

@@ -1,6 +1,7 @@
 //! What a user's rules cost: however they are written, whatever stands beside them, and on skewed data.
 //! Costs are counted, never timed.
 
+mod cliques;
 mod indexes;
 mod schema;
 

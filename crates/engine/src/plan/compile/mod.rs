@@ -38,7 +38,9 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
         }
         let position = compiler.stage(stage);
         collected = collected.or(stage.collects.map(|variable| (position, variable)));
-        if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms()) {
+        if stage.operation.atoms().iter().any(|&(atom, _)| atom < template.leading_atoms())
+            || matches!(stage.operation, Operation::Compare(it) if template.is_leading_comparison(it))
+        {
             leading_steps = compiler.steps.len();
         }
     }

@@ -109,8 +109,8 @@ impl Search<'_> {
         let is_last =
             atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= template.leading_atoms());
         ((equal.len() > 1 || bounds.iter().any(Option::is_some))
-            && (template.shape == Shape::Plain || is_last))
-            .then_some(())?;
+            && (template.shape == Shape::Plain || is_last && template.comparisons.is_empty()))
+        .then_some(())?;
 
         let triples = |&(atom, order): &Access| {
             self.estimates[atom].triples * self.estimates[atom].ends[1 - order as usize].share

@@ -153,7 +153,8 @@ impl<'a> Search<'a> {
     /// The atoms that may come next.
     fn atoms_due(&self) -> impl Iterator<Item = usize> {
         let is_leading = |atom: &usize| *atom < self.instance.template.leading_atoms();
-        let any_leading = self.atoms_left.iter().any(is_leading);
+        let any_leading = self.atoms_left.iter().any(is_leading)
+            || self.comparisons_left.iter().any(|&it| self.instance.template.is_leading_comparison(it));
         self.atoms_left.iter().copied().filter(move |atom| is_leading(atom) == any_leading)
     }
 

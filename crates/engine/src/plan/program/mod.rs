@@ -70,6 +70,7 @@ pub(crate) struct Program {
     with_schema: Vec<usize>,
     with_shape: Vec<usize>,
     with_ranges: Vec<usize>,
+    with_copies: BTreeSet<usize>,
     with_fresh_rows: BTreeSet<usize>,
     with_stale_instances: BTreeSet<usize>,
     shapes: Shapes,
@@ -86,6 +87,7 @@ impl Program {
             program.with_schema.extend((!template.schema.is_empty()).then_some(position));
             program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
             program.with_ranges.extend((!template.ranges.is_empty()).then_some(position));
+            program.with_copies.extend((rules.equality && template.copy().is_some()).then_some(position));
             let written = Rc::new(template);
             program.states.push(TemplateState {
                 template: written.clone(),
@@ -140,17 +142,21 @@ impl Program {
             false => self.with_schema.iter().copied().filter(has_changed).collect(),
         };
         self.constants.changed = false;
-        let mut shapes_changed = false;
+        let (mut shapes_changed, mut copies_changed) = (false, false);
         for position in due {
             if self.states[position].update(&self.constants, broadcast) {
                 self.with_stale_instances.insert(position);
                 self.with_fresh_rows.insert(position);
                 shapes_changed |= self.states[position].written.shape != Shape::Plain;
+                copies_changed |= self.with_copies.contains(&position);
             }
         }
         self.with_fresh_rows.retain(|&position| !self.states[position].fresh.is_empty());
         if shapes_changed {
             self.update_shapes();
+        }
+        if copies_changed {
+            self.update_equating();
         }
     }
 

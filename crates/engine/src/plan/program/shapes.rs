@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hashbrown::HashMap;
 use tessera_store::{Id, Order};
 
 use super::{Program, SchemaUse, TemplateState};
 use crate::plan::{instance::Strategy, table::Row, template::Shape};
+use crate::state::Age;
 
 /// A predicate under which all the values of one key are equal: a functional one, or by object an inverse functional one.
 pub(crate) struct Functional {
@@ -33,6 +35,8 @@ pub(super) struct Shapes {
     symmetric_and_transitive: BTreeMap<Id, usize>,
     /// Those of them that have all their pairs, and so need no joins.
     closed: Vec<Id>,
+    /// The predicates whose triples the rules restate as `sameAs`, in any number of steps.
+    equating: Vec<Id>,
 }
 
 /// The predicate that `row` makes transitive, if it does.
@@ -72,6 +76,26 @@ impl Program {
         (self.shapes.chains, self.shapes.symmetric_and_transitive) = (chains, transitive);
         // How one chain is best run depends on the others.
         self.with_stale_instances.extend(&self.with_shape);
+    }
+
+    pub(super) fn update_equating(&mut self) {
+        let mut sources = HashMap::<Id, Vec<Id>>::new();
+        for TemplateState { template, table, .. } in self.with_copies.iter().map(|&it| &self.states[it]) {
+            // Without its table, a rule is no longer a mere copy.
+            let Some([from, to]) = template.copy() else { continue };
+            table.iter().for_each(|row| sources.entry(row[to]).or_default().push(row[from]));
+        }
+        let (mut found, mut waiting) = (BTreeSet::new(), Vec::from_iter(self.constants.same_as()));
+        while let Some(predicate) = waiting.pop() {
+            waiting.extend(sources.remove(&predicate).into_iter().flatten().filter(|&it| found.insert(it)));
+        }
+        self.shapes.equating = found.into_iter().filter(|&it| Some(it) != self.constants.same_as()).collect();
+    }
+
+    /// The other predicates whose triples make their ends equal, and which of those triples the rules have yet to see.
+    pub fn equating(&self) -> (&[Id], Age) {
+        let are_settled = self.with_copies.is_disjoint(&self.with_fresh_rows);
+        (&self.shapes.equating, if are_settled { Age::Delta } else { Age::All })
     }
 
     /// The predicates that are both symmetric and transitive, except `sameAs`, whose cliques are stored once.

@@ -1,9 +1,10 @@
 //! Recognises the rules for which there is a better algorithm than the plain join. It goes by their atoms, and never by names.
 
 use hashbrown::HashSet;
+use tessera_rules::{BuiltIn, Slot, ValueTest};
 use tessera_store::Order;
 
-use super::{Atom, Condition, Predicate, Register, Template};
+use super::{Atom, Comparison, Condition, Predicate, Register, Template};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::plan) enum Shape {
@@ -17,6 +18,9 @@ pub(in crate::plan) enum Shape {
     /// Terms that share a key are equal: the body says the same of `first` as of a second term. It is enough to link one
     /// such term to all the others, where linking all pairs would be quadratic. The data atoms from `second_from` on are
     /// about the second term.
+    ///
+    /// A rule that only asks for two different values has this shape too. If a key has any, one of them differs from whichever known
+    /// value is taken as the `first`.
     SharedKey { first: Register, second_from: usize },
 }
 
@@ -24,10 +28,10 @@ impl Template {
     /// Sets the shape. `equates` says whether all that the rule concludes is that two terms are the same.
     pub(super) fn recognise_shape(&mut self, equates: bool) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        if !self.comparisons.is_empty()
-            || !self.tail.is_empty()
-            || self.data.iter().chain(&self.head).any(is_ternary)
-        {
+        if !self.tail.is_empty() || self.data.iter().chain(&self.head).any(is_ternary) {
+            return;
+        } else if !self.comparisons.is_empty() {
+            self.shape = self.different_values().unwrap_or(Shape::Plain);
             return;
         }
         if let &[head] = &self.head[..] {
@@ -94,6 +98,68 @@ impl Template {
             .then_some(Shape::SharedKey { first, second_from })
     }
 
+    /// If the rule has that shape, also puts the second value's atom last, and adds the test that the first is known.
+    fn different_values(&mut self) -> Option<Shape> {
+        let position = self.rules[0].position;
+        let test = |comparison: &Comparison| comparison.tests[&position].clone();
+        let (pairs, others): (Vec<_>, Vec<_>) =
+            self.comparisons.iter().partition(|it| test(it).operator == BuiltIn::DifferentValue);
+        let &[pair @ &Comparison { sides: [Some(first), Some(second)], .. }] = &pairs[..] else {
+            return None;
+        };
+        let only_atom = |value: Register| {
+            let mut atoms = self.data.iter().filter(|atom| atom.registers().contains(&value));
+            atoms
+                .next()
+                .copied()
+                .filter(|it| atoms.next().is_none() && ![it.subject, it.predicate].contains(&value))
+        };
+        let (one, other) = (only_atom(first)?, only_atom(second)?);
+        let datatypes = |value: Register| {
+            let tests = others.iter().filter(|it| it.sides[0] == Some(value));
+            HashSet::<_>::from_iter(tests.map(|it| (test(it).operator, test(it).right)))
+        };
+        let is_value = |register: Register| [first, second].contains(&register);
+        let is_datatype_test = |it: &&Comparison| {
+            BuiltIn::ON_DATATYPES.contains(&test(it).operator) && !it.sides[1].is_some_and(is_value)
+        };
+        let is_same = |a: Register, b: Register| {
+            a == b || self.constant(a).is_some_and(|it| Some(it) == self.constant(b))
+        };
+        let fits = self.are_free(&[first, second])
+            && is_same(one.subject, other.subject)
+            && is_same(one.predicate, other.predicate)
+            && others.iter().all(is_datatype_test)
+            && datatypes(first) == datatypes(second)
+            && !self.concluded().chain(self.conditions.iter().flat_map(|it| it.registers())).any(is_value);
+        fits.then_some(())?;
+
+        let is_known =
+            ValueTest::new(test(pair).left, BuiltIn::HasKnownValue, Slot::Constant("\"\"".into())).ok()?;
+        let tests = [(position, is_known)].into();
+        self.comparisons.push(Comparison { tests, sides: [Some(first), None], is_in_tail: false });
+        self.data.sort_by_key(|atom| atom.object == second);
+        Some(Shape::SharedKey { first, second_from: self.data.len() - 1 })
+    }
+
+    /// Whether the comparison at this position has to be made before the atoms that are not [leading](Self::leading_atoms).
+    pub fn is_leading_comparison(&self, position: usize) -> bool {
+        let second = self.data.get(self.leading_atoms());
+        second.is_some_and(|atom| !self.comparisons[position].sides.contains(&Some(atom.object)))
+    }
+
+    /// If the rule only restates a triple under another predicate, perhaps the other way round: those two predicates.
+    pub fn copy(&self) -> Option<[Register; 2]> {
+        let (&[atom], &[head]) = (&self.data[..], &self.head[..]) else { return None };
+        let ends = [atom.subject, atom.object];
+        let fits = self.conditions.is_empty()
+            && self.comparisons.is_empty()
+            && self.tail.is_empty()
+            && [[head.subject, head.object], [head.object, head.subject]].contains(&ends)
+            && [atom, head].iter().all(|it| it.kind == Predicate::Term && self.is_in_table(it.predicate));
+        (fits && self.are_free(&ends)).then_some([atom.predicate, head.predicate])
+    }
+
     /// If the shared key is one end of a single atom: that atom's predicate, and the order that goes by that end.
     pub fn functional(&self) -> Option<(Register, Order)> {
         let (Shape::SharedKey { first, .. }, &[atom, _]) = (self.shape, &self.data[..]) else { return None };
@@ -104,7 +170,8 @@ impl Template {
         };
         let fits =
             [atom.subject, atom.object].contains(&first) && self.are_free(&[key, first, self.head[0].object]);
-        (fits && self.is_in_table(atom.predicate)).then_some((atom.predicate, order))
+        (fits && self.comparisons.is_empty() && self.is_in_table(atom.predicate))
+            .then_some((atom.predicate, order))
     }
 
     /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
