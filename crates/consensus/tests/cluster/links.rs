@@ -13,22 +13,36 @@ use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually, retry};
 
-/// How long so many bytes take to reach the node. `None` if they never do.
-type Delay = fn(usize) -> Option<Duration>;
+/// How long these bytes take to reach the node. `None` if they never do.
+type Delay = fn(&[u8]) -> Option<Duration>;
 
+/// What is on its way is lost if the sender hangs up.
 async fn pass_on(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWriteExt + Unpin,
     delay: Delay,
 ) -> Option<()> {
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let bytes = from.read(&mut buffer).await.ok().filter(|bytes| *bytes > 0)?;
-        match delay(bytes) {
-            Some(time) => sleep(time).await,
-            None => pending().await,
+    let (queue, mut queued) = tokio::sync::mpsc::channel::<Vec<u8>>(1);
+    let take = async {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let bytes = from.read(&mut buffer).await.ok().filter(|bytes| *bytes > 0)?;
+            queue.send(buffer[..bytes].to_vec()).await.ok()?;
         }
-        to.write_all(&buffer[..bytes]).await.ok()?;
+    };
+    let deliver = async {
+        loop {
+            let piece = queued.recv().await?;
+            match delay(&piece) {
+                Some(time) => sleep(time).await,
+                None => pending().await,
+            }
+            to.write_all(&piece).await.ok()?;
+        }
+    };
+    tokio::select! {
+        ended = take => ended,
+        ended = deliver => ended,
     }
 }
 
@@ -86,7 +100,7 @@ async fn a_leader_that_takes_no_new_connections_hands_over_although_the_voters_h
 async fn a_leader_that_receives_only_small_packets_hands_over() {
     let mut cluster = Cluster::created(4).await;
     let leader = cluster.leader().await;
-    link(cluster.intercept(leader).await, |bytes| (bytes <= 1400).then_some(Duration::ZERO));
+    link(cluster.intercept(leader).await, |bytes| (bytes.len() <= 1400).then_some(Duration::ZERO));
     let leads = |node: usize| cluster.node(node).leadership().borrow().is_some();
     eventually("another leader", || (0..4).any(|node| node != leader && leads(node))).await;
     let node = cluster.node((leader + 1) % 4);
@@ -103,22 +117,21 @@ async fn a_large_catalog_comes_back_over_slow_links() {
     cluster.kill(0..3).await;
     for node in 0..3 {
         cluster.start_unreachable(node).await;
-        link(cluster.intercept(node).await, |bytes| Some(Duration::from_micros(bytes as u64)));
+        link(cluster.intercept(node).await, |bytes| Some(Duration::from_micros(bytes.len() as u64)));
     }
     cluster.ready().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_voter_gets_its_vote_back_although_the_catalog_takes_long_to_send() {
-    let mut cluster = Cluster::new(3);
-    cluster.seeds = vec![0, 1, 2];
-    cluster.start(0..3).await;
-    cluster.node(0).init(3, rules_of(1 << 20)).await.ok();
-    cluster.ready().await;
+    let mut cluster = Cluster::created(3).await;
     let voter = (cluster.leader().await + 1) % 3;
+    cluster.seeds = vec![0, 1, 2];
     cluster.kill([voter]).await;
     cluster.start_unreachable(voter).await;
-    // Over 8 s.
-    link(cluster.intercept(voter).await, |bytes| Some(Duration::from_micros(4 * bytes as u64)));
+    link(cluster.intercept(voter).await, |piece| {
+        let is_catalog = piece.get(5..).is_some_and(|it| it.starts_with(b"raft.snapshot"));
+        Some(Duration::from_secs(if is_catalog { 15 } else { 0 }))
+    });
     cluster.ready().await;
 }
