@@ -13,6 +13,7 @@ Someone who wrote none of them read them at 59c503a and tried to break them.
   itself. One of 800 new random cases showed it. Now a round reads the rules' constants once, at its start.
 - **Not fixed:** of 2,400 further cases, four had not been explained after 90 s (seeds 801241, 801325, 801882 and 801923; also
   slow before that fix). They stay under 60 MB, and spend the time in the forward joins, which have no limit on their work.
+  [They are explained now](bugs/proofs-of-long-bodies.md).
 
 ## Held
 - 3,600 new random cases (nights, resuming, long chains) with the first fix, in a copy changed to use up to four processes over TCP,

@@ -131,3 +131,32 @@ fn a_small_memory_is_not_stopped_by_the_usual_limit_on_open_files() {
         shell.current_dir(&folder).args(["-c", script, env!("CARGO_BIN_EXE_tessera")]).output().unwrap();
     assert_eq!(output.stdout, b"200\n", "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[test]
+fn the_reference_fails_at_too_large_a_pattern_just_where_the_engine_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    write("data.nt", &format!("<x:a> <x:pattern> \"{}\" .\n<x:a> <x:p> <x:b> .\n", "a".repeat(70_000)));
+    let matches = "'a' <http://www.w3.org/2000/10/swap/string#matches> ?p";
+    let srl = |rest| format!("RULE {{ ?s a <x:Hit> }} WHERE {{ ?s <x:pattern> ?p {rest} }}");
+    let cases = [
+        ("a.n3", format!("{{ ?s <x:pattern> ?p . {matches} }} => {{ ?s a <x:Hit> }} ."), true),
+        ("a.srl", srl("FILTER(REGEX('a', ?p))"), true),
+        ("a.srl", srl("SET(?r := REPLACE('a', ?p, 'b')) ?s <x:p> ?o"), true),
+        ("a.srl", srl("NOT { ?s <x:p> ?o FILTER(REGEX('a', ?p)) }"), true),
+        ("a.srl", srl("FILTER(REGEX('a', ?p)) ?s <x:q> ?o"), false),
+        ("a.srl", srl("NOT { ?s <x:p> ?o FILTER(REGEX('a', ?p)) } ?s <x:q> ?z"), false),
+    ];
+    for (name, rules, fails) in cases {
+        write(name, &rules);
+        let [engine, reference] = ["reason", "reference"].map(|command| {
+            tessera(folder.path(), &format!("{command} data.nt --count --rules {name}")).output().unwrap()
+        });
+        assert_eq!(
+            (reference.status.code(), engine.status.success()),
+            (engine.status.code(), !fails),
+            "{rules}"
+        );
+        assert_eq!(String::from_utf8_lossy(&reference.stderr).contains("too large"), fails, "{rules}");
+    }
+}

@@ -59,7 +59,7 @@ impl Case {
     pub fn closure(&self) -> ReferenceClosure {
         let mut reasoner = Reasoner::for_files(&self.rule_files()).expect("valid rules");
         reasoner.load(&chunk(&self.triples()));
-        reasoner.close(|_| ())
+        reasoner.close(|_| ()).expect("data within the limits")
     }
 
     /// The same case with some more rules, which have helper relations of both kinds.

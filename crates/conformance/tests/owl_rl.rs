@@ -133,7 +133,7 @@ fn the_closure_adds_exactly_the_implied_triples() {
             let (triples, mut reasoner) = (turtle(&asserted), Reasoner::for_files(&files).unwrap());
             let closure = agreed_closure(&RuleSet::parse(&files).unwrap(), &triples);
             reasoner.load(&triples);
-            assert_eq!(reasoner.close(|_| ()).sorted_lines(Form::Expanded), closure, "{asserted}");
+            assert_eq!(reasoner.close(|_| ()).unwrap().sorted_lines(Form::Expanded), closure, "{asserted}");
             assert_eq!(added(closure, &asserted), turtle_lines(&derived), "{asserted}");
         }
     }

@@ -77,7 +77,7 @@ fn random_cases_derive_deeply_merge_late_and_rename_the_vocabulary() {
         let mut reasoner = Reasoner::new(&rules);
         reasoner.load(&triples);
         let mut rounds = 0;
-        let closure = reasoner.close(|_| rounds += 1);
+        let closure = reasoner.close(|_| rounds += 1).unwrap();
         let members = |closure: &ReferenceClosure| {
             let mut lines = closure.sorted_lines(Form::Canonical);
             lines.retain(

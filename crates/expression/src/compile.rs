@@ -7,7 +7,7 @@ use spargebra::algebra::{Expression, Function as Parsed};
 
 use crate::{
     CompileError, Formula, INTEGERS, Value,
-    formula::{Compiled, FormulaNode},
+    formula::{AtLimit, Compiled, FormulaNode},
     functions::{Function, Needs, VOLATILE},
     pattern::RegexCache,
     value::XSD,
@@ -33,15 +33,18 @@ impl Formula {
             FormulaCompiler { context, positions, variables, reads, volatile: None, spells_resources: false };
         let root = compiler.node(expression, Needs::Terms)?;
         let FormulaCompiler { variables, reads, volatile, spells_resources, .. } = compiler;
-        Ok(Self(Arc::new(Compiled {
-            inequality: root.as_inequality(),
-            root,
-            variables,
-            reads,
-            volatile,
-            spells_resources,
-            is_limited: context.is_limited,
-        })))
+        Ok(Self(
+            Arc::new(Compiled {
+                inequality: root.as_inequality(),
+                root,
+                variables,
+                reads,
+                volatile,
+                spells_resources,
+                is_limited: context.is_limited,
+            }),
+            AtLimit::Fails,
+        ))
     }
 }
 

@@ -18,7 +18,14 @@ use crate::{
 
 /// An expression, ready to be applied to rows. It is cheap to clone, and can be sent to another process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Formula(pub(crate) Arc<Compiled>);
+pub struct Formula(pub(crate) Arc<Compiled>, pub(crate) AtLimit);
+
+/// What comes of a row that is over a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum AtLimit {
+    Fails,
+    HasNoValue,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Compiled {
@@ -77,7 +84,17 @@ impl Formula {
 
     /// Whether [`holds`](Self::holds) can find some row to be over a limit.
     pub fn may_exceed_limits(&self) -> bool {
-        self.0.root.may_exceed_limits()
+        self.1 == AtLimit::Fails && self.0.root.may_exceed_limits()
+    }
+
+    /// The same formula, but a row that is over a limit just has no value. The caller must see to it that no such row is needed.
+    #[must_use]
+    pub fn ignoring_limits(&self) -> Self {
+        Self(self.0.clone(), AtLimit::HasNoValue)
+    }
+
+    fn at_limit<T: Default>(&self, limit: OverLimit) -> Result<T, OverLimit> {
+        if self.1 == AtLimit::Fails { Err(limit) } else { Ok(T::default()) }
     }
 
     /// The positions of two variables, if all that it says is `!=` between them.
@@ -105,10 +122,12 @@ impl Formula {
     #[inline]
     pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Result<Option<Value<'a>>, OverLimit> {
         match self.0.root.term(row) {
-            Ok(value) if self.0.is_limited && value.text_bytes() > VALUE_BYTES_MAX => Err(OverLimit::Text),
+            Ok(value) if self.0.is_limited && value.text_bytes() > VALUE_BYTES_MAX => {
+                self.at_limit(OverLimit::Text)
+            }
             Ok(value) => Ok(Some(value)),
             Err(NoValue::Error) => Ok(None),
-            Err(NoValue::OverLimit(limit)) => Err(*limit),
+            Err(NoValue::OverLimit(limit)) => self.at_limit(*limit),
         }
     }
 
@@ -116,7 +135,7 @@ impl Formula {
     #[inline]
     pub fn holds(&self, row: &[Option<Value>]) -> Result<bool, OverLimit> {
         match self.0.root.truth(row) {
-            Err(NoValue::OverLimit(limit)) => Err(*limit),
+            Err(NoValue::OverLimit(limit)) => self.at_limit(*limit),
             truth => Ok(matches!(truth, Ok(true))),
         }
     }

@@ -30,7 +30,7 @@ const RECENT_BYTES_MAX: usize = 32 << 20;
 pub enum PatternError {
     /// It is none.
     Invalid,
-    /// It would take too much memory.
+    /// It would take too much memory, or is nested too deeply.
     TooLarge,
 }
 
@@ -38,6 +38,16 @@ impl From<regex::Error> for PatternError {
     fn from(error: regex::Error) -> Self {
         if matches!(error, regex::Error::CompiledTooBig(_)) { Self::TooLarge } else { Self::Invalid }
     }
+}
+
+/// Fails if `pattern` is invalid, or passes a limit of the library's parser. Its builders report both as an error of syntax.
+pub(crate) fn parse(pattern: &str) -> Result<Ast, PatternError> {
+    use ast::ErrorKind::{CaptureLimitExceeded, DecimalInvalid, NestLimitExceeded};
+    ast::parse::Parser::new().parse(pattern).map_err(|error| match error.kind() {
+        // A count of repetitions is invalid only if it has over 32 bits.
+        NestLimitExceeded(_) | CaptureLimitExceeded | DecimalInvalid => PatternError::TooLarge,
+        _ => PatternError::Invalid,
+    })
 }
 
 /// Compiles `pattern` to at most `bytes_max`, and also returns the most memory that it may take in use. `build` gets the library's
@@ -64,8 +74,10 @@ pub fn compile_within<R>(
 
 /// About how many ranges the classes of `pattern` have.
 fn count_ranges(pattern: &str, ignores_case: bool) -> Result<usize, PatternError> {
-    let parsed = ast::parse::Parser::new().parse(pattern).map_err(|_| PatternError::Invalid)?;
-    ast::visit(&parsed, Ranges { pattern, ignores_case, named: HashMap::new(), total: 0, letters: 0 })
+    ast::visit(
+        &parse(pattern)?,
+        Ranges { pattern, ignores_case, named: HashMap::new(), total: 0, letters: 0 },
+    )
 }
 
 struct Ranges<'p> {

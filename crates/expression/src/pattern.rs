@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CompileError, OverLimit, Value,
     error::{Evaluated, NoValue, VALUE_BYTES_MAX},
-    limited::{PATTERN_BYTES_MAX, PatternError, RecentPatterns, compile_within},
+    limited::{PATTERN_BYTES_MAX, PatternError, RecentPatterns, compile_within, parse},
     xpath,
 };
 
@@ -152,7 +152,7 @@ impl CompiledRegex {
                     .size_limit(usize::MAX)
                     .build()
                     .map(|it| (it, UNLIMITED_BYTES))
-                    .map_err(PatternError::from)
+                    .map_err(|error| parse(&translated).err().unwrap_or(error.into()))
             };
             outcome.map_err(|error| match error {
                 PatternError::TooLarge => RegexError::TooLarge,

@@ -25,6 +25,13 @@ fn no_link_rests_on_itself() {
     check_proofs(800_227..800_228, Case::clone);
 }
 
+/// In this case a long body has very many matches among the spellings of a few facts.
+#[test]
+#[ignore = "takes a minute"]
+fn a_long_body_among_large_cliques_keeps_no_fact_from_its_proof() {
+    check_proofs(801_923..801_924, Case::clone);
+}
+
 #[test]
 fn facts_from_tests_on_values_have_proofs() {
     check_proofs(0..150, Case::with_value_tests);

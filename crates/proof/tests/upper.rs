@@ -199,3 +199,15 @@ fn a_giant_group_is_counted_in_pages() {
     let proof = proof(rules, &data, ":all :has 270000");
     assert!(proof.steps[10].conditions[0].contains("over 270000 matches"));
 }
+
+#[test]
+fn a_head_with_many_blank_nodes_is_audited() {
+    let text = format!("RULE {{ ?s <x:list> ({}) }} WHERE {{ ?s <x:p> ?o }}", " ?o".repeat(200));
+    let rules = &RuleSet::parse(&[RuleFile { name: "a.srl".into(), text }]).unwrap();
+    let input = [vec![turtle(":s :p :o . :t :p :o")]];
+    let closure = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &input).unwrap().closure();
+    let tables = &AuditTables::new(1, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure, rules, sample: Some(10), tables, peers: tables };
+    let findings = audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
+    assert_eq!((findings.problems, findings.undecided), (Vec::new(), 0));
+}

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use hashbrown::HashMap;
+use tessera_expression::OverLimit;
 use tessera_rdf::{Fingerprint, Kind, Terms};
 use tessera_rules::UpperLayer;
 
@@ -29,7 +30,11 @@ pub struct ReferenceClosure {
 
 impl ReferenceClosure {
     /// From the `facts` of the lower layer, to which it adds those of the `upper`.
-    pub(crate) fn new(mut known: Database, mut facts: Vec<Triple>, upper: &UpperLayer) -> Self {
+    pub(crate) fn new(
+        mut known: Database,
+        mut facts: Vec<Triple>,
+        upper: &UpperLayer,
+    ) -> Result<Self, OverLimit> {
         let (terms, cliques) = (known.terms.terms(), &mut known.cliques);
         let mut members = HashMap::new();
         for term in 0..terms.len() as Term {
@@ -48,7 +53,7 @@ impl ReferenceClosure {
         if !upper.is_empty() {
             facts.extend(crate::upper::infer(upper, &facts, &mut known, &members));
         }
-        Self { terms: known.terms.into_terms(), facts, members }
+        known.over_limit.map_or(Ok(Self { terms: known.terms.into_terms(), facts, members }), Err)
     }
 
     /// Gives `visit` the subject, predicate and object of each line, once, until it fails.

@@ -1,6 +1,7 @@
 //! The terms and triples that the reasoner has met so far.
 
 use hashbrown::HashSet;
+use tessera_expression::OverLimit;
 use tessera_rdf::{Interner, Kind};
 
 use crate::cliques::Cliques;
@@ -25,6 +26,8 @@ pub(crate) struct Database {
     pub new: Vec<Vec<Triple>>,
     /// Whether cliques have merged since outdated facts were last rewritten.
     pub merged: bool,
+    /// Set once a match of a body has values that are over a limit. The closure is unknown then.
+    pub over_limit: Option<OverLimit>,
 }
 
 impl Database {

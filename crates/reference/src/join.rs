@@ -75,17 +75,21 @@ impl NumberedRule {
     fn conclude(&self, values: &[Option<Term>], known: &mut Database) {
         let value = |slot: usize| values[slot].expect("the body binds every variable");
         let holds = |test: &Test| match *test {
-            Test::Resource(variable) => known.is_resource(value(variable)),
-            Test::Iri(variable) => Kind::of(known.text(value(variable))) == Kind::Iri,
-            Test::Blank(variable) => Kind::of(known.text(value(variable))) == Kind::Blank,
+            Test::Resource(variable) => Ok(known.is_resource(value(variable))),
+            Test::Iri(variable) => Ok(Kind::of(known.text(value(variable))) == Kind::Iri),
+            Test::Blank(variable) => Ok(Kind::of(known.text(value(variable))) == Kind::Blank),
             // Two members of a clique count as one term here. That loses nothing: all that such a rule
             // may conclude is that they are equal.
-            Test::Different(a, b) => value(a) != value(b),
-            Test::Values(ref test) => {
-                test.holds_for(|variable| known.text(value(variable))).expect("data within the limits")
-            }
+            Test::Different(a, b) => Ok(value(a) != value(b)),
+            Test::Values(ref test) => test.holds_for(|variable| known.text(value(variable))),
         };
-        if self.tests.iter().all(holds) {
+        let mut limit = None;
+        if !self.tests.iter().all(|test| holds(test).map_err(|it| limit = Some(it)) != Ok(false)) {
+            return;
+        }
+        if limit.is_some() {
+            known.over_limit = limit;
+        } else {
             for (relation, places) in &self.head {
                 match places[..] {
                     [s, p, o] => known.add(*relation, [s, p, o].map(value)),

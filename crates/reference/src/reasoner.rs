@@ -11,6 +11,7 @@ use std::mem::take;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
+use tessera_expression::OverLimit;
 use tessera_rdf::Chunk;
 use tessera_rules::{ASSERTED, Rule, RuleError, RuleFile, RuleSet, Slot, UpperLayer};
 
@@ -36,10 +37,13 @@ pub struct Reasoner {
 
 impl ReferenceClosure {
     /// The closure of `chunks` under `rules`.
+    ///
+    /// # Panics
+    /// If a value is over a limit.
     pub fn of<'a>(rules: &RuleSet, chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
         let mut reasoner = Reasoner::new(rules);
         chunks.into_iter().for_each(|chunk| reasoner.load(chunk));
-        reasoner.close(|_| ())
+        reasoner.close(|_| ()).expect("data within the limits")
     }
 }
 
@@ -87,7 +91,7 @@ impl Reasoner {
     }
 
     /// Applies the rules until nothing is new. Tells `on_round` how many new facts each round starts from.
-    pub fn close(self, mut on_round: impl FnMut(usize)) -> ReferenceClosure {
+    pub fn close(self, mut on_round: impl FnMut(usize)) -> Result<ReferenceClosure, OverLimit> {
         let Self { mut rules, lists, mut vocabulary, upper, mut known, .. } = self;
         let mut all: Vec<TripleSet> = known.new.iter().map(|_| TripleSet::default()).collect();
         loop {
@@ -97,6 +101,7 @@ impl Reasoner {
             for rule in &rules {
                 rule.apply(&delta, &all, &mut known);
             }
+            known.over_limit.take().map_or(Ok(()), Err)?;
             // These start from all the facts each time, so they wait until the others have nothing new.
             let is_settled = known.new.iter().all(Vec::is_empty) && !known.merged;
             if is_settled {
@@ -139,7 +144,7 @@ impl Reasoner {
     pub fn costly_rules(self, tries_max: u64) -> Vec<bool> {
         let tries_left = Vec::from_iter(self.rules.iter().map(|rule| rule.tries_left.clone()));
         tries_left.iter().for_each(|left| left.set(tries_max));
-        self.close(|_| ());
+        drop(self.close(|_| ()));
         tries_left.iter().map(|left| left.get() == 0).collect()
     }
 

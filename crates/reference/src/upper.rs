@@ -4,7 +4,7 @@
 use std::mem::take;
 
 use hashbrown::{HashMap, HashSet};
-use tessera_expression::{Accumulator, Aggregate, Value};
+use tessera_expression::{Accumulator, Aggregate, OverLimit, Value};
 use tessera_rdf::Kind;
 use tessera_rules::{Aggregation, Atom, Element, Expression, Group, Reads, Slot, UpperLayer, UpperRule};
 
@@ -126,7 +126,7 @@ impl UpperEvaluation<'_> {
     }
 
     fn solve(&mut self, body: &[Element], reads: Reads, mut solutions: Vec<Solution>) -> Vec<Solution> {
-        let mut waiting = Vec::from_iter(body);
+        let (mut waiting, mut over_limit) = (Vec::from_iter(body), self.known.over_limit.take());
         while !waiting.is_empty() && !solutions.is_empty() {
             // Of atoms that stand side by side, the one with the fewest matches goes first.
             let atoms = waiting
@@ -139,6 +139,7 @@ impl UpperEvaluation<'_> {
             let element = waiting.remove(cheapest.map_or(0, |(position, _)| position));
             let mut groups = HashMap::new();
             for mut solution in take(&mut solutions) {
+                let before = (!matches!(element, Element::Atom(_))).then(|| solution.clone());
                 match element {
                     Element::Atom(atom) => {
                         let pattern = self.pattern(atom, &solution);
@@ -147,14 +148,12 @@ impl UpperEvaluation<'_> {
                     }
                     Element::Filter(condition) => {
                         let holds = condition.formula.holds(&self.arguments(condition, &solution));
-                        solutions.extend(holds.expect("data within the limits").then_some(solution));
+                        solutions.extend(self.within_limits(holds).then_some(solution));
                     }
                     Element::Set(variable, value) => {
-                        let value = value
-                            .formula
-                            .evaluate(&self.arguments(value, &solution))
-                            .expect("data within the limits")
-                            .map(|value| value.to_text());
+                        let arguments = self.arguments(value, &solution);
+                        let value = value.formula.evaluate(&arguments).map(|it| Some(it?.to_text()));
+                        let value = self.within_limits(value);
                         solution[*variable] = value.map(|text| self.term(&text));
                         solutions.extend(solution[*variable].is_some().then_some(solution));
                     }
@@ -170,9 +169,23 @@ impl UpperEvaluation<'_> {
                         solutions.extend(results.iter().map(merge));
                     }
                 }
+                // That counts only if the atoms that are still to come have a match.
+                if let Some(limit) = self.known.over_limit.take() {
+                    let atoms =
+                        waiting.iter().filter(|it| matches!(it, Element::Atom(_))).map(|&it| it.clone());
+                    let is_needed =
+                        !self.solve(&Vec::from_iter(atoms), reads, Vec::from_iter(before)).is_empty();
+                    over_limit = over_limit.or(is_needed.then_some(limit));
+                    groups.clear();
+                }
             }
         }
+        self.known.over_limit = over_limit;
         solutions
+    }
+
+    fn within_limits<T: Default>(&mut self, outcome: Result<T, OverLimit>) -> T {
+        outcome.map_err(|limit| self.known.over_limit = Some(limit)).unwrap_or_default()
     }
 
     fn arguments(&mut self, expression: &Expression, solution: &Solution) -> Vec<Option<Value<'_>>> {

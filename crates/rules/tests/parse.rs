@@ -76,6 +76,15 @@ fn blank_nodes_are_variables_and_constants_are_canonical() {
 }
 
 #[test]
+fn a_brace_in_a_string_or_a_comment_opens_no_formula() {
+    let text = r#"# it's {
+        { ?a :p\' "{", '\'{', """a"{""", '''{''{''', <x:#'> } => { ?a :q\# "{}" } ."#;
+    let rule = &parse(text).unwrap().rules[0];
+    let objects = rule.body.iter().chain(&rule.head).map(|atom| atom[2].constant().unwrap());
+    assert_eq!(Vec::from_iter(objects), [r#""{""#, r#""'{""#, r#""a\"{""#, r#""{''{""#, "<x:#'>", r#""{}""#]);
+}
+
+#[test]
 fn helper_relations_are_told_apart_by_arity_and_belong_to_their_file() {
     let text = format!("{PREFIXES}{{ ?a :p ?b . ?a helper:h ?b }} => {{ ?a (helper:h ?b) ?a }} .");
     let set = RuleSet::parse(&["one", "two"].map(|name| RuleFile { name: name.into(), text: text.clone() }));
@@ -118,6 +127,12 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :p ?b } => false .", 2, "`false`"),
         ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),
         ("{ :a :p :b } .", 2, "formula"),
+        ("{ ?a :p {} } => { ?a :q ?a } .", 2, "formula"),
+        ("{ ?a :p '{' .\n ?a :p ( { # }\n } ) } => { ?a :q ?a } .", 4, "formula"),
+        ("\n{} .", 3, "formula"),
+        ("_:b => { :a :p :b } .", 2, "braces on its left"),
+        ("[] => { :a :p :b } .", 2, "braces on its left"),
+        ("{ ?a :p ?b } => {} .", 2, "triples in braces on its right"),
         ("\n\n{ ?a :p } => { ?a :q ?a } .", 4, "a rule looks like"),
         ("{ ?a :p ?b } => { ?a :q ?b ", 2, "a rule looks like"),
     ];

@@ -51,5 +51,5 @@ fn close(inputs: &Inputs) -> anyhow::Result<ReferenceClosure> {
     Ok(reasoner.close(|delta| {
         round += 1;
         progress.show(format!("round {round}: a delta of {} facts", count(delta as u64)), None);
-    }))
+    })?)
 }

@@ -43,6 +43,36 @@ fn a_large_pattern_fails_no_search_for_another_reason() {
     );
 }
 
+#[test]
+fn a_large_pattern_inside_braces_fails_no_run_unless_it_is_needed() {
+    let inside = "{ ?x <x:pattern> ?p FILTER(REGEX('b', ?p)) }";
+    let rules = [
+        format!("?x <x:to> ?y . ?y a <x:Checked> NOT {inside}"),
+        format!("?x <x:to> ?y NOT {inside} ?y a <x:Checked>"),
+        format!("?x <x:to> ?y . ?y a <x:Checked>, <x:On> NOT {inside}"),
+        format!("GROUP BY ?x {inside} [ ?n := COUNT(*) ] ?x <x:to> ?y . ?y a <x:Checked>"),
+    ];
+    let data = ":a :to :b . :b a :Checked . :odd :to :other . :other a :On";
+    let (large, checked) = (format!(":odd :pattern '{}'", "a".repeat(70_000)), ":other a :Checked");
+    let both = format!("{data} . {large}");
+    let histories: [&[(&str, &str, bool)]; 3] = [
+        &[(&both, "", false), (checked, "", true), (checked, &large, false)],
+        &[(data, "", false), (&large, "", false), ("", &large, false)],
+        &[(data, "", false), (checked, "", false), (&large, "", true), (&large, checked, false)],
+    ];
+    for body in rules {
+        check_histories(&format!("RULE {{ ?y a <x:On> }} WHERE {{ {body} }}"), &histories);
+    }
+}
+
+#[test]
+fn a_pattern_that_is_too_deep_or_repeats_too_often_fails_the_run() {
+    for pattern in [format!("{}a{}", "(".repeat(300), ")".repeat(300)), "a{1,9999999999}".into()] {
+        let data = format!(":x :name 'a' ; :in :g ; :pattern '{pattern}' . :g a :Checked");
+        RULES.iter().for_each(|rule| check_histories(rule, &[&[(&data, "", true)]]));
+    }
+}
+
 fn check_histories(rule: &str, histories: &[&[(&str, &str, bool)]]) {
     let mut setting = Setting::usual(2);
     setting.tuning.deletion_work_max = f64::INFINITY;

@@ -122,3 +122,14 @@ fn a_value_of_over_16_mib_fails_the_run() {
         assert!(error.contains("over 16 MiB"), "{too_long}: {error}");
     }
 }
+
+/// Each triple of the head once got a join with all its blank nodes, and planning those took hours.
+#[test]
+fn a_head_may_have_many_blank_nodes() {
+    let text = format!("RULE {{ ?s <x:list> ({}) }} WHERE {{ ?s <x:p> ?o }}", " ?o".repeat(150));
+    for sets in [&[][..], &["equality"]] {
+        let mut files = Vec::from_iter(sets.iter().flat_map(|set| RuleFile::resolve(set).unwrap()));
+        files.push(RuleFile { name: "list.srl".into(), text: text.clone() });
+        assert_eq!(agreed_closure(&RuleSet::parse(&files).unwrap(), &turtle(":s :p :o")).len(), 302);
+    }
+}

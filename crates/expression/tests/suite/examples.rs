@@ -168,6 +168,13 @@ fn a_limited_formula_stops_at_a_text_of_over_16_mib() {
 }
 
 #[test]
+fn a_pattern_that_is_too_deep_is_over_a_limit_even_without_limits() {
+    let formula = Formula::compile(&parse("REGEX('a', ?p)"), &CompileOptions::default()).unwrap();
+    let deep = Value::string(format!("{}a{}", "(".repeat(300), ")".repeat(300)));
+    assert!(matches!(formula.holds(&[Some(deep)]), Err(OverLimit::Pattern(_))));
+}
+
+#[test]
 fn a_pattern_whose_classes_are_too_many_is_not_given_to_the_library() {
     use tessera_expression::{PatternError, compile_within};
     let cases = [

@@ -23,7 +23,7 @@ fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (ReferenceClosure, Vec<u
     let mut reasoner = Reasoner::new(rules);
     reasoner.load(&parse_document(asserted(graph, night), Format::NTriples).unwrap());
     let mut rounds = Vec::new();
-    (reasoner.close(|new| rounds.push(new)), rounds)
+    (reasoner.close(|new| rounds.push(new)).unwrap(), rounds)
 }
 
 #[test]

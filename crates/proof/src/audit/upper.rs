@@ -77,7 +77,7 @@ impl UpperProver<'_> {
         let strata = (self.may_read_ahead && written.reads == Reads::OwnStratum).then_some(stratum + 1);
         self.with_join(|join| {
             join.solve(&numbered.body, starts, &mut |mut rows| {
-                self.add_blank_nodes(written, &mut rows)?;
+                self.add_blank_nodes(written, &numbered.head, &mut rows)?;
                 let conclusions =
                     rows.iter().flat_map(|row| numbered.head.iter().map(|atom| atom.terms(&row.binding)));
                 self.report_missing(&written.name, conclusions.collect(), strata, findings)

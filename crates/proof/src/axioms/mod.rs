@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Chunk, Interner};
-use tessera_reference::{Form, ReferenceClosure};
+use tessera_reference::{Form, Reasoner};
 use tessera_rules::{RuleSet, UpperLayer};
 
 use crate::proof::{Axiom, Fact, Proof, Reason};
@@ -138,8 +138,9 @@ impl Ontology {
         let triples = self.axioms.iter().chain(&self.given);
         let triples =
             triples.map(|triple| triple.each_ref().map(|term| terms.intern(term.as_bytes()))).collect();
-        let closure =
-            ReferenceClosure::of(rules, [&Chunk { terms: terms.into_terms(), triples, ..Chunk::default() }]);
+        let mut reasoner = Reasoner::new(rules);
+        reasoner.load(&Chunk { terms: terms.into_terms(), triples, ..Chunk::default() });
+        let Ok(closure) = reasoner.close(|_| ()) else { return false };
         let wanted = fact.each_ref().map(String::as_bytes);
         closure.try_for_each(Form::Expanded, |found| if found == wanted { Err(()) } else { Ok(()) }).is_err()
     }

@@ -4,11 +4,14 @@
 //! [`super::steps`] later spells out the replacements. Each fact rests only on facts recorded before it.
 //! The closure's representatives serve only to ignore conclusions that the search has not asked about.
 
+use std::cell::RefCell;
+
 use hashbrown::{HashMap, HashSet};
 use tessera_query::Pattern;
 use tessera_rdf::Kind;
 use tessera_rules::Test;
 use tessera_store::Id;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::atom::{Binding, NumberedAtom, Triple, is_fact, rename};
 use crate::rules::{LowerRules, NumberedRule, Subgoal, atoms};
@@ -43,7 +46,33 @@ struct RuleInRound<'a, 'i> {
     rule: &'a NumberedRule,
     body: Vec<NumberedAtom>,
     index: &'i RecordIndex,
+    /// A hash of each partial match that has been gone on with: of which atoms they have matched, and the values that the rest needs.
+    tried: RefCell<HashSet<u128>>,
 }
+
+impl RuleInRound<'_, '_> {
+    /// Whether no earlier partial match has had the same to offer. Otherwise a long body would cost the product of its atoms' matches.
+    fn is_new(&self, binding: &Binding, premises: &[Option<usize>]) -> bool {
+        // A test goes by how the premises spell a term.
+        if premises.len() < 3 || self.rule.body.len() > premises.len() {
+            return true;
+        }
+        let (mut hash, mut needed) = (Xxh3::new(), Vec::from_iter(&self.rule.head));
+        for (atom, premise) in self.body.iter().zip(premises) {
+            hash.update(&[premise.is_some().into()]);
+            needed.extend(premise.is_none().then_some(atom));
+        }
+        for value in needed.into_iter().flat_map(|atom| atom.variables()).filter_map(|it| binding[it]) {
+            hash.update(&value.bits().to_le_bytes());
+        }
+        let state = hash.digest128();
+        let mut tried = self.tried.borrow_mut();
+        if tried.len() < REMEMBERED_MAX { tried.insert(state) } else { !tried.contains(&state) }
+    }
+}
+
+/// Partial matches of one rule in one round.
+const REMEMBERED_MAX: usize = 1 << 18;
 
 /// The records that match each pattern, with their triples in the leaders of the time.
 type RecordIndex = HashMap<Pattern, Vec<(usize, Triple)>>;
@@ -177,7 +206,7 @@ impl<'a> Forward<'a> {
             let may_match = |atom: &NumberedAtom| {
                 !atom.can_be_looked_up(&rule.unbound) || index.contains_key(&atom.pattern(&rule.unbound))
             };
-            body.iter().all(may_match).then_some(RuleInRound { rule, body, index })
+            body.iter().all(may_match).then_some(RuleInRound { rule, body, index, tried: RefCell::default() })
         };
         for applied in Vec::from_iter(self.rules.as_written.iter().filter_map(in_leaders)) {
             let mut premises = vec![None; applied.body.len()];
@@ -189,7 +218,7 @@ impl<'a> Forward<'a> {
     /// Matches one atom to each of the `candidates`, and then the others that have no premise yet.
     fn join(
         &mut self,
-        applied @ RuleInRound { rule, body, index }: &RuleInRound<'a, '_>,
+        applied @ RuleInRound { rule, body, index, .. }: &RuleInRound<'a, '_>,
         atom: usize,
         candidates: &[(usize, Triple)],
         binding: &Binding,
@@ -212,6 +241,7 @@ impl<'a> Forward<'a> {
             let unmatched = (0..premises.len())
                 .filter(|&atom| premises[atom].is_none() && body[atom].can_be_looked_up(&binding));
             match unmatched.min_by_key(|&atom| matches(atom).len()) {
+                Some(next) if matches(next).is_empty() || !applied.is_new(&binding, premises) => {}
                 Some(next) => self.join(applied, next, matches(next), &binding, premises),
                 None => self.conclude(rule, &premises.iter().flatten().copied().collect::<Vec<_>>()),
             }

@@ -11,6 +11,9 @@ use crate::lookups::hold;
 use crate::rules::{Subgoal, atoms};
 use crate::search::{Backward, Expansion};
 
+/// Each atom of a head is looked for, so joining it with all the others would take the cube of a long head.
+const HEAD_ATOMS_READ_MAX: usize = 12;
+
 /// The different bindings from which a body is to be solved, each with the numbered triples that it may conclude.
 type Starts = HashMap<Binding, Vec<(usize, Triple)>>;
 
@@ -115,7 +118,7 @@ impl UpperProver<'_> {
             HashMap::<Triple, _>::from_iter(wanted.iter().flatten().map(|&(at, triple)| (triple, (at, 0))));
         self.with_join(|join| {
             join.solve(&rule.numbered.body, starts, &mut |mut solutions| {
-                self.add_blank_nodes(rule.written, &mut solutions)?;
+                self.add_blank_nodes(rule.written, &[head], &mut solutions)?;
                 for Row { start, binding } in solutions {
                     if let Some((at, count)) = counts.get_mut(&head.terms(&binding))
                         && *count < limit
@@ -134,7 +137,7 @@ impl UpperProver<'_> {
     }
 
     /// Where to start for `head` to be one of the numbered `triples`. Computed variables are left unbound, since no look-up
-    /// could use them. If it `reads_head`, it also looks up the other atoms of the head that have a blank node.
+    /// could use them. If it `reads_head`, it also looks up the nearest atoms of the head that blank nodes tie to it.
     fn starts(
         &self,
         RuleInStratum { written, numbered, .. }: &RuleInStratum,
@@ -145,11 +148,17 @@ impl UpperProver<'_> {
         let rows = triples.filter_map(|(start, triple)| {
             Some(Row { start, binding: head.matching(&numbered.unbound, triple)? })
         });
-        let has_blank_node =
-            |atom: &NumberedAtom| atom.variables().any(|it| written.blank_nodes.contains(&it));
-        let others =
-            numbered.head.iter().filter(|atom| reads_head && has_blank_node(&head) && has_blank_node(atom));
-        let others = Vec::from_iter(others.filter(|&&atom| atom != head).copied().map(Subgoal::Atom));
+        let mut near = vec![head];
+        while reads_head && near.len() < HEAD_ATOMS_READ_MAX {
+            let follows = |known: &NumberedAtom, atom: &NumberedAtom| {
+                let mut shared = known.variables().filter(|&it| atom.variables().any(|own| own == it));
+                shared.any(|it| written.blank_nodes.contains(&it)) && !near.contains(atom)
+            };
+            let next = near.iter().find_map(|known| numbered.head.iter().find(|atom| follows(known, atom)));
+            let Some(&next) = next else { break };
+            near.push(next);
+        }
+        let others = Vec::from_iter(near[1..].iter().copied().map(Subgoal::Atom));
         let is_computed =
             |variable| written.body.iter().any(|it| matches!(it, Element::Set(set, _) if *set == variable));
         let in_atoms = written.atoms().into_iter().flat_map(|(atom, _)| atom).flat_map(Slot::variables);

@@ -8,13 +8,14 @@ mod conditions;
 mod steps;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::{Closure, Error};
 use tessera_rdf::Kind;
 use tessera_rules::{SAME_AS, UpperLayer, UpperRule};
 
-use crate::atom::{Binding, ConstantIds, Triple};
+use crate::atom::{Binding, ConstantIds, NumberedAtom, Triple};
 use crate::join::{BodyJoin, Row};
 use crate::lookups::{Lookups, hold};
 use crate::proof::Fact;
@@ -130,15 +131,22 @@ impl<'a> UpperProver<'a> {
         self.lookups.rows_left.set(rows_max);
     }
 
-    /// Gives `solutions` the blank nodes of their rule's head.
-    pub fn add_blank_nodes(&self, rule: &UpperRule, solutions: &mut [Row]) -> Result<(), Error> {
-        if rule.blank_nodes.is_empty() {
+    /// Gives `solutions` the blank nodes that these atoms of their rule's `head` have.
+    pub fn add_blank_nodes(
+        &self,
+        rule: &UpperRule,
+        head: &[NumberedAtom],
+        solutions: &mut [Row],
+    ) -> Result<(), Error> {
+        let nodes = head.iter().flat_map(|atom| atom.variables()).filter(|it| rule.blank_nodes.contains(it));
+        let nodes = BTreeSet::from_iter(nodes);
+        if nodes.is_empty() {
             return Ok(());
         }
         let (variables, terms) = (rule.solution_variables(), &self.lookups.terms);
         let values = solutions.iter().flat_map(|row| variables.iter().filter_map(|&it| row.binding[it]));
         let texts = terms.least_texts(values)?;
-        for &node in &rule.blank_nodes {
+        for node in nodes {
             let solution = |row: &Row| {
                 Vec::from_iter(variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))
             };

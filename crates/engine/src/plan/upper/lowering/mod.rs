@@ -10,7 +10,11 @@
 
 mod nested;
 
-use std::{collections::BTreeSet, mem, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    rc::Rc,
+};
 
 use hashbrown::HashMap;
 use tessera_expression::Aggregate as Function;
@@ -105,20 +109,31 @@ impl Lowering {
             (Scope::new(position, &rule.variables), repeats && self.reads_ahead);
         self.literals.clear();
         let mut body = Body::default();
-        rule.body.iter().for_each(|element| self.element(element, rule.reads, &mut body));
-        for &node in &rule.blank_nodes {
-            let label = Computation::BlankNode(Rc::new(rule.clone()), node);
-            self.evaluate(label, rule.solution_variables(), Some(node), &mut body);
-        }
-        // To find out whether a fact still follows, a join starts from it. So at least one variable of the head must be
-        // stored, and not only computed.
+        nested::in_order(&rule.body).for_each(|element| self.element(element, rule.reads, &mut body));
+        // A triple's join has only its own blank nodes. With all of them it would grow with the head.
+        let mut by_nodes = BTreeMap::<_, Vec<_>>::new();
         for atom in &rule.head {
-            let variables = || atom.iter().flat_map(Slot::variables).copied();
-            if variables().all(|variable| body.computing(variable).is_some()) {
-                variables().take(1).for_each(|variable| self.keep(variable, &mut body));
-            }
+            let nodes = atom.iter().flat_map(Slot::variables).filter(|it| rule.blank_nodes.contains(it));
+            by_nodes.entry(BTreeSet::from_iter(nodes.copied())).or_default().push(atom);
         }
-        rule.head.iter().for_each(|atom| self.conclude(atom, body.clone(), repeats));
+        let (written, scope) = (Rc::new(rule.clone()), self.scope.clone());
+        for (nodes, atoms) in by_nodes {
+            let mut body = body.clone();
+            self.scope = scope.clone();
+            for node in nodes {
+                let label = Computation::BlankNode(written.clone(), node);
+                self.evaluate(label, rule.solution_variables(), Some(node), &mut body);
+            }
+            // To find out whether a fact still follows, a join starts from it. So at least one variable of the head must be
+            // stored, and not only computed.
+            for atom in &atoms {
+                let variables = || atom.iter().flat_map(Slot::variables).copied();
+                if variables().all(|variable| body.computing(variable).is_some()) {
+                    variables().take(1).for_each(|variable| self.keep(variable, &mut body));
+                }
+            }
+            atoms.iter().for_each(|atom| self.conclude(atom, body.clone(), repeats));
+        }
     }
 
     fn conclude(&mut self, slots: &[Slot; 3], mut body: Body, repeats: bool) {

@@ -2,6 +2,9 @@
 //!
 //! A `NOT` or a `GROUP` may use a variable from outside that none of its atoms binds. It then reads the *demand*, a relation
 //! of the values that the body before it gives to the shared variables.
+//!
+//! Otherwise it is worked out for all values, whether or not the body around it needs them. So there an expression just has no
+//! value at a limit. A join of both bodies then evaluates it once more, only to stop the run if that value is needed.
 
 use std::{collections::BTreeSet, mem};
 
@@ -14,6 +17,30 @@ use crate::plan::{
     template::{Atom, Register},
     upper::{Body, Clause, Component, Groups, Relation, Timing},
 };
+
+fn may_exceed_limits(element: &Element) -> bool {
+    match element {
+        Element::Atom(_) => false,
+        Element::Filter(expression) | Element::Set(_, expression) => expression.formula.may_exceed_limits(),
+        Element::Not(_, body) | Element::Group(Group { body, .. }) => body.iter().any(may_exceed_limits),
+    }
+}
+
+/// The `elements` as they are written. But if one can stop the run, the atoms that join on no computed value come first.
+pub(super) fn in_order(elements: &[Element]) -> impl Iterator<Item = &Element> {
+    let may_stop = elements.iter().any(may_exceed_limits);
+    let computed = Vec::from_iter(elements.iter().flat_map(|element| match element {
+        Element::Set(variable, _) => vec![*variable],
+        Element::Group(group) => group.aggregations.iter().map(|it| it.result).collect(),
+        _ => Vec::new(),
+    }));
+    let (first, rest): (Vec<_>, Vec<_>) = elements.iter().partition(|element| {
+        may_stop
+            && matches!(element, Element::Atom(_))
+            && !element.binds().iter().any(|it| computed.contains(it))
+    });
+    first.into_iter().chain(rest)
+}
 
 impl Lowering {
     pub(super) fn negate(&mut self, elements: &[Element], reads: Reads, body: &mut Body) {
@@ -59,6 +86,17 @@ impl Lowering {
         };
         let (plain, others): (Vec<_>, Vec<_>) =
             elements.iter().partition(|it| matches!(it, Element::Atom(_)) && !it.binds().iter().any(is_set));
+        let mut others = Vec::from_iter(others.into_iter().cloned());
+        if others.iter().any(may_exceed_limits) {
+            let mut both = outer.clone();
+            plain.iter().copied().chain(&others).for_each(|element| self.element(element, reads, &mut both));
+            self.define(shared, both);
+            for element in &mut others {
+                if let Element::Filter(expression) | Element::Set(_, expression) = element {
+                    expression.formula = expression.formula.ignoring_limits();
+                }
+            }
+        }
         let (mut body, mut demand) = (Body::default(), None);
         if shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable))) {
             if outer.timing == Timing::BeforeStratum {
@@ -69,7 +107,7 @@ impl Lowering {
             }
             body.bound.extend(shared);
         }
-        plain.into_iter().chain(others).for_each(|element| self.element(element, reads, &mut body));
+        plain.into_iter().chain(&others).for_each(|element| self.element(element, reads, &mut body));
         (body, demand)
     }
 

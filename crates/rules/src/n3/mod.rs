@@ -2,7 +2,10 @@
 //! statement is ever silently ignored or taken to mean something else.
 //!
 //! The parser turns each `{ formula }` into a blank node that names a graph, and `=>` into a triple
-//! between two such nodes. It reports no positions, so it is given one line at a time.
+//! between two such nodes. It reports no positions, so it is given one line at a time. An empty formula would look like any
+//! other blank node, so each is [marked](braces).
+
+mod braces;
 
 use std::collections::{HashMap, HashSet};
 
@@ -49,6 +52,8 @@ struct N3Statement {
 struct N3Document {
     top_level: Vec<N3Statement>,
     formulas: HashMap<N3Term, Vec<N3Statement>>,
+    /// The line on which each of those opens.
+    openings: HashMap<N3Term, u64>,
     /// The members of each predicate `(helper:name ?a ?b)`, by the list's first cell.
     helper_lists: HashMap<N3Term, Vec<N3Term>>,
     /// Whether a head may have a [Skolem term](Rule::skolem_variable). Nothing checks that such rules come to an end.
@@ -81,7 +86,10 @@ pub(crate) fn rules(file: &RuleFile, helpers: &mut Helpers) -> Located<Vec<Rule>
 
     let sides: HashSet<&N3Term> = implications().map(|statement| &statement.terms[2]).chain(bodies).collect();
     let strays = document.formulas.iter().filter(|(formula, _)| !sides.contains(formula));
-    match strays.map(|(_, statements)| statements[0].line).min() {
+    let line = |(formula, statements): (_, &Vec<N3Statement>)| {
+        statements.first().map_or(document.openings[formula], |first| first.line)
+    };
+    match strays.map(line).min() {
         Some(line) => Err((line, N3Error::MisplacedFormula)),
         None => Ok(rules),
     }
@@ -92,6 +100,7 @@ impl N3Document {
         let mut document = Self::default();
         let mut parser = N3Parser::new().low_level();
         let (mut line, mut position) = (1, 0);
+        let text = braces::marked(text);
         let mut pieces = text.split_inclusive(['\n', '>']).peekable();
         while let Some(piece) = pieces.next() {
             parser.extend_from_slice(piece.as_bytes());
@@ -103,6 +112,11 @@ impl N3Document {
                     (error.location().start.line + 1, N3Error::Syntax(error.message().to_owned()))
                 })?;
                 let statements = match quad.graph_name {
+                    GraphName::BlankNode(formula) if is(&quad.predicate, braces::MARK) => {
+                        document.formulas.entry(formula.clone().into()).or_default();
+                        document.openings.insert(formula.into(), line);
+                        continue;
+                    }
                     GraphName::BlankNode(formula) => document.formulas.entry(formula.into()).or_default(),
                     _ => &mut document.top_level,
                 };
@@ -128,8 +142,8 @@ impl N3Document {
         if !is(predicate, IMPLIES) {
             return Ok((&[], std::slice::from_ref(statement)));
         }
-        let body_is_formula = matches!(body, N3Term::BlankNode(_)) || body.to_string() == TRUE;
-        let Some(head) = self.formulas.get(head).filter(|_| body_is_formula) else {
+        let body_is_formula = self.formulas.contains_key(body) || body.to_string() == TRUE;
+        let Some(head) = self.formulas.get(head).filter(|head| body_is_formula && !head.is_empty()) else {
             return Err((statement.line, N3Error::NotAnImplication));
         };
         let body = self.formulas.get(body).map_or(&[][..], Vec::as_slice);
