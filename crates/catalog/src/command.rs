@@ -150,6 +150,7 @@ impl Command {
             Self::RecordStep { .. }
                 | Self::Publish { .. }
                 | Self::NoteChanges { .. }
+                | Self::EndAttempt { .. }
                 | Self::FailRun { .. }
                 | Self::StopRunaway { .. }
         )

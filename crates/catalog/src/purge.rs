@@ -38,7 +38,7 @@ pub struct LastPurge {
     /// Its version, or 0 if there has been none.
     pub version: u64,
     /// The first job that was opened after it.
-    next_job: JobId,
+    pub next_job: JobId,
 }
 
 /// A chunk of a rewritten batch.
