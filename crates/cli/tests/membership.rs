@@ -174,11 +174,18 @@ fn only_an_operator_goes_on_without_the_voters() {
     check_waiting_for_voters(&cluster);
     cluster.tessera(&["admin", "recover", "--accept-data-loss"]);
     check_known(&cluster, "a");
-    cluster.tessera(&["withdraw", "a"]);
+    // It is made, but one machine of three cannot acknowledge it.
+    wait_until("the withdrawal is on the one machine", || {
+        let answer = cluster.send(2, "DELETE", "/batches/a", "text/plain", "");
+        assert_eq!(answer.status, 503);
+        answer.text.contains("only 1 of 3 machines")
+    });
 
     // The others return after all, and must give up their history for the operator's.
     cluster.start_all();
     cluster.wait_ready();
+    assert_eq!(retried(|| cluster.get(0, "/batches/a/withdrawal")).status, 200);
+    cluster.tessera(&["withdraw", "a"]);
     save(&cluster, 0, "b");
     assert_eq!(voters(&cluster), [0, 1, 2]);
     check_known(&cluster, "b");

@@ -38,9 +38,8 @@ impl Consensus {
             Command::SaveBatch { batch, .. } | Command::SaveBatchAfter { batch, .. } => {
                 self.confirm_history(Some(batch)).await?
             }
-            Command::Withdraw { .. } | Command::SetRules { .. } | Command::Purge { .. } => {
-                self.confirm_history(None).await?
-            }
+            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
+            Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}
         }
         Ok(outcome)

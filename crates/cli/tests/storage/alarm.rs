@@ -179,3 +179,28 @@ fn the_chunk_of_a_failed_upload_is_no_lost_history_while_either_history_file_is_
         take_back(&mut cluster, &[KNOWING], &["--last-seen", "5"]);
     }
 }
+
+#[test]
+fn a_change_is_not_acknowledged_while_only_two_machines_can_write_their_history_files() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "early", 1);
+    // The scrub wants to write the replaced file again, which a folder in the place of its draft prevents.
+    let [history, same, obstacle] = ["history", "same", "history.draft"].map(|it| cluster.data(2).join(it));
+    fs::create_dir(&obstacle).unwrap();
+    fs::copy(&history, &same).and_then(|_| fs::rename(same, history)).unwrap();
+    wait_until("it cannot be written", || cluster.log(2).contains("cannot be written again"));
+    let save = || cluster.put_batch(0, "late", lines(100..103));
+    let withdraw = || cluster.send(0, "DELETE", "/batches/early-0", "text/plain", "");
+    assert_eq!([save(), withdraw(), withdraw()].map(|answer| answer.status), [503; 3]);
+    fs::remove_dir(obstacle).unwrap();
+    assert!(retried(save).status < 300 && retried(withdraw).status == 202);
+    assert_says(salvage(&cluster, &[2], &[]), true, "salvaged 2 of 2");
+
+    cluster.kill(2);
+    wait_until("the node counts as down", || metric(&cluster, 0, "nodes_up") == 2);
+    wait_until("a withdrawal says why it waits", || {
+        let answer = cluster.send(0, "DELETE", "/batches/late", "text/plain", "");
+        assert_eq!(answer.status, 503);
+        answer.text.contains("only 2 of 3 machines")
+    });
+}

@@ -47,20 +47,20 @@ fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
     (file.compare(replica), file.jobs_if_in_doubt())
 }
 
-/// Answered once the node's history file has all up to this position.
+/// Answered once the node's history file has all up to this position, with how far the node knows the batches to be confirmed.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Confirm(Position);
 
 impl Request for Confirm {
     const NAME: &'static str = "history.confirm";
-    type Reply = ();
+    type Reply = u64;
 
-    async fn answer(self, node: Consensus) -> Result<(), Error> {
+    async fn answer(self, node: Consensus) -> Result<u64, Error> {
         node.check_cluster(self.0.epoch.cluster)?;
         let mut progress = node.0.history_progress.subscribe();
         let settled = progress.wait_for(|progress| progress.durable >= self.0 || progress.failure.is_some());
         match timeout(CONFIRM_TIME_MAX, settled).await {
-            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(()), Err),
+            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(progress.confirmed_through), Err),
             _ => Err(Error::unavailable("the node's history file is behind")),
         }
     }
@@ -68,16 +68,29 @@ impl Request for Confirm {
 
 impl Consensus {
     /// Waits until all that this node has seen committed is in the history files of as many machines as a batch has
-    /// copies, if so many are up; or of most of them if no more can write it. The holders of `batch` are asked first: with the record,
+    /// copies. The holders of `batch` are asked first: with the record,
     /// they keep its chunks even if the catalog forgets them.
     pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
+        self.confirm_on(self.local().copies.batch, batch).await
+    }
+
+    /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn
+    /// of a run that waits for machines, to be able to cancel it.
+    pub(crate) async fn confirm_purge(&self) -> Result<(), Error> {
+        let catalog = self.local();
+        let up = catalog.machines_up(catalog.nodes.keys().copied());
+        self.confirm_on(catalog.copies.batch.min(up) / 2 + 1, None).await
+    }
+
+    /// Asks as many machines as a batch has copies, and fails if fewer than `needed` answer.
+    async fn confirm_on(&self, needed: usize, batch: Option<&str>) -> Result<(), Error> {
         let (position, catalog, slow) = (self.position(), self.local(), self.slow_nodes());
         let chunks = batch.and_then(|id| catalog.batches.get(id)).into_iter().flat_map(|it| &it.chunks);
         let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
         let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
         nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
 
-        let (catalog, wanted) = (&catalog, catalog.copies.batch.min(catalog.machines(nodes.iter().copied())));
+        let (catalog, wanted) = (&catalog, catalog.copies.batch);
         let confirm = async |(place, node): (usize, NodeId)| {
             if place >= wanted {
                 sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
@@ -86,19 +99,33 @@ impl Consensus {
             let to = crate::addressee(catalog, node);
             let call = self.call_member(&to, Confirm(position), CONFIRM_TIME_MAX);
             tokio::select! {
-                answer = call => answer.is_ok().then_some(node),
+                answer = call => answer.ok().map(|through| (node, through)),
                 () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,
             }
         };
         let mut answers: FuturesUnordered<_> = nodes.into_iter().enumerate().map(confirm).collect();
-        let mut machines = BTreeSet::new();
+        let (mut machines, mut through) =
+            (BTreeSet::new(), self.0.history_progress.borrow().confirmed_through);
         while machines.len() < wanted
             && let Some(answer) = answers.next().await
         {
-            machines.extend(answer.map(|node| catalog.machine(node)));
+            machines.extend(answer.map(|(node, _)| catalog.machine(node)));
+            through = through.max(answer.map_or(0, |(_, through)| through));
         }
-        let too_few = || Error::unavailable("too few machines can write the change to their history files");
-        (2 * machines.len() > wanted).then_some(()).ok_or_else(too_few)
+        let sequence = batch.and_then(|id| catalog.batches.get(id)).map(|batch| batch.sequence);
+        if let Some(sequence) = sequence.filter(|sequence| machines.len() >= wanted || *sequence <= through) {
+            // So a retry is still answered when one of those machines has gone down.
+            self.0
+                .history_progress
+                .send_modify(|it| it.confirmed_through = it.confirmed_through.max(sequence));
+            return Ok(());
+        }
+        match machines.len() {
+            count if count < needed => Err(Error::unavailable(format!(
+                "the change is in the history files of only {count} of {needed} machines; start or mend more, or lower `tessera admin copies`"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// This node's copy of the catalog, unless the node may know of history that the copy lacks and does not say so.
@@ -115,7 +142,7 @@ impl Consensus {
         let catalog =
             catalog.map_err(|_| Error::unavailable("the node's history file has not been compared"))?;
         match Confirm(self.position()).answer(self.clone()).await {
-            Ok(()) | Err(Error::Storage(_)) => Ok(catalog),
+            Ok(_) | Err(Error::Storage(_)) => Ok(catalog),
             Err(error) => Err(error),
         }
     }

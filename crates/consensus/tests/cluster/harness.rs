@@ -270,12 +270,15 @@ impl Cluster {
         retry(async || {
             let job = node.open(Purpose::Write).await?;
             let (batch, content_hash) = (batch.clone(), [0; 32]);
-            node.propose(Command::SaveBatch {
-                job: job.id(),
-                batch,
-                upload: tessera_catalog::Upload { content_hash, ..Default::default() },
-            })
-            .await
+            let upload = tessera_catalog::Upload { content_hash, ..Default::default() };
+            let saved = node.propose(Command::SaveBatch { job: job.id(), batch, upload }).await;
+            // With too few machines up, no client is told that it is saved. Once they all have it, it must not be lost even so.
+            let catalog = node.local();
+            let up = catalog.machines_up(catalog.nodes.keys().copied());
+            match saved {
+                Err(Error::Unavailable(why)) if why.contains(&format!("files of only {up} of")) => Ok(()),
+                saved => saved.map(drop),
+            }
         })
         .await;
         self.saved.push(batch);
