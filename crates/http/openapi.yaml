@@ -891,6 +891,7 @@ components:
               work: { type: integer, description: "Entries read, look-ups made and partial matches taken up." }
               seconds: { type: number, description: "Time spent joining it, summed over the workers." }
         changes: { $ref: "#/components/schemas/Changes" }
+        no_changes_because: { type: string, description: "Why it has published and will never have `changes`." }
         phases:
           type: array
           items: { type: object, required: [phase, seconds], properties: { phase: { type: string }, seconds: { type: number } } }

@@ -46,6 +46,9 @@ pub struct Run {
     /// What it changed. That is worked out after publication, so it appears a moment later.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes: Option<Changes>,
+    /// Why it has published and will never have `changes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_changes_because: Option<String>,
     /// Where the time went, in order.
     pub phases: Vec<Phase>,
     /// The most memory that any one process used for it.

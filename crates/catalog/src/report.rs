@@ -35,7 +35,7 @@ pub struct Report {
     pub details: String,
     /// What each rule did in the rounds up to its checkpoint.
     pub by_rule: BTreeMap<String, RuleCounts>,
-    /// What it changed, as JSON, once that has been worked out.
+    /// What it changed, as JSON, once that has been worked out. A string says why it cannot be.
     pub changes: Option<String>,
     /// How many contradictions of each rule its version has, noted with `changes`. A purge keeps these, which quote no term.
     pub contradictions: Option<BTreeMap<String, u64>>,

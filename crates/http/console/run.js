@@ -56,7 +56,8 @@ function figures(run) {
   return html("dl", {}, Object.entries(shown).map(figure));
 }
 
-function predicates({ changes, state, version }) {
+function predicates({ changes, no_changes_because: reason, state, version }) {
+  if (reason) return card("What changed", note(`This cannot be worked out: ${reason}`));
   if (!changes) return card("What changed", note(["failed", "cancelled"].includes(state) ? "Nothing." : "This is worked out after publication."));
   const rows = changes.predicates.slice(0, ROWS_MAX).map(({ predicate, added, triples }) =>
     [term(predicate), (added > 0 ? "+" : "") + count(added), count(triples)]);

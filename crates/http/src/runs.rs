@@ -75,7 +75,7 @@ impl Awaited {
                 self == Self::Changes
                     && report.has_made_version()
                     && report.changes.is_none()
-                    && catalog.closure(report.version).is_some()
+                    && catalog.is_readable(report.version)
             }
             RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => false,
         })
@@ -102,7 +102,20 @@ async fn report(
     };
     let details = details.and_then(|json| serde_json::from_str(&json).ok());
     let unfinished_purge = report.state != RunState::Running && catalog.is_purge_unfinished();
-    Ok(Json(api::Run { unfinished_purge, ..describe(run, report, details.unwrap_or_default()) }))
+    let described = describe(run, report, details.unwrap_or_default());
+    let no_changes_because = described.changes.is_none().then(|| why_no_changes(&catalog, report)).flatten();
+    Ok(Json(api::Run { unfinished_purge, no_changes_because, ..described }))
+}
+
+/// For a report that has no changes. `None` if they may yet come, or if there is no version to have any.
+fn why_no_changes(catalog: &Catalog, report: &Report) -> Option<String> {
+    match &report.changes {
+        // Release 0.2 noted no reason.
+        Some(json) => Some(serde_json::from_str(json).unwrap_or_else(|_| "the leader's log says why".into())),
+        None if !report.has_made_version() || catalog.is_readable(report.version) => None,
+        None if report.version < catalog.last_purge.version => Some("a purge has dropped its version".into()),
+        None => Some("its version is no longer kept".into()),
+    }
 }
 
 /// The catalog's record of a run, with the `details` that the coordinator of its last attempt gathered.

@@ -3,7 +3,7 @@
 //! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
 //! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
 //! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless. If it would fail
-//! again, the report is left without its changes.
+//! again, the report gets the reason in their place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tessera_api::{Changes, Contradictions};
 use tessera_catalog::{Catalog, Command};
-use tessera_node::Error;
+use tessera_node::{Error, Node};
 use tessera_query::{Closure, Error as QueryError, VersionPair};
 use tessera_rules::RuleSet;
 
@@ -21,8 +21,6 @@ use crate::versions::{VersionReader, Versions};
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Also limits how many changed cliques are followed up before what was removed is estimated instead.
 const NAMES_BYTES_MAX: u64 = 2 << 20;
-/// What is noted in place of changes that cannot be worked out.
-const NO_CHANGES: &str = "null";
 
 pub(crate) async fn keep_noting(versions: Arc<Versions>) {
     let node = &versions.node;
@@ -59,7 +57,10 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.stop_on_drop();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&version])).map_err(Error::internal)?;
+    let rules = match RuleSet::parse(catalog.rules_of(&catalog.versions[&version])) {
+        Ok(rules) => rules,
+        Err(problem) => return give_up(node, run, problem.to_string()).await,
+    };
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
@@ -71,9 +72,7 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     };
     let mut changes = match later.run(compare).await {
         Err(problem @ (Error::Query(QueryError::OverLimit(_)) | Error::Internal(_))) => {
-            tracing::warn!(run, %problem, "giving up saying what a run changed");
-            let (changes, contradictions) = (NO_CHANGES.to_owned(), BTreeMap::new());
-            return node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop);
+            return give_up(node, run, problem.to_string()).await;
         }
         other => other?,
     };
@@ -90,6 +89,12 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
     node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+}
+
+async fn give_up(node: &Node, run: u64, problem: String) -> Result<(), Error> {
+    tracing::warn!(run, %problem, "giving up saying what a run changed");
+    let changes = serde_json::Value::String(problem).to_string();
+    node.propose(Command::NoteChanges { run, changes, contradictions: BTreeMap::new() }).await.map(drop)
 }
 
 /// Takes as many contradictions for old as the version before had, given only its `counts`.

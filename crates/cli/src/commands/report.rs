@@ -62,9 +62,12 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     if !report.derived_by_rule.is_empty() {
         print(format!("\n{}", rule_table(&report.derived_by_rule)))?;
     }
-    match &report.changes {
-        Some(changes) => show_changes(changes),
-        None => print(format!("\nWhat it changed has not been worked out yet; try `tessera report {run}`.")),
+    match (&report.changes, &report.no_changes_because) {
+        (Some(changes), _) => show_changes(changes),
+        (None, Some(reason)) => print(format!("\nWhat it changed cannot be worked out: {reason}")),
+        (None, None) => {
+            print(format!("\nWhat it changed has not been worked out yet; try `tessera report {run}`."))
+        }
     }
 }
 

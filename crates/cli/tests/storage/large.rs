@@ -198,6 +198,11 @@ fn a_report_that_cannot_be_made_is_given_up() {
         }
         assert!(changes_of(cluster, 2).is_null());
         assert_eq!(cluster.log(0).matches(GIVING_UP).count(), 1);
+        wait_until("the report says so", || {
+            cluster.tessera(&["report", "2"]).contains("cannot be worked out: ")
+        });
+        cluster.tessera(&["admin", "purge"]);
+        assert!(cluster.tessera(&["report", "2"]).contains("a purge has dropped its version"));
     });
 }
 
