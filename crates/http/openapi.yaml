@@ -439,7 +439,17 @@ paths:
         "400": { $ref: "#/components/responses/Problem", description: Bad rules or numbers. }
         "409": { $ref: "#/components/responses/Problem", description: "It exists, with other settings." }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/turn:
+    get:
+      summary: Take a turn for one try of an operator's request, so that it has no effect if it arrives after a later one
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: What to send as Tessera-Turn.
+          content: { text/plain: {} }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/rules:
+    parameters: [$ref: "#/components/parameters/Turn"]
     put:
       summary: Change the rules from the next version on, which makes the next run a rebuild
       security: [token: [admin]]
@@ -451,6 +461,7 @@ paths:
         "400": { $ref: "#/components/responses/Problem", description: Bad rules. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/copies:
+    parameters: [$ref: "#/components/parameters/Turn"]
     put:
       summary: Change the numbers of copies
       security: [token: [admin]]
@@ -467,6 +478,7 @@ paths:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/changes-kept:
+    parameters: [$ref: "#/components/parameters/Turn"]
     put:
       summary: Change for how many seconds the changes between versions are kept
       security: [token: [admin]]
@@ -477,6 +489,7 @@ paths:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/versions-kept:
+    parameters: [$ref: "#/components/parameters/Turn"]
     put:
       summary: Change how many of the latest versions keep their files
       security: [token: [admin]]
@@ -487,7 +500,7 @@ paths:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/nodes/{node}:
-    parameters: [$ref: "#/components/parameters/Node"]
+    parameters: [$ref: "#/components/parameters/Node", $ref: "#/components/parameters/Turn"]
     delete:
       summary: Forget a node; a 503 until its data has moved and its vote is gone, and while the other voters would have no quorum
       security: [token: [admin]]
@@ -496,7 +509,7 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: There is no such node. If an earlier try has removed it then it may be stopped now. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/nodes/{node}/drain:
-    parameters: [$ref: "#/components/parameters/Node"]
+    parameters: [$ref: "#/components/parameters/Node", $ref: "#/components/parameters/Turn"]
     put:
       summary: Start moving all data away from a node
       security: [token: [admin]]
@@ -536,6 +549,7 @@ paths:
         "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
+    parameters: [$ref: "#/components/parameters/Turn"]
     post:
       summary: Erase from every disk what the batches so far no longer assert
       description: The run publishes a version, drops all earlier ones, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
@@ -576,6 +590,7 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: There is no such chunk. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore:
+    parameters: [$ref: "#/components/parameters/Turn"]
     put:
       summary: Begin to restore a backup into an empty cluster, or into one that has lost history
       security: [token: [admin]]
@@ -622,6 +637,7 @@ components:
     PinnedVersion: { name: version, in: query, schema: { type: integer }, description: By default the latest. }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
+    Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
     IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, as in \"7\", that must lack no batch or withdrawal." }
   headers:
     Batch: { schema: { type: string }, description: The batch that a write became. }

@@ -18,7 +18,8 @@ long hung up, in 12 tries of 20. And after a cut between them, the client's own 
 A deadline would have needed clocks that agree, and a retry can be quicker than any deadline. A condition on the catalog's revision would have changed the stored
 format, and starved under load.
 
-No node can tell that a request is old if another client's kernel or a proxy delivers it late, on a connection that is still open. A batch id or `If-Match` guards writes against that.
+No node can tell that a request is old if another client's kernel or a proxy delivers it late, on a connection that is still open. A batch id or `If-Match` guards writes against that,
+and [a turn of its own](proxy-delivers-late.md) an operator's request.
 
 **Tests.** `a_proposal_that_was_given_up_is_not_applied_after_a_later_one` and `a_proposal_that_is_overtaken_while_its_sender_waits_is_applied` (consensus), those in
 `turns.rs`, and `a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left` (storage). `the_kernel_gives_up_an_operators_request_that_it_cannot_deliver` (client) shows the socket option.

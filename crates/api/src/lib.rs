@@ -29,6 +29,8 @@ pub use status::{NodeStatus, Status};
 pub const VERSION_HEADER: &str = "tessera-version";
 /// The header that names the batch which an update becomes.
 pub const BATCH_HEADER: &str = "tessera-batch";
+/// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.
+pub const TURN_HEADER: &str = "tessera-turn";
 
 /// Any error, sent as `application/problem+json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -102,6 +102,8 @@ pub enum Refusal {
         "the lost batch {lost} would undo or join {by}, which has since replaced its graph and been purged; say --accept-data-loss to restore such batches as withdrawn"
     )]
     ReplacedSince { lost: String, by: String },
+    #[error("a later request of an operator, or a new leader, has ended this request's turn")]
+    TurnIsOver,
 }
 
 impl Refusal {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
     BATCH_HEADER, Batch, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status,
-    Version, Withdrawal, Written,
+    TURN_HEADER, Version, Withdrawal, Written,
 };
 
 use crate::retry::Failure;
@@ -288,11 +288,28 @@ impl Client {
         path: &[&str],
         prepare: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
+        // Creating and recovering a cluster need no leader, and do nothing once there is one.
+        let takes_a_turn = !method.is_safe()
+            && matches!(path, ["admin", what, ..] if !["init", "recover", "mentions"].contains(what));
         self.retrying(self.preferred.load(Relaxed), |node| {
-            let request = prepare(self.request(node, method.clone(), path));
-            let exchange = async { Ok::<_, Failure>(self.send(request).await?.bytes().await?) };
+            let mut request = prepare(self.request(node, method.clone(), path));
+            let exchange = async {
+                if takes_a_turn && let Some(turn) = self.take_turn(node).await? {
+                    request = request.header(TURN_HEADER, &turn[..]);
+                }
+                Ok::<_, Failure>(self.send(request).await?.bytes().await?)
+            };
             self.runtime.block_on(self.while_alive(node, exchange))?
         })
+    }
+
+    /// With a turn of its own, a try that a proxy delivers after a later one has no effect. A node of 0.2 gives none.
+    async fn take_turn(&self, node: usize) -> Result<Option<Bytes>, Failure> {
+        match self.send(self.request(node, Method::GET, &["admin", "turn"])).await {
+            // If it is the token that is refused, the request itself should be, and so be in the audit log.
+            Err(Failure::Final(error)) if matches!(error.status(), Some(403 | 404)) => Ok(None),
+            answer => Ok(Some(answer?.bytes().await?)),
+        }
     }
 
     /// Any request whose answer is streamed. It is retried until the first bytes of that have come.

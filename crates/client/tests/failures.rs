@@ -18,11 +18,13 @@ fn node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> S
     node_with_head(move |_, socket| script(socket))
 }
 
-/// As `node`, but answers probes itself, like a real one, however long another request takes.
+/// As `node`, but answers probes and gives turns itself, like a real one, however long another request takes.
 fn live_node(script: impl Fn(&mut BufReader<TcpStream>) + Send + Sync + 'static) -> String {
-    node_with_head(move |head, socket| match head[0].starts_with("GET /healthz") {
-        true => answer(socket, 200, ""),
-        false => script(socket),
+    node_with_head(move |head, socket| {
+        match ["GET /healthz", "GET /admin/turn"].iter().any(|it| head[0].starts_with(it)) {
+            true => answer(socket, 200, ""),
+            false => script(socket),
+        }
     })
 }
 

@@ -18,7 +18,7 @@ use crate::heartbeat::Leader;
 use crate::raft::Instance;
 use crate::read::{Committed, readable_version};
 use crate::replica::{Position, Replica};
-use crate::turns::{Line, Ordering, Turn, has_client_left};
+use crate::turns::{Line, Ordering, Turn, clients_turn, has_client_left, is_an_operators};
 
 /// Long enough to outlast an election.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -68,6 +68,8 @@ pub struct Propose {
     proposal: Proposal,
     /// For a command that has an [`Ordering`].
     turn: Option<Turn>,
+    /// That which the client took before it sent its request.
+    clients_turn: Option<Turn>,
 }
 
 impl Request for Propose {
@@ -95,6 +97,13 @@ impl Request for Propose {
                     Some(admitted)
                 }
             };
+        if let Some(sent_in) = self.clients_turn.or(self.turn).filter(|_| is_an_operators(&command)) {
+            let taken = self.turn.map_or(0, |turn| turn.number);
+            let is_given_out = (sent_in.epoch, sent_in.term) == (epoch, term) && sent_in.number <= taken;
+            if !(is_given_out && node.0.turns.admit_operator(sent_in.number)) {
+                return Ok(Some((Position::default(), Some(Err(Refusal::TurnIsOver)))));
+            }
+        }
         if let Command::Remove { node: leaving } = *command {
             let replica = instance.applied.borrow().replica.clone();
             let voters = replica.voters().into_keys().collect();
@@ -144,6 +153,15 @@ impl Request for ReadIndex {
 }
 
 impl Consensus {
+    /// A turn for an operator's client to send its next request [in](crate::in_turn).
+    pub async fn take_turn(&self) -> Result<Turn, Error> {
+        self.ask_leader(|leader| async move {
+            let take = TakeTurn { cluster: leader.epoch.cluster, line: Line::Clients, is_reserved: false };
+            self.call(&leader.address, take, PATIENCE).await
+        })
+        .await
+    }
+
     pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
         let proposal = Proposal::new(after.index, command);
         let is_join = matches!(*proposal.command, Command::Join { .. });
@@ -172,7 +190,7 @@ impl Consensus {
             if turn.is_some() && has_client_left() {
                 return Err(Error::unavailable("the client has left"));
             }
-            let propose = Propose { cluster, proposal: proposal.clone(), turn };
+            let propose = Propose { cluster, proposal: proposal.clone(), turn, clients_turn: clients_turn() };
             if let Some(written) = self.call(&leader.address, propose, PATIENCE).await? {
                 return Ok(written);
             }

@@ -60,4 +60,4 @@ pub use error::Error;
 pub use handle::Status;
 pub use jobs::OpenJob;
 pub use state::Consensus;
-pub use turns::for_client;
+pub use turns::{Turn, for_client, in_turn};

@@ -8,9 +8,13 @@
 //! No clock is involved. A sender that is overtaken and still waiting takes another turn, and has that reserved, so that it does not starve.
 //!
 //! The client's request may be late too, as when its node was paused. So with the turn in hand, the sender checks that the client is still there.
+//!
+//! Behind a proxy, a client that has left may seem to be there. So an operator's client takes a turn of its own before each try, and
+//! the leader refuses the request once an operator's request of a later turn has been let in.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,6 +31,17 @@ const RESERVED_FOR: Duration = Duration::from_secs(2);
 
 tokio::task_local! {
     static HAS_CLIENT_LEFT: Box<dyn Fn() -> bool + Send>;
+    static CLIENTS_TURN: Option<Turn>;
+}
+
+/// Runs the `work` of a request whose client may have [taken a turn](crate::Consensus::take_turn) before sending it.
+pub fn in_turn<F: Future>(turn: Option<Turn>, work: F) -> impl Future<Output = F::Output> {
+    CLIENTS_TURN.scope(turn, work)
+}
+
+/// The turn that this task works [in](in_turn).
+pub fn clients_turn() -> Option<Turn> {
+    CLIENTS_TURN.try_with(|turn| *turn).ok().flatten()
 }
 
 /// Runs the `work` of a client's request. Once the client `has_left`, it proposes nothing that is unsafe to apply late.
@@ -122,12 +137,26 @@ impl Ordering {
     }
 }
 
+/// Whether only an operator asks for it.
+pub fn is_an_operators(command: &Command) -> bool {
+    use Command as C;
+    let is_a_writers = matches!(
+        command,
+        C::SaveBatch { .. }
+            | C::SaveBatchAfter { .. }
+            | C::Withdraw { .. }
+            | C::StartRun { .. }
+            | C::CancelRun { .. }
+    );
+    !is_a_writers && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
+}
+
 /// A place in a line of one leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Turn {
-    pub epoch: Epoch,
-    pub term: u64,
-    pub number: u64,
+    pub(crate) epoch: Epoch,
+    pub(crate) term: u64,
+    pub(crate) number: u64,
 }
 
 /// The turns that this process has given out as a leader.
@@ -139,6 +168,8 @@ struct LineState {
     given_out: Arc<tokio::sync::Mutex<u64>>,
     writing: Arc<tokio::sync::Mutex<()>>,
     admitted: watch::Sender<Admitted>,
+    /// The latest turn in which an operator's request was sent and then let in.
+    operators: AtomicU64,
 }
 
 /// The latest turns whose proposals were let into the log.
@@ -166,6 +197,11 @@ impl Turns {
             });
         }
         number
+    }
+
+    /// Whether an operator's request that was sent in this turn is the latest so far. Its proposal must have been admitted.
+    pub fn admit_operator(&self, number: u64) -> bool {
+        self.line(Line::Clients).operators.fetch_max(number, SeqCst) <= number
     }
 
     /// `None` if the turn has been overtaken. Otherwise no other is admitted until the guard is dropped, by when its proposal must be on its way into the log.

@@ -24,6 +24,7 @@ mod socket;
 mod sparql;
 mod status;
 mod store;
+mod turn;
 mod unread;
 mod versions;
 mod write;
@@ -58,6 +59,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/versions/latest", get(status::latest_version))
         .route("/versions/{version}", get(status::version))
         .route("/admin/init", post(admin::init))
+        .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))
@@ -78,6 +80,7 @@ fn open_routes() -> Router<Arc<Node>> {
 pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret: Option<&Secret>) -> Router {
     let origins = &node.config.cors_origins;
     let routes = open_routes()
+        .layer(middleware::from_fn(turn::keep))
         .layer(Extension(uploads))
         .layer(Extension(reads))
         .layer(Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())))

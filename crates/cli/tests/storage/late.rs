@@ -1,7 +1,8 @@
 //! Requests that a node gets to only after their client has given up.
 
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
 
 use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
@@ -18,5 +19,68 @@ fn a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left() {
         drop(client);
         cluster.signal(0, Signal::CONT);
         assert_eq!(retried(|| cluster.get(0, "/runs/1")).status, 404);
+    }
+}
+
+/// The next request, whose body is JSON or empty. It asks the node to close the connection after its answer.
+fn read_request(client: &mut TcpStream) -> Option<String> {
+    let mut bytes = Vec::new();
+    while !bytes.ends_with(b"\r\n\r\n") {
+        let mut byte = [0];
+        client.read_exact(&mut byte).ok()?;
+        bytes.extend(byte);
+    }
+    let mut text = String::from_utf8(bytes).unwrap();
+    let length = text.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    client.take(length.unwrap_or(0)).read_to_string(&mut text).ok()?;
+    Some(text.replacen("\r\n", "\r\nconnection: close\r\n", 1))
+}
+
+fn pass_on(request: &str, node: &str) -> TcpStream {
+    let mut node = TcpStream::connect(node).unwrap();
+    node.write_all(request.as_bytes()).unwrap();
+    node
+}
+
+/// A proxy's URL. It answers the first change with 504, and keeps that request.
+fn proxy_to(node: String) -> (String, mpsc::Receiver<String>) {
+    let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let (url, mut keep) = (format!("http://{}", listener.local_addr().unwrap()), Some(keep));
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Some(request) = read_request(&mut client) else { continue };
+            if let Some(keep) = keep.take_if(|_| !request.starts_with("GET")) {
+                keep.send(request).unwrap();
+                _ = client.write_all(b"HTTP/1.1 504 \r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+            } else {
+                let mut answer = pass_on(&request, &node);
+                std::thread::spawn(move || io::copy(&mut answer, &mut client));
+            }
+        }
+    });
+    (url, kept)
+}
+
+#[test]
+fn an_operators_request_that_a_proxy_delivers_late_has_no_effect() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    for (arguments, restarts) in
+        [("admin rules rdfs", false), ("admin purge", false), ("admin rules rdfs", true)]
+    {
+        let (url, kept) = proxy_to(cluster.address(0));
+        let mut command = cluster.command(&Vec::from_iter(arguments.split(' ')));
+        assert!(command.env("TESSERA_URL", url).output().unwrap().status.success(), "{arguments}");
+        if arguments.contains("rules") {
+            retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", "[]"));
+        }
+        if restarts {
+            cluster.kill(0);
+            cluster.start_all();
+        }
+        let state = || ["rules", "last_run"].map(|name| cluster.status(0)[name].clone());
+        let (before, mut answer) = (state(), String::new());
+        pass_on(&kept.recv().unwrap(), &cluster.address(0)).read_to_string(&mut answer).unwrap();
+        assert_eq!(state(), before, "{arguments}");
+        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
     }
 }
