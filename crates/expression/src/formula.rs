@@ -122,9 +122,7 @@ impl Formula {
     #[inline]
     pub fn evaluate<'a>(&'a self, row: &'a [Option<Value<'a>>]) -> Result<Option<Value<'a>>, OverLimit> {
         match self.0.root.term(row) {
-            Ok(value) if self.0.is_limited && value.text_bytes() > VALUE_BYTES_MAX => {
-                self.at_limit(OverLimit::Text)
-            }
+            Ok(value) if self.0.is_limited && is_too_long(&value) => self.at_limit(OverLimit::Text),
             Ok(value) => Ok(Some(value)),
             Err(NoValue::Error) => Ok(None),
             Err(NoValue::OverLimit(limit)) => self.at_limit(*limit),
@@ -314,4 +312,10 @@ impl Hash for Formula {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.to_string().hash(state);
     }
+}
+
+/// Whether no input could hold it. A control character is written as six bytes.
+fn is_too_long(value: &Value<'_>) -> bool {
+    let bytes = value.text_bytes();
+    bytes > VALUE_BYTES_MAX / 8 && (bytes > VALUE_BYTES_MAX || value.to_text().len() > VALUE_BYTES_MAX)
 }

@@ -54,5 +54,5 @@ pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, means_unnamed_graph};
 
 /// Some editors put it before UTF-8. It means nothing.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-/// The longest line, or in other formats the longest triple, that is read. It bounds a parser's memory.
-const LINE_BYTES_MAX: usize = 16 << 20;
+/// The longest term that is added. It bounds a parser's memory.
+const TERM_BYTES_MAX: usize = 16 << 20;

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use crate::document::Document;
 use crate::line_ends::LineFeeds;
-use crate::{Budget, Chunk, Compression, Error, Format, LINE_BYTES_MAX, Opening, Room, Scope, lines};
+use crate::{Budget, Chunk, Compression, Error, Format, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
 const PIECE_BYTES: usize = 32 << 20;
@@ -163,7 +163,7 @@ impl Lines<'_> {
                 break;
             }
             rest_bytes += if is_full { read } else { 0 };
-            if rest_bytes > LINE_BYTES_MAX {
+            if rest_bytes > lines::line_bytes_max(*format) {
                 // What there is of the line is too long already, and parsing it says so.
                 stream.skip_until(b'\n')?;
                 *lines_so_far += 1;

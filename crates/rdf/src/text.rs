@@ -4,18 +4,16 @@ use std::io::Write;
 
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
 
-use crate::{Error, LINE_BYTES_MAX};
+use crate::{Error, TERM_BYTES_MAX};
 
 /// How a literal ends whose datatype is only for those that have a language.
 pub(crate) const LANG_STRING: &str = "^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString>";
-/// What a row of a patch has beside its terms, and to spare.
-const ROW_BYTES: usize = 16;
 
 /// Fails unless `terms`, the canonical text of a triple or a quad, can be read again from an export or a patch. Parsers let
 /// through more than that, so whatever one gives must pass here before it is added.
 pub fn check_terms(terms: &[&[u8]]) -> Result<(), String> {
-    if terms.iter().map(|term| term.len()).sum::<usize>() + ROW_BYTES > LINE_BYTES_MAX {
-        return Err(format!("a triple is longer than {} MiB", LINE_BYTES_MAX >> 20));
+    if terms.iter().any(|term| term.len() > TERM_BYTES_MAX) {
+        return Err(format!("a term is longer than {} MiB", TERM_BYTES_MAX >> 20));
     }
     match terms.iter().find(|term| term.ends_with(LANG_STRING.as_bytes())) {
         Some(term) => {

@@ -115,9 +115,12 @@ fn a_value_of_over_16_mib_fails_the_run() {
         Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &input).map(drop)
     };
     run("FILTER(STRLEN(?k) = 8000)").unwrap();
-    for too_long in
-        ["FILTER(REPLACE(?k, '.', ?k) != '')", "SET(?l := REPLACE(?k, '.{4}', ?k)) SET(?m := CONCAT(?l, ?l))"]
-    {
+    for too_long in [
+        "FILTER(REPLACE(?k, '.', ?k) != '')",
+        "SET(?l := REPLACE(?k, '.{4}', ?k)) SET(?m := CONCAT(?l, ?l))",
+        // A quote takes two bytes when it is written.
+        "SET(?q := REPLACE(?k, '.', '\"')) SET(?m := REPLACE(?k, '.{4}', ?q))",
+    ] {
         let error = run(too_long).unwrap_err().to_string();
         assert!(error.contains("over 16 MiB"), "{too_long}: {error}");
     }

@@ -6,6 +6,7 @@
 //! - It does not make a graph of every value of a `@graph` container.
 //! - It makes a double of a number of 21 digits, which should be an integer.
 //! - It makes no list of a `@set` where a list is due.
+//! - Where a property's container is `@list`, it flattens the arrays of an explicit `@list`, and makes a list of a null `@value`.
 //! - An integer beyond 64 bits reaches it as a double, and so perhaps rounded.
 //!
 //! Scopes are not followed, so a few documents are refused that would have been read well.
@@ -36,6 +37,14 @@ pub fn check(document: &Value) -> Result<(), Error> {
         sets.filter(|term| features.of_lists.contains(term) || is_keyword(term, "@list")).min()
     {
         return refuse(format!("a @set in a list (`{term:.100}`) is not read"));
+    }
+    let of_lists = features.of_lists.intersection(&features.keys).min();
+    if let Some(term) = of_lists.filter(|_| features.of_arrays.iter().any(|key| is_keyword(key, "@list"))) {
+        return refuse(format!("an array in a @list (`{term:.100}`) is not read. Make it a @list too"));
+    }
+    let nulls = features.nulls.iter().filter(|(_, inner)| is_keyword(inner, "@value"));
+    if let Some(term) = nulls.map(|(outer, _)| outer).filter(|term| features.of_lists.contains(*term)).min() {
+        return refuse(format!("a null @value in a list (`{term:.100}`) is not read"));
     }
     let is_type =
         |term| features.strings.contains(term) || features.has_type_maps && features.keys.contains(term);
@@ -95,6 +104,10 @@ struct Features<'a> {
     aliases: HashSet<(&'a str, &'a str)>,
     /// Outside contexts: each key, with each key of an object below it.
     nested: HashSet<(&'a str, &'a str)>,
+    /// Those among them whose value is null.
+    nulls: HashSet<(&'a str, &'a str)>,
+    /// Outside contexts: the keys that have an array in an array.
+    of_arrays: HashSet<&'a str>,
     /// Outside contexts: all keys, those whose values are objects, and all strings.
     keys: HashSet<&'a str>,
     maps: HashSet<&'a str>,
@@ -121,12 +134,19 @@ impl<'a> Features<'a> {
                 self.of_21_digits = self.of_21_digits.or(number);
             }
             Value::Bool(false) => self.has_propagate_false |= key == "@propagate",
-            Value::Array(items) => items.iter().for_each(|item| self.visit(key, item, is_in_context)),
+            Value::Array(items) => {
+                if !is_in_context && items.iter().any(Value::is_array) {
+                    self.of_arrays.insert(key);
+                }
+                items.iter().for_each(|item| self.visit(key, item, is_in_context));
+            }
             Value::Object(entries) => {
                 let containers = one_or_many(&value["@container"]);
                 if !is_in_context {
                     self.maps.insert(key);
                     self.nested.extend(entries.keys().map(|inner| (key, inner.as_str())));
+                    let nulls = entries.iter().filter(|(_, value)| value.is_null());
+                    self.nulls.extend(nulls.map(|(inner, _)| (key, inner.as_str())));
                 } else if entries.contains_key("@context") {
                     self.scoped.insert(key);
                     if one_or_many(&value["@context"]).iter().any(|context| context.get(key).is_some()) {

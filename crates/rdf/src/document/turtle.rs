@@ -6,7 +6,7 @@ use oxrdf::GraphName;
 use oxttl::{TriGParser, TurtleParseError, TurtleParser};
 
 use super::text::Quads;
-use crate::{Error, Format, LINE_BYTES_MAX};
+use crate::{Error, Format, TERM_BYTES_MAX};
 
 pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Quads<'a> {
     if format == Format::TriG {
@@ -24,7 +24,7 @@ fn explain(error: TurtleParseError) -> Error {
             Error::syntax(start.line + 1, start.column + 1, error.message())
         }
         TurtleParseError::Io(error) if error.kind() == io::ErrorKind::OutOfMemory => Error::unusable(
-            format!("a term is longer than {} MiB. Look for a missing quote", LINE_BYTES_MAX >> 20),
+            format!("a term is longer than {} MiB. Look for a missing quote", TERM_BYTES_MAX >> 20),
         ),
         TurtleParseError::Io(error) => error.into(),
     }

@@ -122,7 +122,9 @@ impl<R: Read> Scanner<R> {
             }
             _ => {}
         }
-        write_event(&event, &mut self.output);
+        if !matches!(event, Event::DocType(_)) {
+            write_event(&event, &mut self.output);
+        }
         if let Some(rewriter) = &mut self.rewriter {
             rewriter.take(&event, &self.events, &mut self.output).map_err(|why| position.error(why))?;
         }

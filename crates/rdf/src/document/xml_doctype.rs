@@ -32,7 +32,7 @@ pub fn rewritten(doctype: &str) -> Result<String, String> {
                     let text = with_characters(&value[1..value.len() - 1])?;
                     // One with markup stays undeclared, since the parsers would take that for text.
                     if !text.contains('<') {
-                        let text = text.replace('"', "&#34;").replace('>', "&#62;").replace('\r', "&#13;");
+                        let text = text.replace('"', "&#34;").replace('>', "&#62;");
                         output += &format!("<!ENTITY {name} \"{text}\">");
                     }
                 }

@@ -18,10 +18,12 @@ impl Entities {
     pub fn declare(&mut self, doctype: &str) -> Result<(), String> {
         for declaration in doctype.split("<!ENTITY ").skip(1) {
             let (name, rest) = declaration.split_once(" \"").ok_or("an entity has no value")?;
-            let written = rest.split('"').next().unwrap_or_default().as_bytes();
-            let value = self.unescape(written)?.into_owned();
-            if value.contains(['\n', '\t']) {
-                self.spaced.insert(name.to_owned(), self.attribute_value(written)?);
+            let written = rest.split('"').next().unwrap_or_default();
+            let value = self.unescape(written.as_bytes())?.into_owned();
+            if value.contains(['\n', '\r', '\t']) {
+                // A CR here was written as a reference, and is no part of a line end.
+                let spaced = self.attribute_value(written.replace('\r', " ").as_bytes())?;
+                self.spaced.insert(name.to_owned(), spaced);
             }
             self.values.insert(name.to_owned(), value);
         }

@@ -16,8 +16,17 @@ use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::interner::{TERMS_AT_ONCE, Tagged};
-use crate::text::{LANG_STRING, check_terms, to_text, write_text};
-use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, LINE_BYTES_MAX, Scope};
+use crate::text::{LANG_STRING, check_terms, write_text};
+use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, TERM_BYTES_MAX};
+
+/// No term of a line this long can be too long, even with its scope's prefix.
+const PLAIN_BYTES_MAX: usize = TERM_BYTES_MAX - 256;
+
+/// A line has room for four of the longest terms, since rules and equality may bring any together. A patch must also be able to
+/// delete the far longer ones that the updates of release 0.2 could save.
+pub fn line_bytes_max(format: Format) -> usize {
+    if format == Format::Patch { 1 << 30 } else { 4 * TERM_BYTES_MAX + 16 }
+}
 
 /// Parses all of `text`, whose lines count from 1. A bad line adds no triple; its error goes to
 /// `on_bad_line`, which may return it to stop there. The text must have passed through
@@ -38,7 +47,7 @@ pub fn parse(
         parser.lines(lines, &mut on_bad_line)?;
         text.consume(start);
         straddling.clear();
-        if finish_line(&mut text, &mut straddling)? == 0 {
+        if finish_line(&mut text, &mut straddling, line_bytes_max(format))? == 0 {
             return Ok(parser.chunk.finish());
         }
         parser
@@ -56,9 +65,9 @@ pub fn parsing_bytes(text: &[u8]) -> usize {
 
 /// Appends the rest of the current line to `line`, and gives the number of bytes appended.
 /// A line that is too long is cut, but stays too long, so that parsing it reports the error.
-fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<usize> {
-    let read = text.take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', line)?;
-    if read > LINE_BYTES_MAX && !line.ends_with(b"\n") {
+fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>, bytes_max: usize) -> std::io::Result<usize> {
+    let read = text.take(bytes_max as u64 + 1).read_until(b'\n', line)?;
+    if read > bytes_max && !line.ends_with(b"\n") {
         text.skip_until(b'\n')?;
         line.push(b'\n');
     }
@@ -99,7 +108,7 @@ impl<'a> LineParser<'a> {
         let (mut subject, mut position) = (None, None);
         loop {
             for line in lines.by_ref().take(TERMS_AT_ONCE / 3) {
-                let may_be_plain = self.format != Format::Patch && line.len() <= LINE_BYTES_MAX;
+                let may_be_plain = self.format != Format::Patch && line.len() <= PLAIN_BYTES_MAX;
                 let words = if may_be_plain { self.cut(line, subject) } else { None };
                 subject = words.as_ref().map(|words| words.terms[0]);
                 batch.push((line, words));
@@ -125,8 +134,15 @@ impl<'a> LineParser<'a> {
     }
 
     fn line(&mut self, line: &[u8]) -> Result<(), Error> {
-        if line.len() > LINE_BYTES_MAX {
-            return Err(Error::syntax(1, 1, format!("the line is longer than {} MiB", LINE_BYTES_MAX >> 20)));
+        let too_long = |bytes: usize, more: &str| {
+            Error::syntax(1, 1, format!("the line is longer than {} MiB{more}", bytes >> 20))
+        };
+        if line.len() > line_bytes_max(self.format) {
+            return Err(too_long(line_bytes_max(self.format), ""));
+        }
+        // Most likely the file has other line ends, or is no text at all.
+        if line.len() > TERM_BYTES_MAX && !line.trim_ascii_end().ends_with(b".") {
+            return Err(too_long(TERM_BYTES_MAX, ", and does not end in a dot"));
         }
         // On any line, since files are joined with `cat`, and a piece does not know whether it is the first.
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
@@ -138,7 +154,7 @@ impl<'a> LineParser<'a> {
 
     fn row(&mut self, row: &[u8]) -> Result<(), Error> {
         let taken = match row {
-            [b'A', b' ', quad @ ..] => self.plain_line(Action::Add, quad),
+            [b'A', b' ', quad @ ..] if quad.len() <= PLAIN_BYTES_MAX => self.plain_line(Action::Add, quad),
             [b'D', b' ', quad @ ..] => self.plain_line(Action::Delete, quad),
             _ => None,
         };
@@ -245,11 +261,6 @@ impl<'a> LineParser<'a> {
             |error: TurtleSyntaxError| Error::syntax(1, error.location().start.column + 1, error.message());
         for Quad { subject, predicate, object, graph_name } in quads.map_err(at_fault)? {
             let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()];
-            // A control character grows to an escape of six bytes.
-            if action == Action::Add && line.len() > LINE_BYTES_MAX / 8 {
-                let texts = triple.map(to_text);
-                check_terms(&texts.each_ref().map(Vec::as_slice)).map_err(|why| Error::syntax(1, 1, why))?;
-            }
             let triple = triple.map(|term| {
                 if let TermRef::BlankNode(node) = term {
                     return self.blank_node(node.as_str().as_bytes());
@@ -258,7 +269,14 @@ impl<'a> LineParser<'a> {
                 write_text(term, &mut self.scratch);
                 self.chunk.terms.intern(&self.scratch)
             });
-            self.chunk.push_positions(action, self.scope.graph_of(&graph_name, &mut self.scratch), triple);
+            let graph = self.scope.graph_of(&graph_name, &mut self.scratch);
+            if action == Action::Add {
+                let [subject, predicate, object] =
+                    triple.map(|position| self.chunk.terms.terms().get(position as usize));
+                check_terms(&[subject, predicate, object, graph.unwrap_or_default()])
+                    .map_err(|why| Error::syntax(1, 1, why))?;
+            }
+            self.chunk.push_positions(action, graph, triple);
         }
         Ok(())
     }

@@ -183,7 +183,11 @@ fn nothing_is_added_that_could_not_be_read_again() {
         (Format::JsonLd, format!(r#"{{"e:p": {{"@value": "a", "@type": "{rdf}langString"}}}}"#), "language"),
         (Format::Patch, format!("A {untagged}"), "language"),
         (Format::Patch, format!("D {}", untagged.replace("e:s", "s")), "scheme"),
-        (Format::Turtle, format!("<e:{half}> <e:p> '{half}' ."), "longer than 16 MiB"),
+        (Format::Turtle, format!("PREFIX : <e:{half}> :{half} <e:p> 1 ."), "longer than 16 MiB"),
+        (Format::NTriples, format!("<e:s> <e:p> \"{half}{half}\" ."), "longer than 16 MiB"),
+        (Format::Patch, format!("A <e:s> <e:p> \"{half}{half}\" ."), "longer than 16 MiB"),
+        (Format::NQuads, format!("<e:s> <e:p> <e:o> <e:{half}{half}> ."), "longer than 16 MiB"),
+        (Format::NTriples, format!("_:{} <e:p> <e:o> .", "a".repeat((16 << 20) - 3)), "longer than 16 MiB"),
         (Format::NTriples, format!("<e:s> <e:p> \"{}\" .", "\u{1}".repeat(3 << 20)), "longer than 16 MiB"),
     ];
     for (format, text, why) in cases {
@@ -195,7 +199,25 @@ fn nothing_is_added_that_could_not_be_read_again() {
 }
 
 #[test]
+fn the_longest_terms_can_be_read_again_in_any_company_and_longer_ones_can_be_deleted() {
+    let (longest, too_long) = (format!("\"{}\"", "a".repeat((16 << 20) - 2)), "a".repeat(70 << 20));
+    // Rules and equality bring terms together that no input had in one line.
+    let derived = format!("<e:{}> <e:p> {longest} .", "a".repeat(1 << 20));
+    for (format, text) in [
+        (Format::NTriples, format!("{derived}\n")),
+        (Format::Patch, format!("A {derived}\n")),
+        (Format::Patch, format!("D <e:s> <e:p> \"{too_long}\" <e:g> .\n")),
+    ] {
+        let budget = Budget::unlimited();
+        let pieces = Pieces::new(text.as_bytes(), format, Compression::None, Scope::of_file(0), &budget);
+        let triples = pieces.map(|piece| piece.unwrap().parse().unwrap().triples.len());
+        assert_eq!(triples.sum::<usize>(), 1, "{format:?}");
+    }
+}
+
+#[test]
 fn json_ld_that_the_parser_would_misread_is_refused() {
+    let list = r#""l": {"@id": "e:l", "@container": "@list"}"#;
     let index = r#""in": {"@id": "e:in", "@container": "@index"}, "p": "e:outer""#;
     let typed = format!(r#"{index}, "T": {{"@id": "e:T", "@context": {{"p": "e:inner"}}}}"#);
     let by_type = format!(r#"{typed}, "by": {{"@id": "e:by", "@container": ["@type"]}}"#);
@@ -223,6 +245,9 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
             r#""l": [{"s": [1]}]"#,
             "a @set in a list",
         ),
+        (list, r#""l": {"@list": [[1, 2], [3]]}"#, "an array in a @list (`l`)"),
+        (list, r#""l": [{"@list": [[1, 2], [3]]}]"#, "an array in a @list (`l`)"),
+        (list, r#""l": {"@value": null}"#, "a null @value in a list (`l`)"),
         (r#""@base": null"#, r#""@id": "c", "e:p": 1"#, "`c` is not a valid IRI"),
         ("", r#""@id": "http://e/a b", "e:p": 1"#, "not a valid IRI"),
         (r#""@vocab": "http://e/""#, r#""first name": 1"#, "not a valid IRI"),
@@ -246,6 +271,7 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
             "\"18446744073709551615\"",
         ),
         ("", r#""@id": "e:s", "undefined": {"too": 1}, "e:p": 1"#, "<e:s> <e:p>"),
+        (list, r#""l": [[1, 2], {"@list": [3]}], "e:p": {"@value": null}"#, "<e:l>"),
         (r#""none": null"#, r#""@id": "e:s", "none": {"e:p": "a b:"}, "e:p": 1"#, "<e:s> <e:p>"),
     ];
     for (context, body, expected) in cases {

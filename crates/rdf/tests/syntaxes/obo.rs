@@ -75,3 +75,9 @@ fn a_line_is_read_to_its_end_or_refused() {
     assert!(obo(r#"subsetdef: a "the "best" ones""#).is_err());
     assert!(obo("[Term]\nid: X:1 ! one\nis_a: X:2 {a=\"b\"} ! two, or \"three\"").is_ok());
 }
+
+#[test]
+fn a_stanza_that_is_there_twice_defines_its_term_as_it_would_alone() {
+    let stanza = "[Term]\nid: X:1\nintersection_of: X:2\nintersection_of: R:1 X:3\n";
+    assert_eq!(obo(&stanza.repeat(2)).unwrap(), obo(stanza).unwrap());
+}

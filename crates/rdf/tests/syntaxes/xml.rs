@@ -138,3 +138,11 @@ fn the_line_ends_of_an_entity_are_spaces_in_an_attribute() {
         <e:q>&b;</e:q></r:Description>";
     assert_eq!(read(text, Format::RdfXml).unwrap(), [r#"<e:s> <e:p> "1 2\n ""#, r#"<e:s> <e:q> "1\n2\n\t""#]);
 }
+
+#[test]
+fn a_carriage_return_of_an_entity_is_a_space_in_an_attribute_unless_it_is_escaped_twice() {
+    let text = "<!DOCTYPE d [<!ENTITY a '1&#13;2&#38;#13;'>]>\
+        <r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:e='e:' r:about='e:s' e:p='&a;'>\
+        <e:q>&a;</e:q></r:Description>";
+    assert_eq!(read(text, Format::RdfXml).unwrap(), [r#"<e:s> <e:p> "1 2\r""#, r#"<e:s> <e:q> "1\r2\r""#]);
+}

@@ -29,7 +29,7 @@ pub trait Reader {
 }
 
 /// A part of an axiom: a term, or a keyword with its arguments, such as `ObjectSomeValuesFrom(:p :C)`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
     Term(Term),
     Call(Cow<'static, str>, Vec<Node>),

@@ -8,7 +8,7 @@ use super::axioms::{
     Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
     standard,
 };
-use crate::LINE_BYTES_MAX;
+use crate::TERM_BYTES_MAX;
 use crate::document::text::Position;
 
 pub struct Functional<R> {
@@ -182,8 +182,8 @@ impl<R: Read> Functional<R> {
             let (taken, is_last) = (end.unwrap_or(buffer.len()), end.is_some() || buffer.is_empty());
             token.extend_from_slice(&buffer[..taken]);
             self.text.consume(taken);
-            if token.len() > LINE_BYTES_MAX {
-                let limit = LINE_BYTES_MAX >> 20;
+            if token.len() > TERM_BYTES_MAX {
+                let limit = TERM_BYTES_MAX >> 20;
                 return Err(fault(format!("a term is longer than {limit} MiB. Look for a missing quote")));
             }
             if is_last {

@@ -1,5 +1,6 @@
 //! The axioms that a stanza stands for.
 
+use hashbrown::HashSet;
 use oxrdf::{Literal, Term};
 
 use super::lines::{Stanza, Values, Xref};
@@ -37,10 +38,13 @@ pub fn axioms(stanza: &Stanza<'_>, names: &Names, line: &mut u64) -> Result<Vec<
         translation.line(tag.trim_end(), Values(values))?;
     }
     let Translation { subject, mut axioms, definitions, .. } = translation;
-    for (keyword, (operands, annotations)) in
+    for (keyword, (mut operands, annotations)) in
         ["ObjectIntersectionOf", "ObjectUnionOf"].into_iter().zip(definitions)
     {
         if !operands.is_empty() {
+            // A repeated stanza has often the same lines.
+            let mut seen = HashSet::new();
+            operands.retain(|operand| seen.insert(operand.clone()));
             let classes = [subject.clone(), Node::call(keyword, operands)];
             axioms.push(Node::call("EquivalentClasses", annotations.into_iter().chain(classes)));
         }
