@@ -33,9 +33,18 @@ pub struct Traces {
     pub request: Option<String>,
     /// A bit for each group of graphs whose replacements gave it a blank node that it adds a triple about.
     pub shared_nodes: u64,
+    /// If it is a replacement whose blank nodes are labelled by their structure, the bit of its graph's group.
+    pub labelled_nodes: u64,
+    /// The sequence of the last batch that it knew of, when it labelled those nodes or read them.
+    pub last_known: Option<u64>,
 }
 
 impl Traces {
+    /// Whether one of the two may give the labels that the other carries off.
+    pub fn may_share_nodes_with(&self, other: &Self) -> bool {
+        (self.shared_nodes & other.labelled_nodes) | (self.labelled_nodes & other.shared_nodes) != 0
+    }
+
     fn is_empty(&self) -> bool {
         *self == Self::default()
     }

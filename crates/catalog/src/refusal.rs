@@ -104,6 +104,8 @@ pub enum Refusal {
     ReplacedSince { lost: String, by: String },
     #[error("a later request of an operator, or a new leader, has ended this request's turn")]
     TurnIsOver,
+    #[error("batch {0} has come meanwhile, and its blank nodes would be confused with those of this one")]
+    SharedNodes(String),
 }
 
 impl Refusal {

@@ -165,7 +165,7 @@ async fn update(
     let save = |reader: Arc<VersionReader>, unchanged_since: Option<u64>| {
         let (mut new, request, uploads) =
             (write.batch(outline.kind, outline.graph.clone()), request.clone(), &write.uploads);
-        new.request = digest.clone();
+        new.request = digest.clone().map(|digest| (digest, reader.version));
         new.condition = new.condition.or(unchanged_since.map(Condition::Unchanged));
         async move {
             if new.kind == BatchKind::Replace {
@@ -182,7 +182,13 @@ async fn update(
         drop(reader);
         save_after_publishing(node, reads, must_see_all, save).await
     } else {
-        save(reader, None).await
+        match save(reader, None).await {
+            // It has read blank nodes whose graph has been replaced since.
+            Err(Error::Refused(Refusal::SharedNodes(_))) => {
+                save_after_publishing(node, reads, false, save).await
+            }
+            outcome => outcome,
+        }
     };
     let batch = match saved {
         Ok((_, batch)) => batch,
@@ -201,6 +207,7 @@ async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
     must_see_all: bool,
     save: impl Fn(Arc<VersionReader>, Option<u64>) -> F,
 ) -> Result<T, Error> {
+    let mut is_replaced = false;
     for _ in 0..TRIES_MAX {
         if !publish_waiting(node).await? {
             return Err(Error::unavailable(
@@ -210,13 +217,16 @@ async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
         let reader = Arc::new(reads.versions.open(None).await?);
         let unchanged_since = must_see_all.then_some(reader.version);
         match save(reader, unchanged_since).await {
-            Err(Error::Refused(Refusal::Changed(_))) => {}
+            Err(Error::Refused(Refusal::Changed(_))) if must_see_all => is_replaced = false,
+            Err(Error::Refused(Refusal::SharedNodes(_))) => is_replaced = true,
             outcome => return outcome,
         }
     }
-    Err(Error::unavailable(
-        "other changes keep coming between the copying and the clearing. MOVE does not mind those",
-    ))
+    Err(Error::unavailable(if is_replaced {
+        "a graph whose blank nodes the update has read keeps being replaced"
+    } else {
+        "other changes keep coming between the copying and the clearing. MOVE does not mind those"
+    }))
 }
 
 async fn list(

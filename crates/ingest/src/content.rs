@@ -5,7 +5,7 @@
 //! which is as right, but replaces every one of them.
 //!
 //! Once another batch has added a triple about such a node, the node may outlive its release. So that batch's record says so, and
-//! from then on the graph's replacements give other labels.
+//! from then on the graph's replacements give other labels. The catalog refuses the later of the two if it did not know of the earlier.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,8 +13,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, Traces};
 use tessera_catalog::Catalog;
+use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, group_of_graph, imports_in, label_by_component};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -33,8 +34,8 @@ pub(crate) struct Content {
     held: Mutex<Held>,
     /// What a replacement says that it imports.
     imports: Mutex<BTreeSet<String>>,
-    /// For the record of any other batch: see [`tessera_api::Traces::shared_nodes`].
-    pub shared_nodes: AtomicU64,
+    /// For the record of any other batch: see [`Traces::shared_nodes`].
+    shared_nodes: AtomicU64,
     /// Of a restored batch that this cluster has purged too, what that left.
     pub survivors: Option<Survivors>,
 }
@@ -45,6 +46,8 @@ pub(crate) struct Held {
     pub chunks: Vec<Chunk>,
     room: Vec<OwnedSemaphorePermit>,
     is_incomplete: bool,
+    /// The bit of the graph's group, once they have been labelled by their structure.
+    labelled_nodes: u64,
 }
 
 impl Content {
@@ -133,7 +136,19 @@ impl Content {
             let sharing = catalog.batches.iter().filter(|(_, it)| it.source.traces.shared_nodes & group != 0);
             let last = sharing.max_by_key(|(_, batch)| batch.sequence).map_or("", |(id, _)| id);
             label_by_component(&mut held.chunks, self.graph.as_deref(), last);
+            held.labelled_nodes = group;
+            failpoint("upload-labelled");
         }
         held
+    }
+
+    /// For the record of a batch whose [closing](Self::closing) in this `catalog` gave `held`.
+    pub fn traces(&self, held: &Held, catalog: &Catalog, request: Option<(String, u64)>) -> Traces {
+        let (shared_nodes, labelled_nodes) = (self.shared_nodes.load(Relaxed), held.labelled_nodes);
+        let (request, read) = request.unzip();
+        let known = catalog.batches.values().filter(|batch| read.is_none_or(|read| batch.version <= read));
+        let last_known = (labelled_nodes != 0 || (shared_nodes != 0 && read.is_some()))
+            .then(|| known.map(|batch| batch.sequence).max().unwrap_or(0));
+        Traces { request, shared_nodes, labelled_nodes, last_known }
     }
 }

@@ -58,8 +58,8 @@ pub struct NewBatch {
     pub imports: Vec<String>,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
-    /// The digest of the request, if that is an update that reads.
-    pub request: Option<String>,
+    /// If it is an update that reads: the digest of the request, and the version that it has read.
+    pub request: Option<(String, u64)>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.

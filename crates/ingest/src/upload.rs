@@ -14,7 +14,7 @@ use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
 use tessera_node::files::label_of;
 use tessera_node::{Error, now_ms};
-use tessera_rdf::{Chunk, Opening, Piece, Survivors};
+use tessera_rdf::{Chunk, Opening, Piece, Scope, Survivors};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -107,16 +107,18 @@ impl Uploads {
         *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
         let (shared, catalog) = (state.clone(), self.node.consensus.local());
-        let mut held = tokio::task::spawn_blocking(move || shared.content.closing(&catalog))
-            .await
-            .map_err(Error::internal)?;
+        let close = move || {
+            let held = shared.content.closing(&catalog);
+            (shared.content.traces(&held, &catalog, request), held)
+        };
+        let (traces, mut held) = tokio::task::spawn_blocking(close).await.map_err(Error::internal)?;
+        let first_closing = chunks.len();
         let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
         chunks.extend(self.digest_all(closing, &state, AS_IT_IS).await?.1);
         drop(held);
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
-        let traces = Traces { request, shared_nodes: state.content.shared_nodes.load(Relaxed) };
         let source = Source {
             saved_ms: now_ms(),
             prefixes,
@@ -130,26 +132,56 @@ impl Uploads {
             self.node.config.memory().imports(),
         )?;
         let upload = Upload { content_hash, chunks, source, if_match: None };
-        let mut batch = Unsaved { id: id.clone(), job: state.job, upload, read_at: None };
+        let mut batch = Unsaved { id, job: state.job, upload, read_at: None };
+        match self.save_if(&mut batch, condition.as_ref(), is_patient).await {
+            Err(Error::Refused(Refusal::SharedNodes(_))) if kind == BatchKind::Replace => {
+                self.relabel(&mut batch, first_closing, &state).await?;
+                self.save_if(&mut batch, condition.as_ref(), is_patient).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Writes the chunks from the `first` on anew, with blank nodes that only this batch can have.
+    async fn relabel(
+        self: &Arc<Self>,
+        Unsaved { id, upload, read_at, .. }: &mut Unsaved,
+        first: usize,
+        state: &Arc<UploadState>,
+    ) -> Result<(), Error> {
+        for old in upload.chunks.split_off(first) {
+            let (bytes, scope) = (self.read_new(&old.file).await?, Scope::of_batch(id));
+            let new = move || Ok(Chunk::decode(&bytes).map_err(Error::internal)?.in_scope(&scope));
+            let pieces = self.pieces_of(std::iter::once_with(new));
+            upload.chunks.extend(self.digest_all(pieces, state, AS_IT_IS).await?.1);
+        }
+        (upload.source.traces, *read_at) = (Traces::default(), None);
+        Ok(())
+    }
+
+    async fn save_if(
+        &self,
+        batch: &mut Unsaved,
+        condition: Option<&Condition>,
+        is_patient: bool,
+    ) -> Result<(bool, Batch), Error> {
         let test = match condition {
-            None => return self.save(&mut batch, None, is_patient).await,
+            None => return self.save(batch, None, is_patient).await,
             Some(Condition::Unchanged(version)) => {
-                batch.upload.if_match = Some(version);
-                return self.save(&mut batch, None, is_patient).await;
+                batch.upload.if_match = Some(*version);
+                return self.save(batch, None, is_patient).await;
             }
             Some(Condition::Passes(test)) => test,
-            Some(Condition::Since(sequence, test)) => {
-                return self.save_since(batch, sequence, test).await;
-            }
+            Some(Condition::Since(sequence, test)) => return self.save_since(batch, *sequence, test).await,
         };
         for _ in 0..TESTS_MAX {
             let passed = test().await;
             // An earlier try, saved meanwhile, may be just why it fails.
-            if self.node.consensus.local().batches.contains_key(&id) {
-                return self.repeat(&id, content_hash).await;
+            if self.node.consensus.local().batches.contains_key(&batch.id) {
+                return self.repeat(&batch.id, batch.upload.content_hash).await;
             }
             batch.upload.if_match = Some(passed?);
-            match self.save(&mut batch, None, is_patient).await {
+            match self.save(batch, None, is_patient).await {
                 Err(Error::Refused(Refusal::Changed(_))) => {}
                 outcome => return outcome,
             }
@@ -160,9 +192,9 @@ impl Uploads {
     /// Each try tests only the batches that have come since the one before.
     async fn save_since(
         &self,
-        mut batch: Unsaved,
+        batch: &mut Unsaved,
         mut sequence: u64,
-        test: LaterTest,
+        test: &LaterTest,
     ) -> Result<(bool, Batch), Error> {
         let is_empty = batch.upload.chunks.iter().all(|chunk| chunk.triples == 0);
         for _ in 0..LATER_TESTS_MAX {
@@ -171,7 +203,7 @@ impl Uploads {
                 return self.repeat(&batch.id, batch.upload.content_hash).await;
             }
             sequence = passed?;
-            match self.save(&mut batch, Some(sequence), false).await {
+            match self.save(batch, Some(sequence), false).await {
                 Err(Error::Refused(Refusal::Changed(_))) => {}
                 outcome => return outcome,
             }

@@ -29,6 +29,16 @@ impl Chunk {
         Some(parts.map(ChunkBuilder::finish))
     }
 
+    /// The same changes, with each blank node taken for one that a file in `scope` names so.
+    #[must_use]
+    pub fn in_scope(self, scope: &Scope) -> Self {
+        let mut terms = Terms::default();
+        for term in self.terms.iter() {
+            terms.push(term.strip_prefix(b"_:").map(|label| scope.label(label)).as_deref().unwrap_or(term));
+        }
+        Self { terms, ..self }
+    }
+
     /// A bit for the [`group_of_graph`] of each node that was labelled by its structure, and that this chunk adds a triple about.
     pub fn groups_of_added_nodes(&self) -> u64 {
         let bit = |term| Scope::group_of_node(term).and_then(|it| 1u64.checked_shl(it.into())).unwrap_or(0);

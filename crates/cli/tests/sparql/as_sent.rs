@@ -1,6 +1,6 @@
 //! A request is saved as it was sent and means the same on every node, or it is refused.
 
-use tessera_testkit::cluster::{Cluster, request, retried};
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::updates::{apply, found, update};
 use crate::{BINARY, rows};
@@ -116,4 +116,45 @@ fn a_blank_node_that_has_left_its_graph_is_not_given_to_the_next_release() {
         assert_eq!([put("staging"), put("staging"), put("other")], [1, 0, 0].map(Some), "{verb}");
         assert_eq!(rows(&cluster, 0, "", "SELECT * { ?s a <e:Sample> }").len(), night + 3, "{verb}");
     }
+}
+
+/// Puts a release with one blank node in the staging graph.
+fn stage(cluster: &Cluster, node: usize, release: u32, wait: bool) {
+    let path = format!("/store?graph=e:staging&wait={wait}");
+    let text = format!("[] a <e:Sample> . <e:release> <e:is> {release} .");
+    assert!(retried(|| cluster.send(node, "PUT", &path, "text/turtle", &text)).status < 300);
+}
+
+/// A release is in the graphs whole or not at all, whichever request came first.
+fn assert_each_release_has_its_node(cluster: &Cluster) {
+    cluster.tessera(&["run"]);
+    let count = |pattern| rows(cluster, 0, "", &format!("SELECT * {{ {pattern} }}")).len();
+    assert_eq!(count("?s a <e:Sample>"), count("<e:release> <e:is> ?which"));
+}
+
+#[test]
+fn an_update_does_not_share_a_blank_node_with_a_release_that_it_has_missed() {
+    for verb in ["COPY", "MOVE"] {
+        let cluster = Cluster::start(BINARY, 2);
+        stage(&cluster, 0, 1, true);
+        stage(&cluster, 0, 2, false);
+        let text = format!("{verb} <e:staging> TO <e:night>");
+        assert_eq!(update(&cluster, "wait=false", &[], &text).status, 202);
+        assert_each_release_has_its_node(&cluster);
+    }
+}
+
+#[test]
+fn a_release_that_a_move_overtakes_gets_blank_nodes_of_its_own() {
+    let mut cluster = Cluster::stopped(BINARY, 2);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "upload-labelled=sleep:3000@2")]);
+    cluster.start_node(1, &[]);
+    cluster.init();
+    stage(&cluster, 0, 1, true);
+    std::thread::scope(|scope| {
+        scope.spawn(|| stage(&cluster, 0, 2, false));
+        wait_until("it has its labels", || cluster.log(0).contains("failpoint upload-labelled"));
+        assert_eq!(update(&cluster, "wait=false", &[], "MOVE <e:staging> TO <e:night>").status, 202);
+    });
+    assert_each_release_has_its_node(&cluster);
 }
