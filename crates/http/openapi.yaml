@@ -606,6 +606,7 @@ paths:
                 last_seen: { type: integer, description: The last version that clients of the old cluster may have seen. }
                 history: { $ref: "#/components/schemas/History" }
                 accept_data_loss: { type: boolean, description: "Lets a cluster that has lost history go on, even if the backup does not have all of it." }
+                keep_lost_batches: { type: boolean, description: "Takes lost batches back even if a patch or replacement that has since been purged may have removed some of their triples." }
                 rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: "The rules to publish under, with their texts, in the place of the backup's or the cluster's." }
       responses:
         "200":

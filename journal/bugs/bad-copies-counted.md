@@ -16,3 +16,8 @@ A copy can still go bad in the instant between its last reading and the 201. Not
 
 **Cost.** Each upload and update takes one more round trip, and each copy one more reading from the disk. A holder that has stalled since its write
 delays the acknowledgement until it is called down, or for 10 s.
+
+## Found in the fix
+One failed read could end a good chunk that was not on record. One of a lost history was set aside, and then deleted from `damaged/` with no alarm. And another cluster's
+was deleted if the node had no permission to read it. The first now stays, and is reported like any other. So does a file that may not be read, and a purge waits for it.
+Test: `a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it` in `node/src/files/tests.rs`.

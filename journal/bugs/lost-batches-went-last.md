@@ -11,11 +11,7 @@ were rewritten with them. The restore put lost batches after all others, and swa
   restore's version lists them again, after the lost ones. Applying a batch twice changes nothing, so the records still describe each version.
 - If the backup lacks a batch from before a lost purge's removals, the restore is refused. With `--accept-data-loss` it swaps none, and
   records the lost patches and replacements that were purged as withdrawn.
-- Nothing goes before a patch or replacement that the cluster has purged. A lost batch for the graph of such a replacement is refused, or withdrawn.
-
-**What cannot be mended.** If the cluster has purged a patch since the fork, no disk knows any more what that deleted: that is what a purge is
-for. So it deletes nothing from the lost batches (`storage-purged-patch-misses-lost-batch`). If the lost side has purged one too, that likewise deletes
-nothing from the cluster's batches that stay before it.
+- What a patch or replacement removed is unknown once the cluster has purged it: see [purged-removals-miss-lost-batches](purged-removals-miss-lost-batches.md).
 
 **Tests.** `lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all` and
 `a_backup_keeps_the_record_of_a_version_that_lists_batches_again` in `catalog/tests/lost.rs`;

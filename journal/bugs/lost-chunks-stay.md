@@ -11,5 +11,9 @@ which is more than thousands of recoveries pass over. That covers a node that re
 **Tests.** `a_restore_closes_the_jobs_of_the_lost_history` in `catalog/tests/lost.rs`;
 `forks::the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids`.
 
-**Cost.** The log has a new command, and files get longer names. A node that returns later and has lost both its history files no longer raises the alarm over that history's chunks.
-Before, it did so one time in two.
+**Cost.** The log has a new command, and files get longer names.
+
+## Found in the fix
+A node that returned after the restore, and had lost both its history files, deleted that history's chunks with no alarm, though they could be the last of a batch
+that the restore had never heard of. The catalog now remembers which jobs a restore has closed (`Event::Closed`), and such a node reports their chunks.
+It does so even if they were taken back, which it cannot know. Test: the end of `a_restore_closes_the_jobs_of_the_lost_history`.

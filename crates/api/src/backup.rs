@@ -107,6 +107,9 @@ pub struct Restore {
     /// Lets a cluster that has lost history go on, even if the backup does not have all of it.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// Takes lost batches back even if a patch or replacement that has since been purged may have removed some of their triples.
+    #[serde(default)]
+    pub keep_lost_batches: bool,
     /// The rules to publish under, in the place of the backup's or the cluster's.
     #[serde(default)]
     pub rules: Option<Vec<RuleSet>>,

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use crate::fork::Place;
 use crate::refusal::require;
-use crate::{Catalog, Event, History, Refusal, Rules, RulesId};
+use crate::{Catalog, Command, Event, History, Refusal, Rules, RulesId};
 
 impl Catalog {
     /// The changes of rules and the purges that this catalog has made, taken back or given up.
@@ -35,12 +36,22 @@ impl Catalog {
     }
 
     /// A [restore](Self::begin_restore) of a backup that tells of these `changes`, perhaps under other `rules` than its own.
-    pub(crate) fn restore_with_changes(
-        &mut self,
-        (backup, last_seen, old, accept_loss): (&str, u64, History, bool),
-        changes: &[Event],
-        rules: Option<&Rules>,
-    ) -> Result<(), Refusal> {
+    pub(crate) fn restore_with_changes(&mut self, command: &Command) -> Result<(), Refusal> {
+        let Command::RestoreWithChanges {
+            ref backup,
+            last_seen,
+            ref history,
+            parts,
+            accept_loss,
+            keep_lost,
+            ref changes,
+            ref rules,
+        } = *command
+        else {
+            unreachable!("it is called for no other command")
+        };
+        let old = self.whole_history(history, parts)?;
+        let place = if keep_lost { Place::ForkDespitePurges } else { Place::Fork };
         let of_rules = changes.iter().filter(|event| event.change_of_rules().is_some());
         let mut numbers = changes.iter().filter_map(Event::change_of_rules).map(|(number, _)| number);
         require(numbers.all(|number| number < 1 << 53), "a number that JSON can carry")?;
@@ -53,7 +64,7 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
-        self.begin_restore(backup, last_seen, old, accept_loss, true)?;
+        self.begin_restore(backup, last_seen, old, accept_loss, place)?;
         if self.last_change_of_rules().is_some_and(|(_, last)| last != RulesId::of(&self.rules)) {
             self.note_rules();
         }

@@ -135,6 +135,7 @@ pub enum Command {
         history: History,
         parts: Option<JobId>,
         accept_loss: bool,
+        keep_lost: bool,
         changes: Vec<Event>,
         rules: Option<Rules>,
     },

@@ -1,7 +1,8 @@
 //! Where lost batches belong among those of a cluster that has gone on without them.
 //!
 //! Invariants: the cluster's own batches keep their order among themselves. And a purge takes the removals out of a patch or a
-//! replacement, which is right only while the batches before it are those that were rewritten with it. So no other is put before it.
+//! replacement, which is right only while the batches before it are those that were rewritten with it. So a lost one from which it
+//! may have removed something comes back only on an operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +10,17 @@ use std::sync::Arc;
 use tessera_api::BatchKind;
 
 use crate::{Batch, Catalog, Event, History, Refusal};
+
+/// Where a restore puts lost batches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// After all of the cluster's, as 0.2 did.
+    Last,
+    /// Before those that the cluster has saved since.
+    Fork,
+    /// The same, even if one of those may have removed from them, and has been purged.
+    ForkDespitePurges,
+}
 
 /// How the history in a backup differs from the cluster's.
 pub(crate) struct Fork<'a> {
@@ -32,6 +44,20 @@ fn has_lost_removals(batch: &Batch) -> bool {
     removes(batch) && batch.purged_in().is_some()
 }
 
+/// A salvage from both sides of a fork has two batches under one sequence number, and does not say which side each later one is from.
+pub(crate) fn check_unforked(old: &History) -> Result<(), Refusal> {
+    let mut sequences = Vec::from_iter(old.batches.iter().map(|(_, batch)| batch.sequence));
+    sequences.sort_unstable();
+    // A backup made by 0.1 has no sequence numbers.
+    let Some(fork) = sequences.windows(2).find(|two| two[0] == two[1] && two[0] > 0) else { return Ok(()) };
+    let is_later = |(_, batch): &&(String, Batch)| batch.sequence >= fork[0] && batch.withdrawn.is_none();
+    let later = Vec::from_iter(old.batches.iter().filter(is_later));
+    match later.iter().find(|(_, batch)| has_lost_removals(batch)) {
+        Some((id, _)) if later.len() > 1 => Err(Refusal::TwoHistories(id.clone())),
+        _ => Ok(()),
+    }
+}
+
 impl Catalog {
     /// The saved batches, and those that a restore awaits.
     fn all_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
@@ -40,7 +66,12 @@ impl Catalog {
     }
 
     /// Both sides have handed out the same sequence numbers since the fork. The backup may have batches of either, and lack some.
-    pub(crate) fn find_fork<'a>(&self, old: &'a History, accept_loss: bool) -> Result<Fork<'a>, Refusal> {
+    pub(crate) fn find_fork<'a>(
+        &self,
+        old: &'a History,
+        accept_loss: bool,
+        place: Place,
+    ) -> Result<Fork<'a>, Refusal> {
         let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)));
         let taken = BTreeSet::from_iter(theirs.values().map(|batch| batch.sequence));
         let mut lost = theirs.clone();
@@ -55,20 +86,34 @@ impl Catalog {
                 Some(same) => same.sequence < first,
                 None => ours.sequence < first && !taken.contains(&ours.sequence),
             };
-            if is_earlier || has_lost_removals(ours) {
+            if is_earlier {
                 after = after.max(ours.sequence);
             }
             if is_earlier && same.is_none() && ours.withdrawn.is_none() {
                 absent.insert(ours.sequence, id.clone());
             }
-            if !is_earlier && has_lost_removals(ours) && ours.source.kind == BatchKind::Replace {
-                let is_replaced = |batch: &Batch| {
-                    batch.source.graph == ours.source.graph
-                        && (batch.source.graph.is_some() || batch.source.kind == BatchKind::Replace)
-                };
-                given_up.extend(lost.iter().filter(|(_, batch)| is_replaced(batch)).map(|(id, _)| *id));
-                if let Some(lost) = given_up.first().filter(|_| !accept_loss) {
-                    return Err(Refusal::ReplacedSince { lost: lost.to_string(), by: id.clone() });
+            if !has_lost_removals(ours) {
+                continue;
+            }
+            // If the first lost batches are missing, or were sent again, the numbers put the fork too late.
+            let is_before = |theirs: &Batch| !is_earlier || theirs.source.saved_ms < ours.source.saved_ms;
+            for (lost, theirs) in lost.iter().filter(|(_, theirs)| is_before(theirs)) {
+                let is_replace = |batch: &Batch| batch.source.kind == BatchKind::Replace;
+                let (is_same_graph, are_replacements) =
+                    (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
+                let is_replaced =
+                    is_replace(ours) && is_same_graph && (are_replacements || ours.source.graph.is_some());
+                // Only a replacement is known to keep to one graph.
+                if !is_replaced && (are_replacements || place == Place::ForkDespitePurges) {
+                    continue;
+                }
+                given_up.insert(*lost);
+                if !accept_loss {
+                    let (lost, by) = (lost.to_string(), id.clone());
+                    return Err(match is_replaced {
+                        true => Refusal::ReplacedSince { lost, by },
+                        false => Refusal::RemovedSince { lost, by },
+                    });
                 }
             }
         }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::Purged;
 
+use crate::fork::Place;
 use crate::refusal::require;
 use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RulesId, RunState, Version};
 
@@ -37,6 +38,8 @@ pub enum Event {
     Purged { version: u64, next_job: JobId },
     /// A version was published under these rules. It is reported only if the rest of its record is known.
     PublishedUnder { version: u64, rules: RulesId },
+    /// A restore has closed these jobs, which the catalog never opened. No node reports this.
+    Closed { from: JobId, until: JobId },
 }
 
 /// What nodes have reported.
@@ -92,6 +95,7 @@ impl fmt::Display for Event {
             Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
             Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
+            Self::Closed { from, until } => write!(formatter, "the jobs from {from} until {until}"),
         }
     }
 }
@@ -126,14 +130,22 @@ impl Catalog {
                 *version <= restore.last_seen
                     && self.saved_or_awaited(batch).and_then(Batch::purged_in) > Some(restore.last_seen)
             }),
-            Event::Uploaded { job } => !self.never_opened(*job),
+            Event::Uploaded { job } => !self.is_of_other_history(*job),
             Event::PublishedUnder { version, rules } => {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
             }
-            Event::RulesChanged { .. } | Event::Purged { .. } => false,
+            Event::RulesChanged { .. } | Event::Purged { .. } | Event::Closed { .. } => false,
         };
         !is_known && !self.lost.settled.contains(event)
+    }
+
+    /// Whether this catalog never opened the job, though a restore may have closed it. A node that was away then, and has lost
+    /// its records, cannot tell whether its chunks were taken back.
+    pub fn is_of_other_history(&self, job: JobId) -> bool {
+        let mut closed = self.lost.settled.range(Event::Closed { from: JobId(0), until: JobId(0) }..);
+        self.never_opened(job)
+            || closed.any(|it| matches!(*it, Event::Closed { from, until } if (from..until).contains(&job)))
     }
 
     /// Whether a disk may hold the last copy of a batch that the catalog has no files for.
@@ -162,14 +174,14 @@ impl Catalog {
     }
 
     /// Restores into a cluster that has lost history. What only the backup has takes effect in the first version
-    /// above `last_seen`, in its own order, `at_fork` or else after all of the cluster's. The cluster keeps its records.
+    /// above `last_seen`, in its own order, at that `place`. The cluster keeps its records.
     pub(crate) fn restore_lost(
         &mut self,
         backup: &str,
         last_seen: u64,
         old: &History,
         accept_loss: bool,
-        at_fork: bool,
+        place: Place,
     ) -> Result<(), Refusal> {
         let pending = self.next_version();
         let reported = self.lost.events.iter().filter_map(Event::version);
@@ -177,7 +189,7 @@ impl Catalog {
         require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
 
         let next = last_seen + 1;
-        let mut fork = at_fork.then(|| self.find_fork(old, accept_loss)).transpose()?;
+        let mut fork = (place != Place::Last).then(|| self.find_fork(old, accept_loss, place)).transpose()?;
         let mut rewritten = self.rewritten_there(old, forked_at);
         fork.iter_mut().for_each(|fork| fork.keep_consistent(self, &mut rewritten, next));
         let postponed = |batch: &Batch| {
@@ -231,7 +243,9 @@ impl Catalog {
         let settled = self.lost.settled.iter().cloned().chain(left).collect();
         self.lost = Arc::new(LostHistory { settled, ..LostHistory::default() });
         // Their chunks have been taken back or given up, and may be collected.
-        self.skipped_jobs.clear();
+        for skipped in std::mem::take(&mut self.skipped_jobs).into_iter().filter(|_| place != Place::Last) {
+            self.settle(Event::Closed { from: JobId(skipped.start), until: JobId(skipped.end) });
+        }
         Ok(())
     }
 

@@ -106,6 +106,14 @@ pub enum Refusal {
     TurnIsOver,
     #[error("batch {0} has come meanwhile, and its blank nodes would be confused with those of this one")]
     SharedNodes(String),
+    #[error(
+        "the lost batch {lost} may hold triples that {by} has since removed, and a purge has erased which those were; say --accept-data-loss to restore such batches as withdrawn, or --keep-lost-batches to take them as they are"
+    )]
+    RemovedSince { lost: String, by: String },
+    #[error(
+        "the backup has both sides of a forked history, one of which may hold triples that {0} has removed on the other, and a purge has erased which those were; salvage from the disks of one side, or say --keep-lost-batches to take both as they are"
+    )]
+    TwoHistories(String),
 }
 
 impl Refusal {
@@ -129,6 +137,8 @@ impl Refusal {
                 | Self::RestoredUnderOtherRules(_)
                 | Self::StillLost(_)
                 | Self::ReplacedSince { .. }
+                | Self::RemovedSince { .. }
+                | Self::TwoHistories(_)
                 | Self::HasBatches(_)
                 | Self::Invalid(_)
         )

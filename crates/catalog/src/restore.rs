@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tessera_api::Purged;
 
+use crate::fork::{Place, check_unforked};
 use crate::refusal::require;
 use crate::{Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, Version};
 
@@ -81,11 +82,11 @@ impl Catalog {
         last_seen: u64,
         mut old: History,
         accept_loss: bool,
-        at_fork: bool,
+        place: Place,
     ) -> Result<(), Refusal> {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
         if self.has_lost_history() {
-            return self.restore_lost(backup, last_seen, &old, accept_loss, at_fork);
+            return self.restore_lost(backup, last_seen, &old, accept_loss, place);
         }
         if let Some(begun) = &self.restore {
             let other = Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
@@ -95,7 +96,7 @@ impl Catalog {
                 Err(other)
             } else if begun.backup == backup {
                 Ok(())
-            } else if at_fork && self.awaits_any() && !old.batches.iter().any(brings_more) {
+            } else if place != Place::Last && self.awaits_any() && !old.batches.iter().any(brings_more) {
                 self.go_on_from(backup, &old, accept_loss)
             } else {
                 Err(other)
@@ -103,6 +104,9 @@ impl Catalog {
         }
         if !self.batches.is_empty() || self.latest().version > 0 || self.run.is_some() {
             return Err(Refusal::NotEmpty);
+        }
+        if place == Place::Fork {
+            check_unforked(&old)?;
         }
         self.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
         require(self.versions.contains_key(&0), "the record of version 0")?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::fork::Place;
 use crate::{
     Batch, ClosureFiles, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
     NodeId, Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
@@ -137,16 +138,9 @@ impl Catalog {
             C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {
                 let history = self.whole_history(history, *parts)?;
-                self.begin_restore(backup, *last_seen, history, *accept_loss, false)?
+                self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?
             }
-            C::RestoreWithChanges { backup, last_seen, history, parts, accept_loss, changes, rules } => {
-                let history = self.whole_history(history, *parts)?;
-                self.restore_with_changes(
-                    (backup, *last_seen, history, *accept_loss),
-                    changes,
-                    rules.as_ref(),
-                )?
-            }
+            C::RestoreWithChanges { .. } => self.restore_with_changes(command)?,
             C::RestorePart { job, part } => self.add_part(*job, part)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),

@@ -7,12 +7,13 @@ use tessera_catalog::{
     Rules, RulesId, Upload, Version,
 };
 
-/// The kind of each batch is in its id, and replacements are all of one graph. One that ends in `!` has been purged, and `-` is missing.
+/// The kind of each batch is in its id, and each `release` and `other` replaces one graph. One that ends in `!` has been purged, and `-` is missing.
 fn batches(ids: &str) -> Vec<(String, Batch)> {
     let batch = |(sequence, word): (u64, &str)| {
         let (kind, graph) = match word {
             "-" => return None,
             _ if word.starts_with("release") => (BatchKind::Replace, Some("x:g".to_owned())),
+            _ if word.starts_with("other") => (BatchKind::Replace, Some("x:h".to_owned())),
             _ if word.starts_with("patch") => (BatchKind::Patch, None),
             _ => (BatchKind::Add, None),
         };
@@ -42,6 +43,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         history,
         parts: None,
         accept_loss,
+        keep_lost: false,
         changes: Vec::new(),
         rules: None,
     }
@@ -88,8 +90,16 @@ fn lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all() {
         ("a b", "a c", false, "a b c"),
         ("a b c", "- - patch-d", false, "a b patch-d c"),
         ("a b c", "a c patch-d", false, "a b c patch-d"),
-        ("a! patch-b! c", "a patch-d", false, "a! patch-b! patch-d c"),
-        ("release-1! release-3!", "release-1 release-2 a", true, "release-1! release-3! a"),
+        ("a! patch-b! c", "a patch-d", true, "a! patch-b! c"),
+        ("a! patch-b! c", "a d", true, "a! patch-b! c"),
+        ("a! patch-b! c", "a! patch-b! d", false, "a! patch-b! c d"),
+        ("a! b! c", "a patch-d", false, "a! patch-d b! c"),
+        // A batch that adds may have quads of any graph.
+        ("a! release-1!", "a b", true, "a! release-1!"),
+        ("a! release-1!", "a other-2", false, "a! other-2 release-1!"),
+        // After `b` it would clear what that has added.
+        ("a! b! release-1!", "a other-2", false, "a! other-2 b! release-1!"),
+        ("release-1! release-3!", "release-1 release-2 a", true, "release-1! release-3!"),
         ("a patch-b", "a! patch-b!", false, "a! patch-b!"),
         ("a patch-b", "- patch-b! c!", true, "a patch-b c!"),
         ("release-1", "- release-2!", true, "release-1"),
@@ -106,11 +116,33 @@ fn lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all() {
 }
 
 #[test]
+fn lost_batches_are_kept_despite_a_purge_on_request_unless_their_graph_was_replaced() {
+    let mut command = restore("a b release-2", 5, true);
+    let RestoreWithChanges { keep_lost, .. } = &mut command else { unreachable!() };
+    *keep_lost = true;
+    let mut catalog = alarmed("a! patch-c! release-3!");
+    catalog.apply(&command).unwrap();
+    supply(&mut catalog);
+    assert_eq!(live(&catalog), "a! b patch-c! release-3!");
+}
+
+/// The backup has the cluster's patch in the place of the first lost batch, so by its number that could be from before the fork.
+#[test]
+fn a_purged_patch_that_was_saved_after_a_lost_batch_counts_as_later() {
+    let mut catalog = alarmed("a! patch-b!");
+    std::sync::Arc::make_mut(&mut catalog.batches["patch-b"]).source.saved_ms = 1;
+    let refusal = Refusal::RemovedSince { lost: "c".into(), by: "patch-b".into() };
+    assert_eq!(catalog.apply(&restore("a! patch-b! c", 5, false)), Err(refusal));
+}
+
+#[test]
 fn a_restore_closes_the_jobs_of_the_lost_history() {
     let (mut catalog, job) = (alarmed("a"), JobId(100 << 32));
     assert!(catalog.never_opened(job));
     catalog.apply(&restore("a b", 5, false)).unwrap();
     assert!(catalog.is_closed(job) && !catalog.never_opened(job));
+    // A node that returns only now, and has no records, may have the last chunks of a batch.
+    assert!(catalog.lacks(&Event::Uploaded { job }) && !catalog.lacks(&Event::Uploaded { job: JobId(0) }));
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub struct Config {
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
-    /// Lists the chunks on the node's disk whose jobs a catalog [never opened](Catalog::never_opened). May block.
+    /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's. May block.
     pub unknown_chunks: Arc<ListChunks>,
 }
 

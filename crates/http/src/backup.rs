@@ -92,14 +92,25 @@ async fn begin_restore(
     let (node, body) =
         (&uploads.node, reader(&uploads.node, body).take(uploads.node.config.memory_bytes / 2));
     let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
-    let api::Restore { backup, last_seen, history, accept_data_loss, rules } = read?;
+    let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, rules } = read?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
     let advice =
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
     let chosen = rules.as_ref().unwrap_or(&history.rules).clone();
     check_rules(node, chosen).await.map_err(|problem| problem.advising(advice))?;
-    Ok(Json(backup::begin_restore(node, backup, last_seen, history, accept_data_loss, changes, rules).await?))
+    Ok(Json(
+        backup::begin_restore(
+            node,
+            backup,
+            last_seen,
+            history,
+            (accept_data_loss, keep_lost_batches),
+            changes,
+            rules,
+        )
+        .await?,
+    ))
 }
 
 /// The catalog of a history takes more memory than its text, so one that is cut off here could not have been held.

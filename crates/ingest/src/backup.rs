@@ -99,7 +99,7 @@ pub async fn begin_restore(
     backup: String,
     last_seen: u64,
     mut history: History,
-    accept_loss: bool,
+    (accept_loss, keep_lost): (bool, bool),
     changes: Vec<Event>,
     rules: Option<Rules>,
 ) -> Result<Vec<String>, Error> {
@@ -121,6 +121,7 @@ pub async fn begin_restore(
         history,
         parts,
         accept_loss,
+        keep_lost,
         changes,
         rules,
     })

@@ -45,10 +45,21 @@ fn assert_is_left(cluster: &Cluster) {
     cluster.tessera(&["verify"]);
 }
 
+/// If purged removals may have missed the other side's batches, that takes the operator's word.
 #[track_caller]
-fn assert_restores(place: &str) {
+fn restore(cluster: &Cluster, place: &str, last_seen: &str, is_in_doubt: bool) {
+    let mut restore = cluster.command(&["restore", place, "--last-seen", last_seen]);
+    if is_in_doubt {
+        assert_says(restore.output().unwrap(), false, "a purge has erased which those were");
+        restore.arg("--keep-lost-batches");
+    }
+    assert_says(restore.output().unwrap(), true, "sending");
+}
+
+#[track_caller]
+fn assert_restores(place: &str, has_both_sides: bool) {
     let new = Cluster::start(TESSERA, 1);
-    new.tessera(&["restore", place, "--last-seen", "20"]);
+    restore(&new, place, "20", has_both_sides);
     assert_is_left(&new);
 }
 
@@ -110,8 +121,8 @@ fn forked(their_purges: usize, our_purges: usize) -> Cluster {
 }
 
 /// Takes the salvaged history back, and looks at every way in which erased triples could return.
-fn take_back(mut cluster: Cluster) {
-    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "9"]);
+fn take_back(mut cluster: Cluster, has_purged_too: bool) {
+    restore(&cluster, &salvaged(&cluster), "9", has_purged_too);
     assert_is_left(&cluster);
     cluster.wait_ready();
     wait_until("no chunk has what was purged", || {
@@ -120,27 +131,27 @@ fn take_back(mut cluster: Cluster) {
     });
     let backup = cluster.directory().join("backup").display().to_string();
     cluster.tessera(&["backup", &backup]);
-    assert_restores(&backup);
+    assert_restores(&backup, false);
     restart(&mut cluster);
     assert_is_left(&cluster);
     stop_all(&mut cluster);
     assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "salvaged 9 of 9");
-    assert_restores(&salvaged(&cluster));
+    assert_restores(&salvaged(&cluster), false);
 }
 
 #[test]
 fn what_either_side_has_purged_stays_erased_when_the_disk_that_knows_is_salvaged() {
     let cluster = forked(1, 1);
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "of 9 batches");
-    take_back(cluster);
+    take_back(cluster, true);
 }
 
 #[test]
 fn what_either_side_has_purged_stays_erased_when_all_disks_are_salvaged() {
     let cluster = forked(1, 2);
     assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &[]), true, "salvaged 9 of 9");
-    assert_restores(&salvaged(&cluster));
-    take_back(cluster);
+    assert_restores(&salvaged(&cluster), true);
+    take_back(cluster, true);
 }
 
 #[test]
@@ -150,7 +161,7 @@ fn a_node_whose_lost_log_ranks_highest_rejoins_and_holds_up_no_restart() {
     cluster.start_all();
     wait_until("the alarm is the same", || cluster.get(0, "/readyz").text.contains("lost batch their-patch"));
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "of 9 batches");
-    take_back(cluster);
+    take_back(cluster, false);
 }
 
 #[test]
@@ -159,8 +170,29 @@ fn a_restore_that_lacks_what_a_lost_purge_left_of_a_batch_is_refused() {
     let is_their_base = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"we-delete\"");
     cluster.files(KNOWING).into_iter().filter(is_their_base).for_each(|path| _ = fs::remove_file(path));
     assert_says(salvage(&cluster, &[0, 1, 2, 3, 4], &["--partial"]), true, "base has a chunk with no good");
-    let restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "9"]).output().unwrap();
+    let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "9"]);
+    let restore = restore.arg("--keep-lost-batches").output().unwrap();
     assert_says(restore, false, "would still lack what a purge left of base");
+}
+
+#[test]
+fn a_lost_batch_does_not_bring_back_what_the_cluster_has_since_deleted_and_purged() {
+    let ours = |cluster: &Cluster| {
+        save(cluster, "objection", &["D erased"]);
+        cluster.tessera(&["admin", "purge"]);
+    };
+    let theirs = |cluster: &Cluster| save(cluster, "lost", &["erased", "lost"]);
+    let cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, ours);
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged");
+    let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
+    assert_says(
+        restore.output().unwrap(),
+        false,
+        "batch lost may hold triples that objection has since removed",
+    );
+    assert_says(restore.arg("--accept-data-loss").output().unwrap(), true, "sending");
+    assert_eq!(Vec::from_iter(words(&cluster.tessera(&["export"]))), ["kept"]);
+    assert!(retried(|| cluster.get(0, "/batches/lost/content")).text.contains("\"lost\""));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tessera_catalog::{Catalog, Content, FileId, NodeId};
 use tessera_store::disk;
 
-use super::store::FILES;
+use super::store::{DAMAGED, FILES};
 use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore, between_listings};
 use crate::Node;
@@ -93,7 +93,7 @@ pub(super) fn collect(
             true => checked.contains(&id),
             false => since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id),
         };
-        if store.is_unknown_chunk(catalog, id)
+        if store.is_unknown_chunk(catalog, FILES, id)
             || ((is_due || !before.contains_key(&id)) && store.is_foreign(FILES, id)?)
         {
             if !before.contains_key(&id) {
@@ -110,20 +110,33 @@ pub(super) fn collect(
     store.clear_staging(|id| catalog.is_closed(id.job))?;
     let is_unreported =
         |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);
-    store.clear_damaged(|id| !catalog.is_incomplete() && !is_short(id) && !is_unreported(id))?;
+    let is_needed = |id| {
+        catalog.is_incomplete()
+            || is_short(id)
+            || is_unreported(id)
+            || store.is_unknown_chunk(catalog, DAMAGED, id)
+    };
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
+    store.clear_damaged(|id| !is_needed(id), |id| catalog.is_purged(id))?;
     Ok(condemned)
 }
 
 impl FileStore {
-    /// The chunks here that were written for this cluster, by jobs that its catalog never opened.
+    /// The chunks here, set aside or not, that were written for this cluster by jobs that its catalog knows nothing of.
     pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
-        let is_ours = |id: &FileId| {
-            let trailer = disk::open(&self.path(FILES, *id)).and_then(|file| read_trailer(*id, &file));
-            trailer.ok().flatten().is_some_and(|(_, cluster)| cluster == catalog.cluster)
-        };
-        Ok(self.list()?.into_iter().filter(|id| self.is_unknown_chunk(catalog, *id) && is_ours(id)).collect())
+        let mut unknown = Vec::new();
+        for folder in [FILES, DAMAGED].into_iter().filter(|it| *it == FILES || self.folder(it).exists()) {
+            let is_ours = |id: &FileId| {
+                let path = self.path(folder, *id);
+                let trailer = disk::open(&path).and_then(|file| read_trailer(*id, &file));
+                trailer.ok().flatten().is_some_and(|(_, cluster)| cluster == catalog.cluster)
+                    && may_be_chunk(&path)
+            };
+            let ids = self.list_folder(folder)?.into_iter();
+            unknown.extend(ids.filter(|id| catalog.is_of_other_history(id.job) && is_ours(id)));
+        }
+        Ok(unknown)
     }
 
     fn is_short_of_room(&self, garbage: &[FileId]) -> bool {
@@ -131,7 +144,7 @@ impl FileStore {
         self.room_bytes().is_ok_and(|room| room / ROOM_PER_GARBAGE_BYTE < bytes.sum())
     }
 
-    fn is_unknown_chunk(&self, catalog: &Catalog, id: FileId) -> bool {
-        catalog.never_opened(id.job) && may_be_chunk(&self.path(FILES, id))
+    fn is_unknown_chunk(&self, catalog: &Catalog, folder: &str, id: FileId) -> bool {
+        catalog.never_opened(id.job) && may_be_chunk(&self.path(folder, id))
     }
 }

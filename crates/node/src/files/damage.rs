@@ -8,7 +8,7 @@ use std::{fs, io};
 use rustix::io::Errno;
 use tessera_catalog::FileId;
 
-use super::store::{DAMAGED, FILES};
+use super::store::{DAMAGED, FILES, remove_if_present};
 use super::{FileError, FileStore};
 
 /// The errors that say nothing about the disk or its files.
@@ -32,6 +32,23 @@ impl FileStore {
         }
         tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
         FileError::Corrupt(id)
+    }
+
+    /// Removes the damaged files for which `replaced` holds. One that may be another cluster's stays, which is an error if it is `purged`.
+    pub(super) fn clear_damaged(
+        &self,
+        replaced: impl Fn(FileId) -> bool,
+        purged: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let mut outcome = Ok(());
+        for id in self.list_folder(DAMAGED)?.into_iter().filter(|id| replaced(*id)) {
+            match self.make_way(DAMAGED, id) {
+                Ok(()) => remove_if_present(&self.path(DAMAGED, id))?,
+                Err(error) if purged(id) => outcome = Err(error),
+                Err(_) => {}
+            }
+        }
+        outcome
     }
 
     /// Every file that is here, and not known to be bad.

@@ -19,6 +19,10 @@ impl FileStore {
         let (path, Some(own)) = (self.path(folder, id), self.cluster()) else { return Ok(false) };
         match disk::open(&path).and_then(|file| read_trailer(id, &file)) {
             Ok(trailer) => Ok(trailer.is_some_and(|(_, cluster)| cluster != own) && may_be_chunk(&path)),
+            // It is likely to be sound, and another user's files may well be another cluster's.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Err(io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(false),
             Err(error) => Err(error),
         }

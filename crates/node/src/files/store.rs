@@ -202,11 +202,6 @@ impl FileStore {
         self.clear(STAGING, abandoned)
     }
 
-    /// Removes the damaged files for which `replaced` holds.
-    pub(super) fn clear_damaged(&self, replaced: impl Fn(FileId) -> bool) -> io::Result<()> {
-        self.clear(DAMAGED, |id| replaced(id) && self.make_way(DAMAGED, id).is_ok())
-    }
-
     /// Removes the transfers that have not moved for `age`.
     pub(crate) fn clear_incoming(&self, age: Duration) -> io::Result<()> {
         self.older_than(INCOMING, age)?.iter().try_for_each(|path| remove_if_present(path))
@@ -344,7 +339,7 @@ impl FileStore {
         ids.try_for_each(|id| remove_if_present(&self.path(folder, id)))
     }
 
-    fn list_folder(&self, folder: &str) -> io::Result<HashSet<FileId>> {
+    pub(super) fn list_folder(&self, folder: &str) -> io::Result<HashSet<FileId>> {
         let mut ids = HashSet::new();
         let mut entries = disk::watched(|| fs::read_dir(self.folder(folder)))?;
         while let Some(entry) = disk::watched(|| entries.next().transpose())? {

@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use tessera_catalog::{Catalog, Content, File, FileId, JobId, Label};
+use tessera_catalog::{Catalog, Command, Content, File, FileId, JobId, Label, NodeId};
 use tessera_peer::{Addressee, Network, ProcessName};
 use tessera_store::{Entry, Id, Segment};
 
+use super::collect::collect;
 use super::stored::PART_BYTES_MAX;
 use super::transfer::Write;
 use super::{FileError, FileStore, Files, label_of};
@@ -146,6 +148,32 @@ fn a_file_that_was_set_aside_is_put_back_only_if_it_reads_well() {
         damage.inspect(|damage| edit(&store.path("damaged", label.id), damage));
         store.recover_damaged(|_| Some(label)).unwrap();
         assert_eq!(store.has(label.id), damage.is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it() {
+    let mut catalog = Catalog::default();
+    catalog.versions.insert(0, Arc::default());
+    catalog.apply(&Command::Recovered { jobs_skipped: 1 }).unwrap();
+    let (node, _directory) = node_with(catalog.clone(), 0).await;
+    let collect = || collect(&node.store, &catalog, NodeId(0), &[].into(), &[].into(), Duration::ZERO);
+
+    let (id, content) = (FileId { job: JobId(7), number: 0 }, &tessera_rdf::Chunk::MAGIC[..]);
+    node.store.adopt(&stage(&node.store, &[(label_of(id, content), content.into())])).unwrap();
+    node.store.discard_corrupt(id);
+    collect().unwrap();
+    assert!(node.store.path("damaged", id).exists());
+    assert_eq!(node.store.unknown_chunks(&catalog).unwrap(), [id]);
+
+    // Not even root may read this. So nothing tells whether it is another cluster's.
+    let denied = Path::new("/proc/sys/vm/drop_caches");
+    if fs::File::open(denied).is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
+        let id = FileId { number: 1, ..id };
+        std::os::unix::fs::symlink(denied, node.store.path("damaged", id)).unwrap();
+        node.store.clear_damaged(|_| true, |_| false).unwrap();
+        assert!(node.store.path("damaged", id).exists());
+        assert!(node.store.clear_damaged(|_| true, |_| true).is_err(), "a purge must not pass it over");
     }
 }
 

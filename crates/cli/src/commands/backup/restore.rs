@@ -35,6 +35,9 @@ pub struct Args {
     /// In a cluster that has lost history: go on without whatever this backup does not bring back
     #[arg(long)]
     accept_data_loss: bool,
+    /// Take lost batches back even if they may hold triples that have since been deleted and purged
+    #[arg(long)]
+    keep_lost_batches: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -69,6 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         last_seen,
         history,
         accept_data_loss: args.accept_data_loss,
+        keep_lost_batches: args.keep_lost_batches,
         rules,
     };
     let awaited = client.begin_restore(&restore)?;
