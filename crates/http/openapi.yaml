@@ -768,6 +768,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
+        traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     ListedBatch:
       type: object
       required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]

@@ -6,22 +6,33 @@ write, and several places took equal hashes for equal texts.
 | where | now |
 |---|---|
 | a rule's blank node, those of a replacement, the triples of a `CONSTRUCT`, `rdf:nodeID`, a purge's removals, the change log, the id that `ingest` derives | 128 bits of SHA-256 |
-| a repeated upload | if the recorded hash agrees, the rows are compared with the saved chunks under a secret key (`ingest/comparison`). After a purge, what is left must be among those sent |
+| a repeated upload | a batch's record also has a sum of its rows' SipHashes, under a key drawn for it that only backups show (`ingest/comparison`). Its graph is compared too |
+| the same for a batch of 0.2, or of two first tries at once | the rows are compared with the saved chunks under a secret key. After a purge, what is left must be among those sent |
+| a file with an id of 0.2 | `ingest` sends it under that id, to have it compared. If it differs it is refused, or with `--replace` is a new batch |
+| the blank nodes in `DATA` of two rule files | the later file's get a suffix |
+| the id of a rule set | rules are refused if other rules on record have it |
+| a chunk in a backup | is compared with the file that has its checksum. If they differ the backup fails |
 | `Partition::ids` | lists each stored term once, and searches for it among the wanted |
 | `Interner` | has a random seed |
 
-A batch's recorded hash did not change, so 0.2's retries, directories and backups need nothing. A sum of SHA-256 in its place would have been no
+A batch's old hash is still recorded, so 0.2's retries, directories and backups need nothing. A sum of SHA-256 without a key would have been no
 safer, since rows whose sums agree can be found, and a hash of the sequence would refuse a retry in another order.
-`explain` and `verify` try a blank node's old label too, for the versions that 0.2 left. `ingest` looks for a file's old id first.
+The first fix only compared a repeat with the saved chunks. That missed erased rows, the labels in a replacement, and the graph of an empty one.
+`explain` and `verify` try a blank node's old label too, for the versions that 0.2 left.
 
-**Tests.** The four of `cli/tests/storage/collisions.rs`. By hand, with the binary of 0.2: retries of each kind of batch, `ingest`, `verify` and a restore.
+**Tests.** Those of `cli/tests/storage/collisions.rs`, and `a_chunk_is_not_taken_for_another_with_its_checksum`. By hand, on directories and a backup of 0.2:
+retries of each kind of batch during and after a purge, with a node down, and after a restore and a salvage; `ingest`; `verify`.
 
-**Cost.** For 3 million triples on 4 busy cores, in the dev profile, three times each: a first `PUT` took 1.0-1.4 s and takes 1.0-1.7 s, a repeated one 1.1-1.3 s and 1.1-1.7 s,
-and a run no longer than before. `ingest` takes 0.5 s for a file's id, and took 0.2 s. A repeat reads the saved chunks, and gets 503 if it cannot.
-Rules' blank nodes get new labels once.
+**Cost.** For 3 million triples on 4 busy cores, in the dev profile, hashing the rows under a key took a `PUT` from 1.0-1.4 s to 1.0-1.7 s,
+and a run no longer than before. `ingest` takes 0.5 s for a file's id, and took 0.2 s. Rules' blank nodes get new labels once.
+A record grows by 24 bytes, which 0.2 cannot read. A repeat of a batch of 0.2 reads the saved chunks, and gets 503 if it cannot. `ingest` sends a file of 0.2
+each time, and refuses it if this release reads it otherwise. Of two first tries at once of a replacement with blank nodes, the later gets a 503, and its retry 200.
 
-**XXH3 is still trusted** in these places. Each needs a supplier who means harm.
-- A file with the name and hash of one that 0.2 saved is passed over. That is what remains of the script in `known_issues/`.
-- A repeat is not compared if a purge has cut its batch down and its rows, at 8 bytes each, do not fit in the memory for blank nodes. A repeated replacement is compared with all blank nodes alike.
-- The scope of a batch's blank nodes, which any writer may choose with `again`, and the hashes of rule files, which only an administrator gives.
+**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that a purge has erased, or in the labels of a replacement.
+Of those, only the XXH3 hash was kept, so nothing can tell the forgery from a retry. What a purge has left of such a batch is compared only if 8 bytes for each row fit in the memory for blank nodes.
+
+**XXH3 is still trusted** here, and does no harm:
+- The scope of a batch's blank nodes. Two ids with one hash share their blank nodes, which a writer can have anyway by `again` or by naming stored nodes in a patch,
+  and a supplier of files by a patch or by `owl:sameAs`. The labels are part of 0.2's hashes and data, so they cannot change.
+- A rule's identity. Rules with the same one are numbered, so they make different nodes.
 - Checksums, the fingerprint, `verify`, and comparing two histories, which all look for accidents.

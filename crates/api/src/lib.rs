@@ -22,7 +22,7 @@ pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
-pub use source::{Source, Traces};
+pub use source::{KeyedHash, Source, Traces};
 pub use status::{NodeStatus, Status};
 
 /// The header that names the one version an answer came from.

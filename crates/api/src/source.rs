@@ -37,6 +37,17 @@ pub struct Traces {
     pub labelled_nodes: u64,
     /// The sequence of the last batch that it knew of, when it labelled those nodes or read them.
     pub last_known: Option<u64>,
+    /// Tells a retry from other content that was made to have its hash. Release 0.2 recorded none.
+    pub keyed_hash: Option<KeyedHash>,
+}
+
+/// A hash of the rows that a batch was sent with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyedHash {
+    /// Drawn for this batch, and never shown to its sender.
+    pub key: [u8; 16],
+    /// Of the rows' hashes under that key.
+    pub sum: [u8; 8],
 }
 
 impl Traces {

@@ -279,6 +279,7 @@ impl Catalog {
 
     pub(crate) fn set_rules(&mut self, rules: &Rules) -> Result<u64, Refusal> {
         self.check_unsealed()?;
+        self.check_own_id(rules)?;
         self.change_rules(rules);
         self.set_back_for_rules()?;
         Ok(self.next_version())

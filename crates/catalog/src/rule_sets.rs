@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_rules::RuleFile;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Catalog, Version};
+use crate::{Catalog, Refusal, Version};
 
 /// Rule files that run together.
 pub type Rules = Arc<Vec<RuleFile>>;
@@ -36,6 +36,22 @@ impl Catalog {
     /// The rules that one of this catalog's versions is closed under.
     pub fn rules_of(&self, version: &Version) -> &Rules {
         &self.rule_sets[&version.rules]
+    }
+
+    /// Refuses rules that were made to have the id of others, since a version would be said to have those.
+    pub(crate) fn check_own_id(&self, rules: &Rules) -> Result<(), Refusal> {
+        let id = RulesId::of(rules);
+        let mut same_id = self
+            .rule_sets
+            .get(&id)
+            .into_iter()
+            .chain((RulesId::of(&self.rules) == id).then_some(&self.rules));
+        if same_id.any(|other| other != rules) {
+            return Err(Refusal::Invalid(
+                "these rules have the hash of earlier ones: add a comment to them".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Stores `rules` for a version to refer to, unless they are there already.

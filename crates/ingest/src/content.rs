@@ -149,6 +149,6 @@ impl Content {
         let known = catalog.batches.values().filter(|batch| read.is_none_or(|read| batch.version <= read));
         let last_known = (labelled_nodes != 0 || (shared_nodes != 0 && read.is_some()))
             .then(|| known.map(|batch| batch.sequence).max().unwrap_or(0));
-        Traces { request, shared_nodes, labelled_nodes, last_known }
+        Traces { request, shared_nodes, labelled_nodes, last_known, keyed_hash: None }
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct ContentHash {
     /// What the next row is multiplied by.
     weight: u128,
     triples: u64,
-    /// Of the same rows. It is not recorded.
+    /// Of the same rows.
     pub keyed: KeyedSum,
 }
 

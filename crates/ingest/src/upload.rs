@@ -69,9 +69,11 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Purpose::Upload).await?;
-        let id = new.id.clone();
+        let (id, graph) = (new.id.clone(), new.graph.clone());
         let outcome = match self.receive(new, opening, pieces, state.clone()).await {
-            Ok((false, batch)) => self.compare(&id, &state.sent).await.map(|()| (false, batch)),
+            Ok((false, batch)) => {
+                self.compare(&id, graph.as_deref(), &state.sent).await.map(|()| (false, batch))
+            }
             outcome => outcome,
         };
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
@@ -123,7 +125,7 @@ impl Uploads {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
-            traces,
+            traces: Traces { keyed_hash: Some(state.sent.keyed_hash(sent)), ..traces },
             ..source
         };
         record::check_room(
@@ -155,7 +157,8 @@ impl Uploads {
             let pieces = self.pieces_of(std::iter::once_with(new));
             upload.chunks.extend(self.digest_all(pieces, state, AS_IT_IS).await?.1);
         }
-        (upload.source.traces, *read_at) = (Traces::default(), None);
+        let keyed_hash = upload.source.traces.keyed_hash;
+        (upload.source.traces, *read_at) = (Traces { keyed_hash, ..Traces::default() }, None);
         Ok(())
     }
 

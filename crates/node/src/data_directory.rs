@@ -53,8 +53,8 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// For a directory that an operator or an earlier release has made. Its group may be meant to read it.
-fn shut_out_others(directory: &Path) -> io::Result<()> {
+/// Takes away the rights of other users from a directory that an operator or an earlier release has made. Its group may be meant to read it.
+pub fn shut_out_others(directory: &Path) -> io::Result<()> {
     const OTHERS: u32 = 0o007;
     const STICKY: u32 = 0o1000;
     match directory.metadata()?.mode() {

@@ -117,6 +117,20 @@ fn other_users_cannot_read_a_data_directory_even_an_old_one() {
     assert_eq!(mode(), 0o750);
 }
 
+#[test]
+fn other_users_cannot_read_a_backup_even_in_an_old_place() {
+    let cluster = Cluster::start(TESSERA, 1);
+    retried(|| cluster.put_batch(0, "data", "<x:s> <x:p> <x:o> ."));
+    let folders = ["", "chunks", "manifests"].map(|name| cluster.directory().join("backups").join(name));
+    let rights_of_others = || {
+        cluster.tessera(&["backup", folders[0].to_str().unwrap()]);
+        folders.each_ref().map(|folder| folder.metadata().unwrap().permissions().mode() & 0o7)
+    };
+    assert_eq!(rights_of_others(), [0, 0, 0]);
+    folders.iter().for_each(|folder| fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap());
+    assert_eq!(rights_of_others(), [5, 0, 0]);
+}
+
 /// A cluster of one node that has a secret and logs JSON, and a token of alice's with each role.
 fn guarded_cluster(failpoints: &str) -> (Cluster, [String; 3]) {
     let mut cluster = Cluster::stopped(TESSERA, 1);

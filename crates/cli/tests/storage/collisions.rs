@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use serde_json::json;
 use tessera_testkit::cluster::{Cluster, retried};
 use tessera_testkit::collisions::colliding_iris;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::TESSERA;
 
@@ -35,8 +36,7 @@ fn rules_queries_and_replacements_keep_colliding_terms_apart() {
     let text = about(&terms, "<x:p> <x:o>; <x:q> <x:o>") + &about(&colliding_iris(5, 24), "<x:noted> true");
     assert_eq!(put(&cluster, "data", "text/turtle", &text), 201);
     for (number, graph) in colliding_iris(2, 16).iter().enumerate() {
-        let graph = String::from_iter(graph[1..graph.len() - 1].bytes().map(|byte| format!("%{byte:02x}")));
-        let path = format!("{number}?replace=true&graph={graph}");
+        let path = format!("{number}?replace=true&graph={}", in_url(graph));
         assert_eq!(put(&cluster, &path, "text/turtle", "[] <x:in> 1 ."), 201);
     }
     cluster.tessera(&["run"]);
@@ -48,20 +48,87 @@ fn rules_queries_and_replacements_keep_colliding_terms_apart() {
     assert_eq!(queries.map(|query| count(&cluster, query)), [5, 5, 2]);
 }
 
+fn erase(cluster: &Cluster, term: &str) {
+    cluster.tessera(&["run"]);
+    let mut erase = cluster.command(&["erase", "--yes", term]);
+    assert!(erase.env("XDG_STATE_HOME", cluster.directory()).status().unwrap().success());
+}
+
+fn in_url(iri: &str) -> String {
+    iri[1..iri.len() - 1].bytes().map(|byte| format!("%{byte:02x}")).collect()
+}
+
+/// A new cluster with the batches of this one, whose records are as 0.2 made them.
+fn as_of_0_2(cluster: Cluster) -> Cluster {
+    let place = cluster.directory().join("backup");
+    cluster.tessera(&["backup", place.to_str().unwrap()]);
+    let path = fs::read_dir(place.join("manifests")).unwrap().next().unwrap().unwrap().path();
+    let text = fs::read_to_string(&path).unwrap().replace("\"traces\"", "\"unknown\"");
+    let name = format!("000002-version-0-{:032x}.json", xxh3_128(text.as_bytes()));
+    fs::write(path.with_file_name(name), text).unwrap();
+    let restored = Cluster::start(TESSERA, 1);
+    restored.tessera(&["restore", place.to_str().unwrap(), "--last-seen", "0"]);
+    restored
+}
+
 #[test]
 fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge() {
-    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    let terms = colliding_iris(2, 0);
     let (triples, patch) = ("application/n-triples", "application/rdf-patch");
     let text = |start, term| format!("{start}{term} <x:p> _:b .\n{start}<x:gone> <x:p> <x:o> .\n");
     let batches =
         [("added", triples, ""), ("patch", patch, "A "), ("new?replace=true&graph=x:g", triples, "")];
-    let statuses = |term| batches.map(|(path, kind, start)| put(&cluster, path, kind, &text(start, term)));
-    assert_eq!(statuses(&terms[0]), [201; 3]);
-    assert_eq!([statuses(&terms[1]), statuses(&terms[0])], [[409; 3], [200; 3]]);
+    let statuses = |cluster: &Cluster, term| {
+        batches.map(|(path, kind, start)| put(cluster, path, kind, &text(start, term)))
+    };
+    for is_old in [false, true] {
+        let cluster = Cluster::start(TESSERA, 1);
+        assert_eq!(statuses(&cluster, &terms[0]), [201; 3]);
+        let cluster = if is_old { as_of_0_2(cluster) } else { cluster };
+        let repeats = || [&terms[1], &terms[0]].map(|term| statuses(&cluster, term));
+        assert_eq!(repeats(), [[409; 3], [200; 3]]);
+        erase(&cluster, "<x:gone>");
+        assert_eq!(repeats(), [[409; 3], [200; 3]]);
+    }
+}
+
+#[test]
+fn a_repeat_is_compared_in_what_the_saved_chunks_do_not_show() {
+    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    // A graph's hash has a seed, and leaves out the brackets.
+    let hash = |iri: &String| xxh3_128_with_seed(iri.trim_matches(['<', '>']).as_bytes(), 1);
+    let mut graphs = Vec::from_iter(colliding_iris(200, 0).iter().map(|iri| iri.replacen("x:", "x:a", 1)));
+    let first = hash(&graphs[0]);
+    graphs.retain(|iri| hash(iri) == first);
+    let statuses = |which: usize| {
+        let erased = format!("{} <x:p> <x:gone> .", terms[which]);
+        let emptied = format!("emptied?replace=true&graph={}", in_url(&graphs[which]));
+        [put(&cluster, "erased", "text/turtle", &erased), put(&cluster, &emptied, "text/turtle", "")]
+    };
+    assert_eq!(statuses(0), [201; 2]);
+    erase(&cluster, "<x:gone>");
+    assert_eq!([1, 0].map(statuses), [[409; 2], [200; 2]]);
+}
+
+#[test]
+fn rule_files_with_one_hash_are_told_apart() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let set = |files: Vec<(&str, String)>| {
+        let rules = Vec::from_iter(files.iter().map(|(name, text)| json!({ "name": name, "text": text })));
+        retried(|| cluster.send(0, "PUT", "/admin/rules", "application/json", json!(rules).to_string()))
+            .status
+    };
+    let text = |term: &String| format!("DATA {{ [] <x:is> {term} }}");
+    let files =
+        ["a.srl", "b.srl"].into_iter().zip(colliding_iris(2, 17).iter().map(text).collect::<Vec<_>>());
+    assert!(set(files.collect()) < 300);
     cluster.tessera(&["run"]);
-    let mut erase = cluster.command(&["erase", "--yes", "<x:gone>"]);
-    assert!(erase.env("XDG_STATE_HOME", cluster.directory()).status().unwrap().success());
-    assert_eq!([statuses(&terms[1]), statuses(&terms[0])], [[409; 3], [200; 3]]);
+    assert_eq!(count(&cluster, "SELECT DISTINCT ?node { ?node <x:is> ?what }"), 2);
+
+    // The id of a set also takes in each file's name, and two lengths.
+    let terms = colliding_iris(2, 17 + 5 + 16);
+    let is_set = |which: usize| set(vec![("a.srl", text(&terms[which]))]) < 300;
+    assert_eq!([0, 1, 0].map(is_set), [true, false, true]);
 }
 
 #[test]
@@ -80,6 +147,13 @@ fn a_changed_file_is_a_new_batch_and_one_that_0_2_saved_is_not() {
     let id_of_0_2 = format!("release.nt-{:016x}", xxh3_64(old.as_bytes()));
     assert_eq!(put(&cluster, &id_of_0_2, "application/n-triples", old), 201);
     assert!(!is_new(old));
+
+    let path = cluster.directory().join("other.nt");
+    let id_of_0_2 = format!("other.nt-{:016x}", xxh3_64(texts[0].as_bytes()));
+    assert_eq!(put(&cluster, &id_of_0_2, "application/n-triples", &texts[0]), 201);
+    fs::write(&path, &texts[1]).unwrap();
+    let refused = cluster.command(&["ingest", path.to_str().unwrap()]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("but other triples"), "{refused:?}");
 }
 
 #[test]

@@ -69,7 +69,13 @@ fn stalled_uploads_give_up_their_turns() {
     }
     cluster.status(0);
     assert_eq!(cluster.put_batch(0, "other", lines(0..1)).status, 201);
-    assert_eq!(status_of(stalled.remove(0)), "503");
+    // Which of the six gave way is chance.
+    let has_answer =
+        |socket: &&TcpStream| socket.set_nonblocking(true).is_ok() && socket.peek(&mut [0]).is_ok();
+    wait_until("one has given way", || stalled[..6].iter().any(|it| has_answer(&it)));
+    for socket in stalled[..6].iter().filter(has_answer) {
+        assert_eq!(status_of(socket.try_clone().unwrap()), "503");
+    }
 }
 
 #[test]

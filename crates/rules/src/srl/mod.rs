@@ -24,7 +24,8 @@ use crate::{RuleError, RuleFile, SrlError, UpperLayer};
 /// What `files` say together.
 pub(crate) fn upper_layer(files: &[RuleFile]) -> Result<UpperLayer, RuleError> {
     let (mut data, mut rules, mut texts) = (Vec::new(), Vec::new(), HashSet::new());
-    for file in files {
+    let mut data_nodes = HashMap::new();
+    for (place, file) in files.iter().enumerate() {
         let mut document = rules::read(file).map_err(|error| error.in_file(file))?;
         for (target, offset) in document.imports {
             if !imports::is_among(&imports::name_of(file, &target), files) {
@@ -33,6 +34,12 @@ pub(crate) fn upper_layer(files: &[RuleFile]) -> Result<UpperLayer, RuleError> {
         }
         // One file may have come by two paths, and must not make its blank nodes twice.
         if texts.insert(&file.text) {
+            // A label is a hash of the file, and another file may have been made to have that.
+            for node in document.data.iter_mut().flatten().filter(|term| term.starts_with("_:")) {
+                if *data_nodes.entry(node.clone()).or_insert(place) != place {
+                    *node = format!("{node}f{place}");
+                }
+            }
             data.append(&mut document.data);
             rules.append(&mut document.rules);
         }

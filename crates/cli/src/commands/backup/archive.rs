@@ -10,7 +10,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
-use std::fs::{self, File};
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -24,11 +25,13 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
+use tessera_node::data_directory::shut_out_others;
 use tessera_rdf::Chunk;
 use tessera_store::disk;
 use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;
+use crate::output::tell;
 
 /// Raised whenever manifests, or the places of files, change. FormatNumber 1, which 0.1 wrote, lacks only what
 /// has defaults.
@@ -234,7 +237,8 @@ impl Archive {
         if found.as_ref().is_err_and(anyhow::Error::is::<Damaged>) {
             self.delete(path)?;
         }
-        found.map(drop)
+        ensure!(found? == bytes, "{path} of the backup has other content with the same checksum");
+        Ok(())
     }
 
     /// Whether a file in `chunks/` begins as a chunk does.
@@ -274,7 +278,18 @@ impl Archive {
         synced.with_context(|| format!("cannot sync the backup's {folder}"))
     }
 
+    /// The store would leave the rights of the folder for `path` to the umask.
+    fn make_folder(&self, path: &str) -> std::io::Result<()> {
+        let (Some(root), Some((name, _))) = (&self.folder, path.split_once('/')) else { return Ok(()) };
+        if !root.join(name).exists() {
+            DirBuilder::new().recursive(true).mode(0o770).create(root.join(name))?;
+            disk::sync_folder(root)?;
+        }
+        Ok(())
+    }
+
     fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
+        self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
         let written = self.runtime.block_on(self.store.put(&path.into(), bytes.into()));
         written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
     }
@@ -298,9 +313,15 @@ fn bucket(name_and_prefix: &str) -> anyhow::Result<Box<dyn ObjectStore>> {
 fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn ObjectStore>> {
     if create {
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         for parent in path.canonicalize()?.ancestors().skip(1).take(missing) {
             File::open(parent)?.sync_all()?;
+        }
+        // The directory itself may hold other things, and its group may be meant to read backups.
+        for folder in ["chunks", "manifests"].map(|name| path.join(name)).iter().filter(|it| it.exists()) {
+            if let Err(error) = shut_out_others(folder) {
+                tell(format!("every user of this machine may be able to read {}: {error}", folder.display()));
+            }
         }
     }
     Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
@@ -316,4 +337,13 @@ fn checksum_in(backup: &str) -> &str {
 
 fn is_checksum(text: &str) -> bool {
     text.len() == 32 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+#[test]
+fn a_chunk_is_not_taken_for_another_with_its_checksum() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::open(folder.path().to_str().unwrap(), true).unwrap();
+    let texts = tessera_testkit::collisions::colliding_iris(2, 0);
+    let is_added = |text: usize| archive.add_chunk(texts[text].clone().into()).is_ok();
+    assert_eq!([0, 1, 0].map(is_added), [true, false, true]);
 }

@@ -85,8 +85,24 @@ impl Ingest {
         }
         let ids = derive_ids(upload, self.args.replace);
         let [id, id_of_0_2] = ids.with_context(|| format!("cannot read {}", upload.path.display()))?;
-        let id = if self.client.batch(&id_of_0_2)?.is_some() { id_of_0_2 } else { id };
-        Ok(upload.derived_id.get_or_init(|| id))
+        let is_old = self.client.batch(&id_of_0_2)?.is_some()
+            && self.client.batch(&id)?.is_none()
+            && self.was_saved_by_0_2(upload, &id_of_0_2)?;
+        Ok(upload.derived_id.get_or_init(|| if is_old { id_of_0_2 } else { id }))
+    }
+
+    /// Only the cluster can tell, by comparing the file with the batch.
+    fn was_saved_by_0_2(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
+        let is_same = self.filtering_of(upload, id)?.is_some();
+        // It may be the same file, which 0.2 read otherwise. An addition would then double its blank nodes.
+        if !is_same && !self.args.replace {
+            let name = upload.path.display();
+            return Err(bad_input(format!(
+                "{name} has the name and hash of batch {id}, but other triples: release 0.2 read it otherwise, or it was made to. \
+                 Give it an --id, and withdraw that batch if it is of this file"
+            )));
+        }
+        Ok(is_same)
     }
 }
 

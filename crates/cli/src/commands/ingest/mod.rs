@@ -152,34 +152,55 @@ impl Ingest {
     }
 
     fn send(&self, upload: &Upload, id: &str, since: Option<u64>) -> anyhow::Result<Saved> {
-        let Upload { path, graph, imports, derived_id, .. } = upload;
         // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
-        let again = derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
-        let (format, compression) =
-            if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(path)? };
-        let target =
-            Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again, since };
-        let send = |target: Target<'_>, is_filtered| {
-            let outcome = match file_bytes(path) {
-                _ if is_filtered => return self.send_good_lines(target, upload),
-                Some(_) => self.send_file(target, upload, format, compression),
-                None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
-                None => self.send_stream(target, compression.unpack(File::open(path)?), format),
-            };
-            outcome.map_err(|error| explain(error, path, format))
-        };
-        let has_lines = matches!(format, Format::NTriples | Format::NQuads);
-        let mut is_filtered = self.args.skip_bad_lines && has_lines;
+        let again =
+            upload.derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
+        let has_lines = self.has_lines(upload)?;
         // Filtering gives blank nodes other labels, so the file must go the way that it first went.
-        if let Some(id) = again.filter(|_| has_lines) {
-            let first = Target { id, again: None, ..target };
-            is_filtered ^= !is_same_content(send(first, is_filtered))?
-                && match send(first, !is_filtered) {
-                    Err(error) if error.is::<tessera_rdf::Error>() => false,
-                    outcome => is_same_content(outcome)?,
-                };
+        let first_way = match again.filter(|_| has_lines) {
+            Some(first) => self.filtering_of(upload, first)?,
+            None => None,
+        };
+        let is_filtered = first_way.unwrap_or(self.args.skip_bad_lines && has_lines);
+        self.send_to(Target { again, since, ..self.target(upload, id) }, upload, is_filtered)
+    }
+
+    /// Whether the saved batch `id` has the file without its bad lines, or as it is; unless it has neither.
+    fn filtering_of(&self, upload: &Upload, id: &str) -> anyhow::Result<Option<bool>> {
+        let (target, has_lines) = (self.target(upload, id), self.has_lines(upload)?);
+        let is_filtered = self.args.skip_bad_lines && has_lines;
+        if is_same_content(self.send_to(target, upload, is_filtered))? {
+            return Ok(Some(is_filtered));
         }
-        send(target, is_filtered)
+        let went_the_other_way = has_lines
+            && match self.send_to(target, upload, !is_filtered) {
+                Err(error) if error.is::<tessera_rdf::Error>() => false,
+                outcome => is_same_content(outcome)?,
+            };
+        Ok(went_the_other_way.then_some(!is_filtered))
+    }
+
+    fn target<'a>(&self, Upload { graph, imports, .. }: &'a Upload, id: &'a str) -> Target<'a> {
+        Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again: None, since: None }
+    }
+
+    fn format_of(&self, upload: &Upload) -> anyhow::Result<(Format, Compression)> {
+        Ok(if self.args.patch { (Format::Patch, Compression::None) } else { Format::of_path(&upload.path)? })
+    }
+
+    fn has_lines(&self, upload: &Upload) -> anyhow::Result<bool> {
+        Ok(matches!(self.format_of(upload)?, (Format::NTriples | Format::NQuads, _)))
+    }
+
+    fn send_to(&self, target: Target<'_>, upload: &Upload, is_filtered: bool) -> anyhow::Result<Saved> {
+        let (path, (format, compression)) = (&upload.path, self.format_of(upload)?);
+        let outcome = match file_bytes(path) {
+            _ if is_filtered => return self.send_good_lines(target, upload),
+            Some(_) => self.send_file(target, upload, format, compression),
+            None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
+            None => self.send_stream(target, compression.unpack(File::open(path)?), format),
+        };
+        outcome.map_err(|error| explain(error, path, format))
     }
 
     fn send_file(
