@@ -91,6 +91,7 @@ SUITE = {
     "saturated-links": Scenario(5, [hindrances.saturated_links], load=False),
     "dataflow-cut": Scenario(5, [hindrances.dataflow_cut], load=False),
     "wrong-mtu": Scenario(4, [hindrances.wrong_mtu], load=False),
+    "wrong-mtu-dataflow": Scenario(4, [hindrances.wrong_mtu_of_dataflow], load=False),
     "withdrawals": Scenario(3, [hindrances.hail_of_withdrawals], load=False),
     "held-back": Scenario(5, [clauses.withdrawals_held_back], load=False),
     "clauses": Scenario(

@@ -99,6 +99,22 @@ def wrong_mtu(t):
     t.progress.export(others)
 
 
+def wrong_mtu_of_dataflow(t):
+    """One node's workers receive no large packet. Connections open, and all other ports work."""
+    victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"
+    others = t.others(victim)
+    t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
+    t.progress.save(others, name, data.deep(name, lanes=500))
+    t.strike("wrong MTU of the dataflow", victim)
+    for port in ("sport", "dport"):
+        large = f"tcp {port} {PORT + 2} meta length > 1400"
+        t.network.drop([node.number for node in t.nodes], [victim.number], large)
+    with t.timing("get around a dataflow that loses large packets"):
+        t.progress.finish(others, t.progress.start_run(others, rebuild=True))
+    t.network.heal()
+    t.progress.export(others)
+
+
 def hail_of_withdrawals(t):
     """They come faster than a rebuild, and a version must be published before they run out."""
     nodes, name = t.others(), f"hail-{len(t.history.events)}"

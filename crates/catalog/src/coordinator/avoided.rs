@@ -29,7 +29,12 @@ pub struct AvoidedNodes {
 impl AvoidedNodes {
     pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
         match fault {
-            Fault::Unreachable(peer) => _ = self.cuts.insert((member, *peer), now + FAULT_REMEMBERED),
+            Fault::Unreachable(peer) => {
+                // A stall takes as long to notice as a cut is remembered, and the fault may be the member's own.
+                self.cuts.insert((member, *peer), now);
+                let its_cuts = self.cuts.iter_mut().filter(|((from, _), _)| *from == member);
+                its_cuts.for_each(|(_, until)| *until = now + FAULT_REMEMBERED);
+            }
             Fault::Full(node) | Fault::Disk(node, _) => _ = self.broken.insert(*node, now + FAULT_REMEMBERED),
             Fault::Crashed(_) => {
                 if self.crashed.insert(member, now + FAULT_REMEMBERED).is_some_and(|until| until > now) {
@@ -119,5 +124,16 @@ fn as_few_nodes_are_left_out_as_will_do_and_only_for_a_while() {
         let mut choose = |now| avoided.choose(present.clone(), |nodes| nodes.len() >= 2, now);
         assert_eq!(choose(now), nodes(expected), "{case}");
         assert_eq!(choose(now + FAULT_REMEMBERED), present, "{case}, later");
+    }
+}
+
+#[test]
+fn a_node_that_finds_one_link_after_another_stalled_is_left_out_itself() {
+    let (mut avoided, mut now) = (AvoidedNodes::default(), Instant::now());
+    for (peer, left_out) in [(0, 0), (1, 3)] {
+        now += FAULT_REMEMBERED * 3 / 2;
+        avoided.add_fault(NodeId(3), &Fault::Unreachable(NodeId(peer)), now);
+        let chosen = avoided.choose((0..4).map(NodeId).collect(), |_| true, now);
+        assert!(chosen.len() == 3 && !chosen.contains(&NodeId(left_out)), "{chosen:?}");
     }
 }

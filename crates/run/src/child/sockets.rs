@@ -12,12 +12,13 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use socket2::{SockRef, TcpKeepalive};
+use tessera_catalog::NodeId;
 use tessera_engine::{Grid, Hop, Neighbour, Peers};
 use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
 
 use super::parent::Parent;
 use crate::calls::Fault;
-use crate::pipe::AttemptSpec;
+use crate::pipe::{AttemptSpec, Event};
 
 pub const PORT_OFFSET: u16 = 2;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
@@ -25,11 +26,11 @@ const REDIAL_AFTER: Duration = Duration::from_millis(3);
 /// The kernel would repeat a lost first packet only after a second. So a dial is given this long, or as long as all before it.
 const DIAL_TIME_MIN: Duration = Duration::from_millis(50);
 
-/// The member notices a cut of this port much sooner. This is for the loss of a single connection.
+/// The member notices a cut of this port much sooner. This is for the loss of a single connection, or of large packets.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
-/// A socket to another process of the attempt.
-pub struct Link(BlockingStream, Parent);
+/// A socket to another process of the attempt, which runs on that node.
+pub struct Link(BlockingStream, Parent, NodeId);
 
 /// The cluster, the attempt and the process at one end of a link.
 type Name = (u32, u64, usize);
@@ -66,7 +67,9 @@ pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result
     while let Some((_, missing)) = neighbours.iter().find(|it| !sockets.contains_key(*it)) {
         let arrival = arrivals.recv_timeout(deadline.saturating_duration_since(Instant::now()));
         let (neighbour, link) = arrival.map_err(|_| Fault::Unreachable(spec.members[*missing].0))?;
-        sockets.insert(neighbour, Link(link, parent.clone()));
+        if let Some((node, _)) = spec.members.get(neighbour.1) {
+            sockets.insert(neighbour, Link(link, parent.clone(), *node));
+        }
     }
     Ok(Peers { process, grid, sockets })
 }
@@ -143,26 +146,35 @@ fn retry<T>(deadline: Instant, mut try_once: impl FnMut(Duration) -> io::Result<
     }
 }
 
+impl Link {
+    /// The dataflow would only say that it has stopped, and the next attempt would use the same link.
+    fn report_stall(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut {
+            self.1.tell(&Event::Failed(Fault::Unreachable(self.2)));
+        }
+    }
+}
+
 impl Read for Link {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer)
+        self.0.read(buffer).inspect_err(|error| self.report_stall(error))
     }
 }
 
 impl Write for Link {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let allowed = self.1.leave_to_send(bytes.len());
-        self.0.write_all(&bytes[..allowed]).map(|()| allowed)
+        self.0.write_all(&bytes[..allowed]).map(|()| allowed).inspect_err(|error| self.report_stall(error))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        self.0.flush().inspect_err(|error| self.report_stall(error))
     }
 }
 
 impl tessera_engine::Stream for Link {
     fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self(self.0.clone(), self.1.clone()))
+        Ok(Self(self.0.clone(), self.1.clone(), self.2))
     }
 
     fn set_nonblocking(&self, nonblocking: bool) -> io::Result<()> {
