@@ -12,3 +12,4 @@ After that the names are taken at their word, as `--machine` promises. Three nam
 **Cost.** Members of one host that are split into two machines on purpose get their second copies ten minutes later. One field more in the answer to a heartbeat.
 
 **What stays.** If the nodes move to another host one by one, there really are two machines for a while. The copies must then grow, and only an operator may lower them. A renaming that takes over ten minutes ends the same way.
+Neither is a bug: a cluster that has run on two machines for that long owes its batches two copies, and cannot know that one machine will never be back.

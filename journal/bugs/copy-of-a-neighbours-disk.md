@@ -9,4 +9,4 @@
 
 **Test.** `a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place` (storage).
 
-**Cost.** One more call before each joining. If the neighbour is down when the copy starts, that looks exactly like the neighbour having moved, and is taken so. The original is then turned away until the copy is stopped.
+**Cost.** One more call before each joining. If the neighbour is down when the copy starts, that looks exactly like the neighbour having moved, and is taken so. The original is then turned away until the copy is stopped: `consensus-copy-starts-before-its-original` is still open.

@@ -8,4 +8,4 @@
 
 **Test.** `init_can_be_repeated_after_a_crash_before_the_first_log_was_stored` (storage).
 
-**Cost.** None. Directories that 0.2 has left in that state hold nothing, and must still be emptied.
+**Cost.** None. Directories that 0.2 has left in that state hold nothing, and must still be emptied, as the runbook says. That is no bug of this release: they look like those of a cluster that has lost its logs, on which `init` must refuse.

@@ -10,7 +10,13 @@ outcomes (`Replica::continues`). Otherwise the node stops serving, completes its
 A node that an operator's override does not know does the same. If the later group is not an operator's, the node still waits, since that group may be the one from old disks.
 
 Such a node may join an only voter again although it is no seed. An old disk of that voter would not know of it, so an only voter now also waits for the nodes that only the other members' logs list.
+At first that lost an acknowledged batch if those members had come back with empty disks, as is likely after an override: the voter's old disk took their silence about the node for proof.
+Now it waits for their own disks. And a node that knew only voters on that machine, or one that has since been removed, must be a seed, as before.
 
-**Tests.** `storage/afresh.rs`, `a_replica_continues_only_…`, and `the_only_voter_of_an_override_waits_for_nodes_that_may_have_joined_it_again`.
+**Tests.** `storage/afresh.rs`, `a_replica_continues_only_…`, both `the_only_voter_of_an_override_…`, and `a_node_that_only_removed_voters_know_of_…`.
 
 **Cost.** The requests under way on that node are broken off. A node that sleeps through a recovery and 4,096 proposals starts afresh needlessly. One field more in a call.
+If the only voter of an override is restarted before a second machine has got a vote, and meets a replaced disk there, the override must be repeated.
+
+**No bug.** That a node waits for a restart if a later group that no operator founded does not know it. One of the two sides has gone on from several old disks, and the node cannot tell which.
+It says so, and tells that group what it lacks. Starting afresh by itself could give up the side that has the newer batches.

@@ -18,6 +18,8 @@ impl Consensus {
             if self.local().is_created() {
                 self.until_recorded().await.ok();
             }
+            // They are its claim to join an only voter again.
+            self.remember_voters().await;
             // What a full disk has not taken is only in memory.
             if self.0.history_progress.borrow().failure.is_some() {
                 self.meet(&leader, &mut BTreeSet::new()).await.ok();

@@ -163,16 +163,20 @@ impl Consensus {
         self.propose(ready.await?).await.map(drop)
     }
 
+    /// Only a hint for the next start, so a full disk may go without.
+    pub(crate) async fn remember_voters(&self) {
+        let membership = self.0.copy.borrow().replica.membership.clone();
+        let voters: Vec<_> = membership.membership().nodes().map(|(_, it)| it.address.clone()).collect();
+        if !voters.is_empty() {
+            self.remember(|identity| identity.voters = voters).await.ok();
+        }
+    }
+
     /// Work on the disk that can wait. It has a task of its own, so that a slow disk delays nothing else.
     pub(crate) async fn keep_tidying(self) {
         loop {
             sleep(2 * PAUSE).await;
-            let membership = self.0.copy.borrow().replica.membership.clone();
-            let voters: Vec<_> = membership.membership().nodes().map(|(_, it)| it.address.clone()).collect();
-            if !voters.is_empty() {
-                // Only a hint for the next start, so a full disk may go without.
-                self.remember(|identity| identity.voters = voters).await.ok();
-            }
+            self.remember_voters().await;
             if let Err(error) = self.tend_instance().await {
                 tracing::warn!(%error, "cannot clean up after a Raft instance");
             }

@@ -38,8 +38,8 @@ pub struct Affiliation {
     has_leader: bool,
     /// Whether its own seeds have confirmed that cluster.
     is_confirmed: bool,
-    /// Whether it has ever had that cluster's catalog, which only members are sent.
-    was_member: bool,
+    /// Where the voters were in the last catalog that it had, which only members are sent.
+    voters: Vec<String>,
 }
 
 impl Request for Identify {
@@ -56,7 +56,7 @@ impl Request for Identify {
             lists_caller: members.disks.contains_key(&self.0) || is_remembered,
             has_leader: node.recent_leader().is_some(),
             is_confirmed: node.0.is_confirmed.load(SeqCst),
-            was_member: !identity.voters.is_empty(),
+            voters: identity.voters,
         })
     }
 }
@@ -143,20 +143,34 @@ impl Consensus {
 
     /// While there is only one voter, a new node must be a seed, since it may come to vote. A disk from before then asks only its seeds
     /// and members, so one of them has to know better. One that has joined but never voted may have written nothing.
-    /// A node whose joining an override has lost may join again, as the other members' logs list it.
+    /// A node whose joining an override has lost may join again, if other members' logs list it.
     pub(crate) async fn check_may_grow(&self, replica: &Replica, joining: &Profile) -> Result<(), Refusal> {
         let (own, disks) = (&self.0.profile, replica.catalog.members().disks);
         let is_member =
             disks.iter().any(|(address, disk)| *address == joining.address || *disk == joining.disk);
         let is_first = disks.len() == 1 && joining.incarnation != own.incarnation;
         let is_new_to_one_voter = replica.voters().len() <= 1 && !is_member;
-        let was_member = async || {
-            self.identify(&joining.address).await.is_ok_and(|it| it.profile == *joining && it.was_member)
-        };
-        if (is_first || (is_new_to_one_voter && !was_member().await)) && !self.is_seed(joining).await {
+        if (is_first || (is_new_to_one_voter && !self.is_listed_in_lost_logs(replica, joining).await))
+            && !self.is_seed(joining).await
+        {
             return Err(Refusal::ClusterOfOne(self.0.profile.address.clone()));
         }
         Ok(())
+    }
+
+    /// Whether an override has lost the node's joining, and the voters that it last knew will be asked before this voter goes on
+    /// by itself after a restart. So some must be members on other machines, and none may have been removed.
+    async fn is_listed_in_lost_logs(&self, replica: &Replica, node: &Profile) -> bool {
+        let members = replica.catalog.members();
+        let is_gone = |voter: &String| members.lists(voter) && !members.disks.contains_key(voter);
+        let is_elsewhere = |voter: &String| {
+            let mut profiles = replica.catalog.nodes.values().map(|it| &it.profile);
+            profiles.any(|it| it.address == *voter && it.machine != self.0.profile.machine)
+        };
+        replica.epoch.follows_an_override()
+            && self.identify(&node.address).await.is_ok_and(|it| {
+                it.profile == *node && it.voters.iter().any(is_elsewhere) && !it.voters.iter().any(is_gone)
+            })
     }
 
     /// Whether this process answers at the address of a seed.

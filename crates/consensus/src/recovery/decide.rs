@@ -26,6 +26,11 @@ impl Epoch {
     pub(super) fn overrides(self, earlier: Self) -> bool {
         self.count / FORCED_EPOCHS > earlier.count / FORCED_EPOCHS
     }
+
+    /// Whether one ever has.
+    pub(crate) fn follows_an_override(self) -> bool {
+        self.count >= FORCED_EPOCHS
+    }
 }
 
 /// Orders the entries of all groups: the epoch, then the term and the index.

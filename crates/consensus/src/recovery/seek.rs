@@ -7,7 +7,7 @@ use tessera_catalog::Members;
 use tokio::time::{Instant, sleep};
 
 use super::survey::Observation;
-use super::{Bootstrap, PAUSE, transfer_time, witnesses, witnesses_needed};
+use super::{Bootstrap, Epoch, PAUSE, transfer_time, witnesses, witnesses_needed};
 use crate::heartbeat::Leader;
 use crate::member::NOT_ACCEPTED;
 use crate::{Consensus, Error};
@@ -43,19 +43,22 @@ impl Wait {
 impl Consensus {
     /// Whenever no leader is heard from: looks for one, and founds a new group if none can be elected.
     pub(crate) async fn seek_leader(self) {
-        let (mut lost_at, mut possible_since) = (Instant::now(), None);
+        let (mut lost_at, mut possible_since, mut has_failed) = (Instant::now(), None, false);
         for turn in (0..).take_while(|_| !self.has_given_way()) {
             if self.recent_leader().is_some() {
-                (lost_at, possible_since) = (Instant::now(), None);
+                (lost_at, possible_since, has_failed) = (Instant::now(), None, false);
                 *self.0.callers_committed.lock() = None;
             } else if let Some((bootstrap, slack)) = self.look_around(turn).await
                 && (!bootstrap.has_live_quorum || lost_at.elapsed() > ELECTION_PATIENCE + slack)
                 && let Some(place) = self.place_among(&bootstrap)
             {
+                // The others wait while this node tries, and the fault may be its own. So after a failure it goes last.
+                let place = if has_failed { bootstrap.founders.len() + place } else { place };
                 if possible_since.get_or_insert_with(Instant::now).elapsed() >= (TURN + slack) * place as u32
                 {
                     if let Err(error) = self.recover(&bootstrap, slack).await {
                         tracing::warn!(%error, "could not found a new group of voters");
+                        has_failed = true;
                     }
                     (lost_at, possible_since) = (Instant::now(), None);
                 }
@@ -114,16 +117,8 @@ impl Consensus {
                 format!("{OVERRIDE}, as {address} has voted in a history that the latest log lacks").into()
             );
         }
-        let has_answered = |(address, disk): &(&String, &u64)| {
-            observations.iter().any(|it| it.profile.address == **address || it.profile.disk == **disk)
-        };
-        if surveyed.voter_count() == 1
-            && let Some((address, _)) =
-                self.possible_members(&observations, &members).await?.iter().find(|it| !has_answered(it))
-        {
-            return Err(
-                format!("the member at {address}, which may have become a voter; or {OVERRIDE}").into()
-            );
+        if surveyed.voter_count() == 1 {
+            self.check_members_of_only_voter(surveyed.best.epoch, &observations, &members).await?;
         }
         if surveyed.voter_count() <= 2
             && self.0.started_at.elapsed() < CALL_PATIENCE
@@ -133,6 +128,29 @@ impl Consensus {
         }
         self.confirm_cluster(surveyed.best.epoch.cluster, &members).await.map_err(Wait::after)?;
         Ok(surveyed)
+    }
+
+    /// An only voter's disk may be old, and then only the other members can tell.
+    async fn check_members_of_only_voter(
+        &self,
+        epoch: Epoch,
+        observations: &[Observation],
+        members: &Members,
+    ) -> Result<(), Wait> {
+        for (address, disk) in self.possible_members(observations, members).await? {
+            if observations.iter().any(|it| it.profile.disk == disk) {
+                continue;
+            }
+            let what = match observations.iter().find(|it| it.profile.address == address) {
+                None => format!("the member at {address}, which may have become a voter"),
+                Some(it) if epoch.follows_an_override() && it.profile.machine != self.0.profile.machine => {
+                    format!("the former disk of the member at {address}, which may know of more members")
+                }
+                Some(_) => continue,
+            };
+            return Err(format!("{what}; or {OVERRIDE}").into());
+        }
+        Ok(())
     }
 
     /// The disks of the `members`, by address, and of those that only the other logs list. An override may have lost their joining, and

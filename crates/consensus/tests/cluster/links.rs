@@ -63,6 +63,10 @@ fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle
     })
 }
 
+fn is_call(piece: &[u8], name: &str) -> bool {
+    piece.get(5..).is_some_and(|it| it.starts_with(name.as_bytes()))
+}
+
 fn rules_of(bytes: usize) -> Rules {
     Arc::new(vec![tessera_rules::RuleFile { name: "long".into(), text: "#".repeat(bytes) }])
 }
@@ -130,8 +134,25 @@ async fn a_restarted_voter_gets_its_vote_back_although_the_catalog_takes_long_to
     cluster.kill([voter]).await;
     cluster.start_unreachable(voter).await;
     link(cluster.intercept(voter).await, |piece| {
-        let is_catalog = piece.get(5..).is_some_and(|it| it.starts_with(b"raft.snapshot"));
-        Some(Duration::from_secs(if is_catalog { 15 } else { 0 }))
+        Some(Duration::from_secs(if is_call(piece, "raft.snapshot") { 15 } else { 0 }))
     });
     cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_that_never_receives_the_best_log_lets_the_next_have_its_turn() {
+    let mut cluster = Cluster::created(3).await;
+    // Founders take turns in the order of their disks.
+    let disks = cluster.node(0).local().members().disks;
+    let first = (0..3).min_by_key(|node| disks[&cluster.address(*node)]).unwrap();
+    let others = [(first + 1) % 3, (first + 2) % 3];
+    cluster.kill([first]).await;
+    cluster.save(others[0]).await;
+    cluster.kill(others).await;
+    for node in others {
+        cluster.start_unreachable(node).await;
+        link(cluster.intercept(node).await, |piece| (!is_call(piece, "raft.log")).then_some(Duration::ZERO));
+    }
+    cluster.start([first]).await;
+    cluster.check_nothing_lost().await;
 }

@@ -198,8 +198,8 @@ async fn an_only_voter_goes_on_although_it_has_heard_of_the_leader_that_it_repla
     cluster.check_nothing_lost().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_only_voter_of_an_override_waits_for_nodes_that_may_have_joined_it_again() {
+/// Only node 2 runs. An override has left it the only voter, and has lost the joining of node 3, which is no seed.
+async fn overridden_without_its_last_node() -> Cluster {
     let mut cluster = Cluster::new(4);
     cluster.seeds = vec![0, 1, 2];
     cluster.create(0..3).await;
@@ -211,8 +211,36 @@ async fn the_only_voter_of_an_override_waits_for_nodes_that_may_have_joined_it_a
     cluster.kill([0, 1, 3]).await;
     cluster.start([2]).await;
     cluster.node(2).force_recovery().await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_voter_of_an_override_waits_for_nodes_that_may_have_joined_it_again() {
+    let mut cluster = overridden_without_its_last_node().await;
     cluster.kill([2]).await;
     // This disk would be the same if node 3 had come back since, and had saved batches.
     cluster.start(0..3).await;
     cluster.check_refuses(2, &format!("the member at {}", cluster.address(3))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_voter_of_an_override_takes_no_empty_disks_word_for_who_may_have_joined_it_again() {
+    let mut cluster = overridden_without_its_last_node().await;
+    cluster.kill([2]).await;
+    (0..2).for_each(|node| cluster.wipe(node));
+    cluster.start(0..3).await;
+    cluster.check_refuses(2, "the former disk of the member at").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_only_removed_voters_know_of_must_be_a_seed_to_join_an_only_voter_again() {
+    let mut cluster = overridden_without_its_last_node().await;
+    let catalog = cluster.node(2).local();
+    let (&node, _) = catalog.nodes.iter().find(|(_, it)| it.profile.address == cluster.address(0)).unwrap();
+    for command in [Command::NameCopies { batch: Some(1), segment: Some(1) }, Command::Remove { node }] {
+        cluster.node(2).propose(command).await.unwrap();
+    }
+    cluster.start([3]).await;
+    let says_so = || cluster.node(3).status().waiting_for.is_some_and(|it| it.contains("only voter"));
+    eventually("the node turned away", says_so).await;
 }
