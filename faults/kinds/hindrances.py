@@ -115,6 +115,23 @@ def wrong_mtu_of_dataflow(t):
     t.progress.export(others)
 
 
+def barred_voters(t):
+    """The two nodes without a vote cannot call the leader, nor the last two of the other voters. Another must come to lead."""
+    ranked = t.ranked()
+    ids = {node["address"]: node["id"] for node in t.progress.status("the members are told", t.others())["nodes"]}
+    barred = [ranked[0], *sorted(ranked[1:5], key=lambda node: ids[node.address])[-2:]]
+    t.strike("barred voters", *barred)
+    t.network.drop([node.number for node in ranked[5:]], [node.number for node in barred], f"tcp dport {PORT + 1}")
+    unbarred = t.others(*barred)
+
+    def is_settled(status):
+        leaders = [node["address"] for node in status["nodes"] if node["leader"]]
+        return set(leaders) & set(unbarred) and all(node["live"] for node in status["nodes"])
+
+    t.progress.status("a voter that all can call leads", t.others(*ranked[5:]), is_settled)
+    t.network.heal()
+
+
 def hail_of_withdrawals(t):
     """They come faster than a rebuild, and a version must be published before they run out."""
     nodes, name = t.others(), f"hail-{len(t.history.events)}"

@@ -6,10 +6,11 @@
 It did not count other nodes, nor ask whether those left could work. And the ping was so small that it passed where large packets did not.
 
 **Fix** (`consensus/ping`, `leader/voters`). Every answer counts. A node that fails three times tries the other voters, and says so if it reaches them. The leader hands over if two machines say that,
-or one without which batches lack copies; but not back to its predecessor. Every tenth ping carries 10 kB each way. A node for which only those stall is called down, and stays so until one passes.
+or one without which batches lack copies; but not back to its predecessor. It picks the next voter in turn, since three that could not be called would otherwise pass the lead among themselves for ever.
+If the lead comes back within ten minutes and batches can have their copies, it stays. Every tenth ping carries 10 kB each way. A node for which only those stall is called down, and stays so until one passes.
 The members of an attempt likewise send each other 10 kB once a round has lasted 4 s (`run/member/links`). A stall there is a cut, so the next attempt leaves that node out.
 So is a socket of the dataflow that times out, after 30 s, which covers a fault on that port alone. A member that finds one link after another stalled is left out itself.
 
-**Tests.** The first three of `consensus/tests/cluster/links.rs`, and the fault scenarios `wrong-mtu` and `wrong-mtu-dataflow`, and `a_node_that_finds_one_link_after_another_stalled_…`.
+**Tests.** The first three of `consensus/tests/cluster/links.rs`, and the fault scenarios `barred-voters`, `wrong-mtu` and `wrong-mtu-dataflow`, and `a_node_that_finds_one_link_after_another_stalled_…`.
 
 **Cost.** 2 kB a second each way between each node and the leader. A wrong MTU takes up to 11 s to notice at the leader, and 18 s in an attempt. Both pings and the answer to a heartbeat have changed.

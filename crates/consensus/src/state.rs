@@ -85,6 +85,8 @@ pub(crate) struct Shared {
     pub lost_at: Mutex<Instant>,
     /// What became of the last ping, and whom it was for.
     pub reach: Mutex<Option<(Leader, Reach)>>,
+    /// When this node last asked another to lead in its place.
+    pub handed_over_at: Mutex<Option<std::time::Instant>>,
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,

@@ -22,6 +22,8 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// A node that could not store an instance, as on a full or broken disk, is not offered another for this long.
 const UNFIT_FOR: Duration = Duration::from_secs(10);
+/// There may be no voter that all can call. So one that has handed over and leads again stays for this long, if the cluster can work.
+const STAYS_FOR: Duration = Duration::from_secs(600);
 
 impl LeaderState {
     pub(super) async fn keep_voters(&self) {
@@ -45,6 +47,7 @@ impl LeaderState {
         let wanted = policy::voters(&replica.catalog, &voting, &passed_over);
 
         if let Some(successor) = self.successor(&replica.catalog, &current) {
+            *self.node.0.handed_over_at.lock() = Some(Instant::now());
             self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
             return Err(Error::unavailable("the leader is unfit, and hands over"));
         }
@@ -116,8 +119,9 @@ impl LeaderState {
         };
         // At worst the cluster then has to do without this machine instead.
         let gained = machines_that_reach(Reach::OtherVoters);
-        let is_in_the_way =
-            gained > 1 || (gained == 1 && machines_that_reach(Reach::Leader) < catalog.copies.batch);
+        let stays = self.handed_over_before.is_some_and(|at| at.elapsed() < STAYS_FOR);
+        let is_in_the_way = (gained > 1 && !stays)
+            || (gained > 0 && machines_that_reach(Reach::Leader) < catalog.copies.batch);
         // The last leader may have handed over for the same reason.
         let is_new = |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.nodes[node].profile.address);
 
@@ -125,7 +129,12 @@ impl LeaderState {
         let fit = others.filter(|(node, reply)| {
             (is_unfit || (is_in_the_way && is_new(node))) && !slow.contains(node) && !reply.disk_fails
         });
-        fit.max_by_key(|(_, reply)| reply.position)?.1.instance
+        if is_unfit {
+            return fit.max_by_key(|(_, reply)| reply.position)?.1.instance;
+        }
+        // In turn, or a few that cannot be called could pass the lead among themselves.
+        let own = self.node.holder().map(|holder| holder.node);
+        fit.min_by_key(|(node, _)| (Some(**node) < own, **node))?.1.instance
     }
 
     /// Returns once the instance has everything that was committed when it was started.
