@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tessera_rdf::{Action, Chunk, term_hash};
@@ -57,6 +57,8 @@ pub struct WantedFacts {
     facts: HashMap<[usize; 3], usize>,
     /// Their entries in a summary, in order, each with its position.
     entries: Vec<(Entry, usize)>,
+    /// The [`graph_key`]s of the graphs that matter, unless all do.
+    graphs: Option<HashSet<Option<Vec<u8>>>>,
 }
 
 impl WantedFacts {
@@ -69,7 +71,14 @@ impl WantedFacts {
             facts.as_flattened().iter().map(|term| term.clone().into_bytes()).zip(0..).collect();
         let facts =
             facts.iter().map(|fact| fact.each_ref().map(|term| terms[term.as_bytes()])).zip(0..).collect();
-        Self { terms, facts, entries }
+        Self { terms, facts, entries, graphs: None }
+    }
+
+    /// Looks only in the `graphs` with these names, of which `None` is the unnamed one. A fact may be in millions of others.
+    #[must_use]
+    pub fn only_in(self, graphs: &[Option<String>]) -> Self {
+        let keys = graphs.iter().map(|graph| graph.as_ref().map(|name| graph_key(name.as_bytes())));
+        Self { graphs: Some(keys.collect()), ..self }
     }
 
     /// The positions among the wanted facts of all that the chunk of `summary` bears on, and very few others.
@@ -97,7 +106,11 @@ impl WantedFacts {
             let graph = || chunk.graph(graph).map(graph_key);
             (action == Action::Clear || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
         };
-        chunk.changes().filter_map(mention).collect()
+        let matters = |it: &Mention| {
+            it.action == Action::DeleteEverywhere
+                || self.graphs.as_ref().is_none_or(|graphs| graphs.contains(&it.graph))
+        };
+        chunk.changes().filter_map(mention).filter(matters).collect()
     }
 }
 

@@ -81,6 +81,29 @@ impl Audit<'_> {
         Ok(())
     }
 
+    /// Puts each leaf in the sample with one of its graphs, so that the batches need be replayed only for the sample's graphs.
+    pub(super) fn note_graphs_of_leaves(&self, findings: &mut Findings) -> Result<(), Error> {
+        let leaves = Vec::from_iter(findings.leaves.iter().cloned());
+        let texts = Vec::from_iter(leaves.iter().map(|leaf| leaf.each_ref().map(String::as_bytes)));
+        let mut by_graph = BTreeMap::<_, Vec<_>>::new();
+        for (graph, leaf) in self.closure.one_graph_holding(&texts)?.into_iter().zip(leaves) {
+            graph.into_iter().for_each(|graph| by_graph.entry(graph).or_default().push(leaf.clone()));
+        }
+        for (graph, leaves) in by_graph {
+            let mut name = None;
+            if graph != Id::UNNAMED_GRAPH {
+                let names = self.closure.names(View::Asserted, vec![graph])?;
+                name = Some(String::from_utf8_lossy(names.one(graph)).into_owned());
+            }
+            if name.as_ref().is_some_and(|name| name.len() > LEAF_BYTES_MAX) {
+                leaves.iter().for_each(|leaf| _ = findings.leaves.remove(leaf));
+            } else {
+                findings.quads.extend(leaves.into_iter().map(|leaf| (leaf, name.clone())));
+            }
+        }
+        Ok(())
+    }
+
     /// Checks that each triple that `chunk` adds is in its graph, unless a later part of the chunk or one of the `later`
     /// chunks takes it from there. Those are read only as far as is needed.
     pub fn check_chunk(

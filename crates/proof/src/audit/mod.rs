@@ -44,8 +44,8 @@ pub struct Findings {
     pub undecided: u64,
     /// The triples that the proofs rest on. That a batch has each is for the caller to check.
     pub leaves: BTreeSet<Fact>,
-    /// A sample of what the graphs hold: triples, each with its graph's name. That the batches leave each there is for the
-    /// caller to check.
+    /// A sample of what the graphs hold: triples, each with its graph's name. It has each of the `leaves` that a graph holds.
+    /// That the batches leave each there is for the caller to check.
     pub quads: BTreeSet<(Fact, Option<String>)>,
     /// Of the canonical form.
     pub fingerprint: Fingerprint,

@@ -76,6 +76,7 @@ impl Audit<'_> {
         for &partition in partitions.iter().filter(|_| !self.rules.upper.is_empty()) {
             self.check_upper_layer(closure, partition, sample, &mut findings)?;
         }
+        self.note_graphs_of_leaves(&mut findings)?;
         Ok(findings)
     }
 

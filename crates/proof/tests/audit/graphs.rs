@@ -23,7 +23,7 @@ fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[Chunk]) -> Finding
     }
     findings.check_sums();
     for (fact, graph) in findings.quads.clone() {
-        let wanted = WantedFacts::new(std::slice::from_ref(&fact));
+        let wanted = WantedFacts::new(std::slice::from_ref(&fact)).only_in(std::slice::from_ref(&graph));
         let mentions = chunks.iter().flat_map(|chunk| wanted.within(chunk));
         if !Replay::of(mentions.map(|mention| ((), mention))).holds(graph.as_deref(), 0) {
             findings.report(format!("{graph:?} holds {fact:?}"));
@@ -102,6 +102,23 @@ fn the_sample_has_what_the_graphs_hold_as_it_was_written() {
         let findings = audit_chunks(rules, &closure, &[patch(&right)]);
         assert_eq!(findings.problems.len(), usize::from(!extra.is_empty()), "{extra}");
     }
+}
+
+/// All that is replayed is held at once, on one node.
+#[test]
+fn a_triple_of_many_graphs_is_replayed_only_for_those_of_the_sample() {
+    let rows = (0..20_000).map(|number| format!("A <e:s> <e:p> <e:o{}> <e:g{number}> .\n", number % 3));
+    let (rules, chunk) =
+        (&RuleSet::default(), parse_document(String::from_iter(rows), Format::Patch).unwrap());
+    let closure = Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[vec![chunk.clone()]]).unwrap();
+    let tables = &AuditTables::new(1, u64::MAX, std::env::temp_dir());
+    let audit = Audit { closure: &closure.closure(), rules, sample: Some(3), tables, peers: tables };
+    let Findings { leaves, quads, .. } =
+        audit.hash_terms(0).and_then(|_| audit.check_partitions(&[0])).unwrap();
+    let graphs = Vec::from_iter(quads.into_iter().map(|(_, graph)| graph));
+    let mentions = WantedFacts::new(&Vec::from_iter(leaves)).only_in(&graphs).within(&chunk);
+    assert!(mentions.len() <= 9, "{}", mentions.len());
+    assert_eq!(Replay::of(mentions.into_iter().map(|mention| ((), mention))).earliest().len(), 3);
 }
 
 #[test]

@@ -58,6 +58,26 @@ impl Closure {
         Ok(graphs)
     }
 
+    /// For each of `triples`, given as text, one graph that holds it, if any does. There may be millions of others.
+    pub fn one_graph_holding(&self, triples: &[[&[u8]; 3]]) -> Result<Vec<Option<Id>>> {
+        let keys = self.keys(View::Asserted, triples.as_flattened())?;
+        let mut open = Vec::from_iter(keys.as_chunks().0.iter().copied().enumerate());
+        open.retain(|(_, pattern): &(_, Pattern)| !pattern.contains(&None));
+        let mut graphs = vec![None; triples.len()];
+        loop {
+            let mut has_any = false;
+            let ended = self.ask_for_quads(open.clone(), &GraphFilter::All, None, FETCH_ROWS, &mut |found| {
+                found.iter().for_each(|&(position, _, graph)| graphs[position] = Some(graph));
+                has_any = !found.is_empty();
+                if has_any { Err(Error::Cancelled) } else { Ok(()) }
+            });
+            if !has_any {
+                return ended.map(|()| graphs);
+            }
+            open.retain(|&(position, _)| graphs[position].is_none());
+        }
+    }
+
     /// Hands `take` the triples whose graphs `partition` keeps, each with each of its graphs, in order and a page at a time.
     pub fn for_each_quad_in(
         &self,

@@ -164,7 +164,9 @@ impl AuditCoordinator {
         }
         let facts = BTreeSet::from_iter(leaves.iter().chain(quads.iter().map(|(fact, _)| fact)));
         let facts = Arc::from_iter(facts.into_iter().cloned());
-        let replayed = replay(&self.node, self.version, &facts).await?;
+        let graphs = BTreeSet::from_iter(quads.iter().map(|(_, graph)| graph));
+        let replayed =
+            replay(&self.node, self.version, &facts, graphs.into_iter().cloned().collect()).await?;
         let (batches, position) = (replayed.earliest(), |fact| facts.partition_point(|it| it < fact));
         for leaf in leaves.iter().filter(|leaf| !batches.contains_key(&position(leaf))) {
             self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));

@@ -46,7 +46,12 @@ struct Find {
     files: Vec<FileId>,
     /// Whether no batch deletes, and the first to have a fact is all that matters.
     only_adds: bool,
+    /// The graphs that matter, unless all do.
+    graphs: Option<Graphs>,
 }
+
+/// By their names, of which `None` is the unnamed one.
+type Graphs = Arc<[Option<String>]>;
 
 impl Call for Find {
     const NAME: &'static str = "read.find";
@@ -78,21 +83,26 @@ pub(crate) async fn earliest_batches(
     facts: Arc<[Fact]>,
 ) -> Result<HashMap<Fact, String>, Error> {
     let catalog = node.consensus.local();
-    let earliest = Replay::of(mentions(node, &catalog, version, &facts, true).await?).earliest();
+    let earliest = Replay::of(mentions(node, &catalog, version, &facts, None, true).await?).earliest();
     Ok(earliest.into_iter().map(|(fact, batch)| (facts[fact].clone(), batch.clone())).collect())
 }
 
-/// What the batches of `version` leave of `facts` in each graph.
-pub(crate) async fn replay(node: &Node, version: u64, facts: &Arc<[Fact]>) -> Result<Replay<()>, Error> {
+/// What the batches of `version` leave of `facts` in each of `graphs`.
+pub(crate) async fn replay(
+    node: &Node,
+    version: u64,
+    facts: &Arc<[Fact]>,
+    graphs: Graphs,
+) -> Result<Replay<()>, Error> {
     let catalog = node.consensus.local();
-    let found = mentions(node, &catalog, version, facts, false).await?;
+    let found = mentions(node, &catalog, version, facts, Some(&graphs), false).await?;
     Ok(Replay::of(found.into_iter().map(|(_, mention)| ((), mention))))
 }
 
 /// Every batch of `version` that added any of `facts`, in order.
 pub(super) async fn all_batches(node: &Node, version: u64, facts: Arc<[Fact]>) -> Result<Vec<String>, Error> {
     let catalog = node.consensus.local();
-    let mut found = mentions(node, &catalog, version, &facts, false).await?;
+    let mut found = mentions(node, &catalog, version, &facts, None, false).await?;
     found.retain(|(_, mention)| mention.action == Action::Add);
     found.dedup_by_key(|(batch, _)| *batch);
     Ok(found.into_iter().map(|(batch, _)| batch.clone()).collect())
@@ -104,6 +114,7 @@ async fn mentions<'c>(
     catalog: &'c Catalog,
     version: u64,
     facts: &Arc<[Fact]>,
+    graphs: Option<&Graphs>,
     first_will_do: bool,
 ) -> Result<Vec<(&'c String, Mention)>, Error> {
     if facts.is_empty() {
@@ -119,7 +130,7 @@ async fn mentions<'c>(
     };
     let files = chunks.iter().map(with_finder).collect::<Result<Vec<_>, Error>>()?;
     let search = |holder, files| async move {
-        let request = Find { facts: facts.clone(), files, only_adds };
+        let request = Find { facts: facts.clone(), files, only_adds, graphs: graphs.cloned() };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
@@ -133,8 +144,12 @@ pub(super) fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
     holders_up(catalog, file).min_by_key(|&holder| xxh3_64(format!("{file} {holder}").as_bytes()))
 }
 
-async fn find(batches: Arc<Batches>, Find { facts, files, only_adds }: Find) -> <Find as Call>::Reply {
-    let (Versions { node, admission, .. }, wanted) = (&*batches.versions, Arc::new(WantedFacts::new(&facts)));
+async fn find(
+    batches: Arc<Batches>,
+    Find { facts, files, only_adds, graphs }: Find,
+) -> <Find as Call>::Reply {
+    let (Versions { node, admission, .. }, wanted) = (&*batches.versions, WantedFacts::new(&facts));
+    let wanted = Arc::new(if let Some(graphs) = graphs { wanted.only_in(&graphs) } else { wanted });
     let summaries = Vec::from_iter(files.iter().map(|file| batches.summaries.lock().get(file).cloned()));
     let asked = wanted.clone();
     let consult = move |summary: Option<Arc<ChunkSummary>>| asked.perhaps_within(&*summary?).ok();
