@@ -90,6 +90,22 @@ fn a_minus_in_an_exists_shares_what_both_its_sides_bind() {
     }
 }
 
+#[test]
+fn a_bind_in_an_exists_hides_no_value_of_the_row() {
+    let shards = Metered::build(&[chunk(":s :p :o . :t :q :u .")], 2, 1000);
+    let cases = [
+        ("?a :q ?b FILTER(?b != ?o) BIND(:o AS ?o)", "s"),
+        ("{ ?a :q ?b FILTER(?b != ?o) } BIND(:o AS ?o)", "s"),
+        ("{ ?a :q ?b FILTER(?b != ?o) } BIND(:u AS ?o)", ""),
+        ("{ ?a :q ?b FILTER(!BOUND(?o)) } BIND(:o AS ?o)", ""),
+        ("BIND(IF(BOUND(?o), :o, :u) AS ?o)", "s"),
+        ("SELECT (COUNT(*) AS ?o) { ?a :q ?b }", ""),
+    ];
+    for (inside, expected) in cases {
+        check(&shards, &format!("SELECT ?s {{ ?s :p ?o FILTER EXISTS {{ {inside} }} }}"), expected);
+    }
+}
+
 /// It is a constant there, and the empty path leads from any constant to itself.
 #[test]
 fn an_empty_path_in_an_exists_starts_from_a_term_that_the_graph_lacks() {

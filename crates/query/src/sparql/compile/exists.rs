@@ -40,8 +40,10 @@ impl Compiler<'_> {
             return None;
         }
         let mut names = visible(Subtree::Pattern(pattern));
-        // The value that a `BIND` gives is joined with that of the row.
-        if let GraphPattern::Extend { variable, .. } = pattern {
+        // The value that a `BIND` gives is joined with that of the row, which only what comes before it may need.
+        if let GraphPattern::Extend { variable, .. } = pattern
+            && !Subtree::Pattern(pattern).children().into_iter().any(|it| visible(it).contains(variable))
+        {
             names.remove(variable);
         }
         names.retain(|name| plan.substituted.contains(&self.variable(name)));

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use oxrdf::Variable;
+use oxrdf::{Literal, Variable};
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 use tessera_expression::Aggregate as Function;
 
@@ -92,6 +92,18 @@ impl Compiler<'_> {
                 let (read, counted) = read_by(aggregates, inner);
                 start.needed = self.needed(pattern, variables.iter().chain(read), counted);
                 plan = self.group(inner, variables, aggregates, start, tests)?
+            }
+            // It must agree with the value that the tested row has, if that has any.
+            GraphPattern::Extend { inner, variable, expression }
+                if start.substituted.contains(&self.variable(variable)) =>
+            {
+                plan = PlanBuilder { needed: None, ..start };
+                self.append(&mut plan, inner, &[])?;
+                let (given, variable) = (Expression::from(variable.clone()), self.variable(variable));
+                let is_same = Expression::SameTerm(given.clone().into(), expression.clone().into());
+                self.filter(&mut plan, &Expression::Coalesce(vec![is_same, Literal::from(true).into()]))?;
+                self.bind(&mut plan, variable, &Expression::Coalesce(vec![given, expression.clone()]))?;
+                tests.iter().try_for_each(|test| self.filter(&mut plan, test))?;
             }
             _ => {
                 plan = start;
