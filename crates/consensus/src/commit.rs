@@ -97,11 +97,17 @@ impl Request for Propose {
                     Some(admitted)
                 }
             };
-        if let Some(sent_in) = self.clients_turn.or(self.turn).filter(|_| is_an_operators(&command)) {
+        let is_removal = matches!(*command, Command::Remove { .. });
+        let sent_in = self.clients_turn.or(self.turn).filter(|_| is_an_operators(&command));
+        if let Some(sent_in) = sent_in {
             let taken = self.turn.map_or(0, |turn| turn.number);
             let is_given_out = (sent_in.epoch, sent_in.term) == (epoch, term) && sent_in.number <= taken;
-            if !(is_given_out && node.0.turns.admit_operator(sent_in.number)) {
+            if !(is_given_out && node.0.turns.is_latest_operator(sent_in.number)) {
                 return Ok(Some((Position::default(), Some(Err(Refusal::TurnIsOver)))));
+            }
+            // A removal is tried every second, perhaps for hours. It ends other turns only when it succeeds.
+            if !is_removal {
+                node.0.turns.admit_operator(sent_in.number);
             }
         }
         if let Command::Remove { node: leaving } = *command {
@@ -115,9 +121,11 @@ impl Request for Propose {
         let write = instance.raft.write(self.proposal).with_leader(CommittedLeaderId::new(term));
         write.responder(responder).await.map_err(Error::unavailable)?;
         // The next removal must be judged with this one applied.
-        let is_removal = matches!(*command, Command::Remove { .. });
         let admitted = admitted.filter(|_| is_removal);
         let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        if let (true, Some(sent_in), Some(Ok(_))) = (is_removal, sent_in, &written.data) {
+            node.0.turns.admit_operator(sent_in.number);
+        }
         drop(admitted);
         // One that finds no such node may be the retry of one that was told to wait.
         if is_removal && matches!(written.data, Some(Ok(_) | Err(Refusal::UnknownNode(_)))) {

@@ -200,8 +200,13 @@ impl Turns {
     }
 
     /// Whether an operator's request that was sent in this turn is the latest so far. Its proposal must have been admitted.
-    pub fn admit_operator(&self, number: u64) -> bool {
-        self.line(Line::Clients).operators.fetch_max(number, SeqCst) <= number
+    pub fn is_latest_operator(&self, number: u64) -> bool {
+        self.line(Line::Clients).operators.load(SeqCst) <= number
+    }
+
+    /// Ends the earlier turns of operators. The guard of this one's admission must still be held.
+    pub fn admit_operator(&self, number: u64) {
+        self.line(Line::Clients).operators.fetch_max(number, SeqCst);
     }
 
     /// `None` if the turn has been overtaken. Otherwise no other is admitted until the guard is dropped, by when its proposal must be on its way into the log.

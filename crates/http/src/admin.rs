@@ -93,10 +93,13 @@ pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) 
 
 /// Answers 503 until the node's data has moved, and until it has lost its vote.
 pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
-    match node.consensus.propose(Command::Drain { node: NodeId(id), draining: true }).await {
-        // An earlier try may have removed it. The removal says so too, but not while the node still votes.
-        Ok(_) | Err(Error::Refused(Refusal::UnknownNode(_))) => {}
-        Err(error) => return Err(error.into()),
+    // To drain it with each try would end the turns of other operators' requests, which might never get through.
+    if node.consensus.local().nodes.get(&NodeId(id)).is_none_or(|it| !it.draining) {
+        match node.consensus.propose(Command::Drain { node: NodeId(id), draining: true }).await {
+            // An earlier try may have removed it. The removal says so too, but not while the node still votes.
+            Ok(_) | Err(Error::Refused(Refusal::UnknownNode(_))) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
     // The catalog would go by its record of the other copies. Repair has them read before it gives these up.
     if node.consensus.local().files_on(NodeId(id)).any(|(_, file)| file.content == Content::Chunk) {

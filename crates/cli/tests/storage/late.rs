@@ -4,9 +4,9 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 
-use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
-use crate::TESSERA;
+use crate::{TESSERA, save_batches};
 
 #[test]
 fn a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left() {
@@ -83,4 +83,23 @@ fn an_operators_request_that_a_proxy_delivers_late_has_no_effect() {
         assert_eq!(state(), before, "{arguments}");
         assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
     }
+}
+
+#[test]
+fn a_removal_that_waits_does_not_keep_slower_requests_out() {
+    let mut cluster = Cluster::start(TESSERA, 4);
+    let nodes = cluster.status(0)["nodes"].clone();
+    let leaving = nodes.as_array().unwrap().iter().find(|it| it["address"] == cluster.address(2)).unwrap();
+    let path = format!("/admin/nodes/{}", leaving["id"]);
+    save_batches(&cluster, "held", 8);
+    cluster.kill(3);
+    let in_turn = |method, path: &str, body: &str, meanwhile: &dyn Fn()| {
+        let turn = retried(|| cluster.get(0, "/admin/turn")).text;
+        meanwhile();
+        let headers = [("content-type", "application/json"), ("tessera-turn", &turn)];
+        request(method, &cluster.url(0, path), &headers, body.as_bytes()).status
+    };
+    let poll = || assert_eq!(in_turn("DELETE", &path, "", &|| {}), 503);
+    // The first try to get through drains the node, and a new leader ends all turns.
+    wait_until("the other request is let in", || in_turn("PUT", "/admin/versions-kept", "5", &poll) == 200);
 }
