@@ -53,6 +53,8 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     get:
       summary: A batch's acknowledgement
+      parameters:
+        - { name: confirmed, in: query, schema: { type: boolean }, description: "It is a 503 until the batch's record is on as many machines as a 201 needs. That of an upload that got no 201 may not be." }
       responses:
         "200": { $ref: "#/components/responses/Batch" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }

@@ -19,3 +19,5 @@
 
 **Cost.** Some 20 bytes of the catalog for each change. The events share a set with those that an operator has given up, and there is a new kind of record and of command, so
 the files of 0.2 still open. 0.2 cannot read the new ones. Manifests have two more fields. What 0.2 changed has no event, and its loss is noticed only as before.
+That cannot be mended, since 0.2 wrote down nothing that tells a change that was lost from one that was overwritten.
+A change that is still in a log of 0.2 gets its event as it is replayed. Only the founder of the new group replays, so the voters agree on that.

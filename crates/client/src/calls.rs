@@ -100,6 +100,11 @@ impl Client {
         self.find(&["batches", id])
     }
 
+    /// The same for a batch that is on record, once it is as safe as one whose upload was acknowledged.
+    pub fn confirmed_batch(&self, id: &str) -> Result<Batch, Error> {
+        self.call(Method::GET, &["batches", id], |request| request.query(&[("confirmed", true)]))
+    }
+
     /// The batches that were saved or withdrawn last, the latest first.
     pub fn batches(&self, limit: usize) -> Result<Vec<ListedBatch>, Error> {
         self.call(Method::GET, &["batches"], |request| request.query(&[("limit", limit)]))

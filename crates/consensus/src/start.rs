@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::commit::{PATIENCE, Propose, ReadIndex, TakeTurn};
 use crate::heartbeat::Heartbeat;
 use crate::history::{self, HistoryFile};
-use crate::history::{Confirm, Forked, SendCatalog};
+use crate::history::{Confirm, Confirmed, Forked, SendCatalog};
 use crate::identity::Identity;
 use crate::instances::{Fence, Found, SendLog, StartInstance, StopInstance};
 use crate::ping::Ping;
@@ -131,6 +131,7 @@ impl Consensus {
         self.serve::<Found>();
         self.serve::<Scrub>();
         self.serve::<Confirm>();
+        self.serve::<Confirmed>();
         self.serve::<SendCatalog>();
         self.serve::<Forked>();
         let node = Arc::downgrade(&self.0);

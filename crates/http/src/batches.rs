@@ -155,8 +155,22 @@ async fn list(
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
 }
 
-async fn look_up(State(node): State<Arc<Node>>, Path(id): Path<String>) -> Result<Json<Batch>, Problem> {
-    Ok(Json(node.catalog().await?.batch(&id)?.acknowledgement(&id)))
+#[derive(Deserialize)]
+struct LookUpOptions {
+    #[serde(default)]
+    confirmed: bool,
+}
+
+async fn look_up(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+    Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
+) -> Result<Json<Batch>, Problem> {
+    let batch = node.catalog().await?.batch(&id)?.acknowledgement(&id);
+    if confirmed {
+        node.consensus.confirm_history(Some(&id)).await?;
+    }
+    Ok(Json(batch))
 }
 
 async fn look_up_withdrawal(

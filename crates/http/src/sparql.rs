@@ -153,7 +153,12 @@ async fn update(
         Some(batch) if batch.source.traces.request != digest => {
             Err(Error::from(Refusal::Conflict(write.id.clone())))
         }
-        batch => Ok(batch.map(|batch| batch.acknowledgement(&write.id))),
+        // The first try may have ended between the catalog's yes and the history files.
+        Some(batch) => {
+            node.consensus.confirm_history(Some(&write.id)).await?;
+            Ok(Some(batch.acknowledgement(&write.id)))
+        }
+        None => Ok(None),
     };
     if outline.reads
         && let Some(batch) = first_outcome().await?

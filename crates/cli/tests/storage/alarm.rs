@@ -1,9 +1,12 @@
 //! What counts as lost history, and what does not.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::Stdio;
 
 use serde_json::json;
-use tessera_testkit::cluster::{Cluster, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::catalog::{assert_says, copy_folder, go_on_without, metric, salvage, salvaged, stop_all};
 use crate::{TESSERA, lines, save_batches};
@@ -180,15 +183,21 @@ fn the_chunk_of_a_failed_upload_is_no_lost_history_while_either_history_file_is_
     }
 }
 
+/// The scrub wants to write the replaced file again, which a folder in the place of its draft prevents. Returns that folder.
+fn block_history_file(cluster: &Cluster, node: usize) -> PathBuf {
+    let [history, same, obstacle] =
+        ["history", "same", "history.draft"].map(|it| cluster.data(node).join(it));
+    fs::create_dir(&obstacle).unwrap();
+    fs::copy(&history, &same).and_then(|_| fs::rename(same, history)).unwrap();
+    wait_until("it cannot be written", || cluster.log(node).contains("cannot be written again"));
+    obstacle
+}
+
 #[test]
 fn a_change_is_not_acknowledged_while_only_two_machines_can_write_their_history_files() {
     let mut cluster = Cluster::start(TESSERA, 3);
     save_batches(&cluster, "early", 1);
-    // The scrub wants to write the replaced file again, which a folder in the place of its draft prevents.
-    let [history, same, obstacle] = ["history", "same", "history.draft"].map(|it| cluster.data(2).join(it));
-    fs::create_dir(&obstacle).unwrap();
-    fs::copy(&history, &same).and_then(|_| fs::rename(same, history)).unwrap();
-    wait_until("it cannot be written", || cluster.log(2).contains("cannot be written again"));
+    let obstacle = block_history_file(&cluster, 2);
     let save = || cluster.put_batch(0, "late", lines(100..103));
     let withdraw = || cluster.send(0, "DELETE", "/batches/early-0", "text/plain", "");
     assert_eq!([save(), withdraw(), withdraw()].map(|answer| answer.status), [503; 3]);
@@ -203,4 +212,49 @@ fn a_change_is_not_acknowledged_while_only_two_machines_can_write_their_history_
         assert_eq!(answer.status, 503);
         answer.text.contains("only 2 of 3 machines")
     });
+}
+
+#[test]
+fn an_update_that_is_on_record_is_not_acknowledged_with_only_two_history_files() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let obstacle = block_history_file(&cluster, 2);
+    let headers = [("content-type", "application/sparql-update"), ("tessera-batch", "copy")];
+    let text = b"INSERT { <a:s> <a:p> <a:o> } WHERE {}";
+    let update = || request("POST", &cluster.url(0, "/sparql?wait=false"), &headers, text);
+    wait_until("it is on record", || {
+        assert_eq!(update().status, 503);
+        cluster.get(0, "/batches/copy").status == 200
+    });
+    assert_eq!(update().status, 503);
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!(retried(update).status, 202);
+}
+
+#[test]
+fn a_file_that_is_on_record_is_not_called_saved_with_only_two_history_files() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let (obstacle, file) = (block_history_file(&cluster, 2), cluster.directory().join("file.nt"));
+    fs::write(&file, lines(0..3)).unwrap();
+    let arguments = ["ingest", file.to_str().unwrap()];
+    for _ in ["the first command", "its repetition"] {
+        let mut ingest = cluster.command(&arguments).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(ingest.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let waits = said.any(|line| line.contains("only 2 of 3 machines"));
+        _ = (ingest.kill(), ingest.wait());
+        assert!(waits);
+    }
+    fs::remove_dir(obstacle).unwrap();
+    cluster.tessera(&arguments);
+    assert_eq!(cluster.status(0)["batches"], 1);
+}
+
+#[test]
+fn the_retry_of_an_acknowledged_batch_is_answered_though_its_node_is_one_of_three_and_down() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    let first = retried(|| cluster.put_batch(2, "batch", lines(0..3))).json();
+    cluster.kill(2);
+    for node in [0, 1] {
+        let again = retried(|| cluster.put_batch(node, "batch", lines(0..3)));
+        assert_eq!((again.status, again.json()), (200, first.clone()));
+    }
 }

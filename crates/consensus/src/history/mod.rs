@@ -8,6 +8,7 @@
 //! - The node may be the only one that knows, so it keeps the file twice. If neither is known to be whole, it also
 //!   reports the chunks on its disk of which neither they nor the catalog know.
 
+mod confirm;
 mod end;
 mod file;
 mod progress;
@@ -17,18 +18,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, Event, JobId, NodeId};
+use tessera_catalog::{Catalog, Command, Event, JobId};
 use tokio::time::{sleep, timeout};
 
+use self::confirm::CONFIRM_TIME_MAX;
+pub(crate) use self::confirm::{Confirm, Confirmed};
 pub(crate) use self::file::HistoryFile;
 pub use self::file::{Item, Record, read};
 pub(crate) use self::progress::Progress;
 pub(crate) use self::report::{Forked, SendCatalog};
 use crate::calls::Request;
-use crate::replica::{Position, Replica};
+use crate::replica::Replica;
 use crate::system::blocking;
 use crate::{Consensus, Damage, Error};
 
@@ -36,9 +36,6 @@ use crate::{Consensus, Damage, Error};
 pub const COPY: &str = "history.copy";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// While too few nodes have confirmed a record, one more is asked this often.
-const STAND_IN_EVERY: Duration = Duration::from_millis(200);
-const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The events that a catalog lacks; and if records may be missing, the jobs that those events account for.
 type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
@@ -47,87 +44,7 @@ fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
     (file.compare(replica), file.jobs_if_in_doubt())
 }
 
-/// Answered once the node's history file has all up to this position, with how far the node knows the batches to be confirmed.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Confirm(Position);
-
-impl Request for Confirm {
-    const NAME: &'static str = "history.confirm";
-    type Reply = u64;
-
-    async fn answer(self, node: Consensus) -> Result<u64, Error> {
-        node.check_cluster(self.0.epoch.cluster)?;
-        let mut progress = node.0.history_progress.subscribe();
-        let settled = progress.wait_for(|progress| progress.durable >= self.0 || progress.failure.is_some());
-        match timeout(CONFIRM_TIME_MAX, settled).await {
-            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(progress.confirmed_through), Err),
-            _ => Err(Error::unavailable("the node's history file is behind")),
-        }
-    }
-}
-
 impl Consensus {
-    /// Waits until all that this node has seen committed is in the history files of as many machines as a batch has
-    /// copies. The holders of `batch` are asked first: with the record,
-    /// they keep its chunks even if the catalog forgets them.
-    pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
-        self.confirm_on(self.local().copies.batch, batch).await
-    }
-
-    /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn
-    /// of a run that waits for machines, to be able to cancel it.
-    pub(crate) async fn confirm_purge(&self) -> Result<(), Error> {
-        let catalog = self.local();
-        let up = catalog.machines_up(catalog.nodes.keys().copied());
-        self.confirm_on(catalog.copies.batch.min(up) / 2 + 1, None).await
-    }
-
-    /// Asks as many machines as a batch has copies, and fails if fewer than `needed` answer.
-    async fn confirm_on(&self, needed: usize, batch: Option<&str>) -> Result<(), Error> {
-        let (position, catalog, slow) = (self.position(), self.local(), self.slow_nodes());
-        let chunks = batch.and_then(|id| catalog.batches.get(id)).into_iter().flat_map(|it| &it.chunks);
-        let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
-        let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
-        nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
-
-        let (catalog, wanted) = (&catalog, catalog.copies.batch);
-        let confirm = async |(place, node): (usize, NodeId)| {
-            if place >= wanted {
-                sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
-            }
-            let mut watched = self.watch();
-            let to = crate::addressee(catalog, node);
-            let call = self.call_member(&to, Confirm(position), CONFIRM_TIME_MAX);
-            tokio::select! {
-                answer = call => answer.ok().map(|through| (node, through)),
-                () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,
-            }
-        };
-        let mut answers: FuturesUnordered<_> = nodes.into_iter().enumerate().map(confirm).collect();
-        let (mut machines, mut through) =
-            (BTreeSet::new(), self.0.history_progress.borrow().confirmed_through);
-        while machines.len() < wanted
-            && let Some(answer) = answers.next().await
-        {
-            machines.extend(answer.map(|(node, _)| catalog.machine(node)));
-            through = through.max(answer.map_or(0, |(_, through)| through));
-        }
-        let sequence = batch.and_then(|id| catalog.batches.get(id)).map(|batch| batch.sequence);
-        if let Some(sequence) = sequence.filter(|sequence| machines.len() >= wanted || *sequence <= through) {
-            // So a retry is still answered when one of those machines has gone down.
-            self.0
-                .history_progress
-                .send_modify(|it| it.confirmed_through = it.confirmed_through.max(sequence));
-            return Ok(());
-        }
-        match machines.len() {
-            count if count < needed => Err(Error::unavailable(format!(
-                "the change is in the history files of only {count} of {needed} machines; start or mend more, or lower `tessera admin copies`"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
     /// This node's copy of the catalog, unless the node may know of history that the copy lacks and does not say so.
     pub fn compared(&self) -> Option<Arc<Catalog>> {
         // In this order, or the copy could be from before the report.

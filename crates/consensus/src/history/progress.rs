@@ -1,5 +1,6 @@
 //! What a node's tasks watch of its history file.
 
+use super::Confirmed;
 use super::file::HistoryFile;
 use crate::Error;
 use crate::recovery::{Epoch, Rank};
@@ -15,8 +16,7 @@ pub struct Progress {
     /// The cluster whose batches it had when the node started. A disk that has lost its identity joins no other.
     pub had_batches_of: Option<u64>,
     pub durable: Position,
-    /// The batches up to this sequence number are known to be in the history files of enough machines.
-    pub confirmed_through: u64,
+    pub confirmed: Confirmed,
     /// Why it cannot be written just now.
     pub failure: Option<Error>,
 }

@@ -144,7 +144,8 @@ impl Ingest {
             Choice::Send(id) => self.send(upload, &id, since)?,
             Choice::InForce(batch) => {
                 self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
-                Saved { batch, already: true }
+                // The command that sent it may have got a 503.
+                Saved { batch: self.client.confirmed_batch(&batch.batch)?, already: true }
             }
         };
         self.report(upload, &saved)?;

@@ -1,0 +1,177 @@
+//! A client is told of a change only once several machines have it in their history files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, NodeId};
+use tokio::time::{sleep, timeout};
+
+use crate::calls::Request;
+use crate::recovery::Epoch;
+use crate::replica::Position;
+use crate::{Consensus, Error};
+
+/// While too few nodes have confirmed a record, one more is asked this often.
+const STAND_IN_EVERY: Duration = Duration::from_millis(200);
+pub(super) const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The batches up to `sequence` are in the history files of enough machines, so their retries need not wait for one that has gone down.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Confirmed {
+    /// The group, and the last restore. After a recovery or another restore, the same numbers may be those of other batches.
+    numbering: (Epoch, Option<u64>),
+    sequence: u64,
+}
+
+impl Confirmed {
+    /// `None` during a restore, whose batches come in any order.
+    fn through(batch: &str, epoch: Epoch, catalog: &Catalog) -> Option<Self> {
+        let sequence = catalog.batches.get(batch).filter(|_| !catalog.is_restoring())?.sequence;
+        Some(Self { numbering: (epoch, catalog.restore.as_ref().map(|it| it.last_seen)), sequence })
+    }
+
+    fn covers(self, other: Self) -> bool {
+        self.numbering == other.numbering && self.sequence >= other.sequence
+    }
+
+    fn note(self, node: &Consensus) {
+        node.0.history_progress.send_modify(|it| it.confirmed = it.confirmed.max(self));
+    }
+}
+
+impl Request for Confirmed {
+    const NAME: &'static str = "history.confirmed";
+    type Reply = ();
+
+    async fn answer(self, node: Consensus) -> Result<(), Error> {
+        node.check_cluster(self.numbering.0.cluster)?;
+        self.note(&node);
+        Ok(())
+    }
+}
+
+/// Answered once the node's history file has all up to this position, with how far the node knows the batches to be confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Confirm(pub(super) Position);
+
+impl Request for Confirm {
+    const NAME: &'static str = "history.confirm";
+    type Reply = Confirmed;
+
+    async fn answer(self, node: Consensus) -> Result<Confirmed, Error> {
+        node.check_cluster(self.0.epoch.cluster)?;
+        let mut progress = node.0.history_progress.subscribe();
+        let settled = progress.wait_for(|progress| progress.durable >= self.0 || progress.failure.is_some());
+        match timeout(CONFIRM_TIME_MAX, settled).await {
+            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(progress.confirmed), Err),
+            _ => Err(Error::unavailable("the node's history file is behind")),
+        }
+    }
+}
+
+impl Consensus {
+    /// Waits until all that this node has seen committed is in the history files of as many machines as a batch has
+    /// copies. The holders of `batch` are asked first: with the record,
+    /// they keep its chunks even if the catalog forgets them.
+    pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
+        self.confirm_on(self.local().copies.batch, batch).await
+    }
+
+    /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn
+    /// of a run that waits for machines, to be able to cancel it.
+    pub(crate) async fn confirm_purge(&self) -> Result<(), Error> {
+        let catalog = self.local();
+        let up = catalog.machines_up(catalog.nodes.keys().copied());
+        self.confirm_on(catalog.copies.batch.min(up) / 2 + 1, None).await
+    }
+
+    /// Asks as many machines as a batch has copies, and fails if fewer than `needed` answer.
+    async fn confirm_on(&self, needed: usize, batch: Option<&str>) -> Result<(), Error> {
+        let (position, catalog, slow) = (self.position(), self.local(), self.slow_nodes());
+        let chunks = batch.and_then(|id| catalog.batches.get(id)).into_iter().flat_map(|it| &it.chunks);
+        let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
+        let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
+        nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
+
+        let (catalog, wanted) = (&catalog, catalog.copies.batch);
+        let confirm = async |(place, node): (usize, NodeId)| {
+            if place >= wanted {
+                sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
+            }
+            Some((node, self.call_while_up(catalog, node, Confirm(position)).await?))
+        };
+        let mut answers: FuturesUnordered<_> = nodes.into_iter().enumerate().map(confirm).collect();
+        let (mut machines, mut known) = (BTreeMap::new(), self.0.history_progress.borrow().confirmed);
+        while machines.len() < wanted
+            && let Some(answer) = answers.next().await
+        {
+            let Some((node, confirmed)) = answer else { continue };
+            machines.insert(catalog.machine(node), node);
+            known = known.max(confirmed);
+        }
+        match batch.and_then(|id| Confirmed::through(id, position.epoch, catalog)) {
+            Some(this) if machines.len() >= wanted || known.covers(this) => {
+                self.share(this, catalog, machines.into_values()).await;
+                return Ok(());
+            }
+            _ => {}
+        }
+        match machines.len() {
+            count if count < needed => Err(Error::unavailable(format!(
+                "the change is in the history files of only {count} of {needed} machines; start or mend more, or lower `tessera admin copies`"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// This node may be the one that goes down, so it waits until one on another machine knows too.
+    async fn share(&self, confirmed: Confirmed, catalog: &Catalog, nodes: impl Iterator<Item = NodeId>) {
+        confirmed.note(self);
+        let others = nodes.filter(|node| catalog.nodes[node].profile.machine != self.0.profile.machine);
+        let mut calls: FuturesUnordered<_> =
+            others.map(|node| self.call_while_up(catalog, node, confirmed)).collect();
+        while let Some(None) = calls.next().await {}
+    }
+
+    async fn call_while_up<R: Request>(
+        &self,
+        catalog: &Catalog,
+        node: NodeId,
+        request: R,
+    ) -> Option<R::Reply> {
+        let (to, mut watched) = (crate::addressee(catalog, node), self.watch());
+        tokio::select! {
+            answer = self.call_member(&to, request, CONFIRM_TIME_MAX) => answer.ok(),
+            () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tessera_catalog::{Batch, Restore, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_confirmation_says_nothing_of_batches_that_a_restore_has_numbered() {
+        let through = |sequence, last_seen: Option<u64>, version| {
+            let mut catalog = Catalog::default();
+            catalog.batches.insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
+            catalog.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
+            let (backup, awaited, left_here) = Default::default();
+            catalog.restore = last_seen.map(|last_seen| Restore { backup, last_seen, awaited, left_here });
+            Confirmed::through("batch", Epoch::default(), &catalog)
+        };
+        let known = through(7, None, 1).unwrap();
+        let is_covered =
+            [through(7, None, 2), through(8, None, 2), through(3, Some(5), 1), through(3, Some(5), 6)]
+                .map(|batch| batch.is_some_and(|it| known.covers(it)));
+        assert_eq!(is_covered, [true, false, false, false]);
+    }
+}
