@@ -6,6 +6,6 @@
 
 **Fix.** `operators/join/lookup` keeps at most 256. What each predicate takes apart from that is [still open](../../known_issues/security-run-memory-predicates.py).
 
-**Test.** `memory::a_join_keeps_no_reader_for_each_of_many_predicates`.
+**Tests.** `memory::a_join_keeps_no_reader_for_each_of_many_predicates`, and `budgets::a_reader_that_was_dropped_is_opened_again` for the closure.
 
 **Cost.** A step that goes back and forth among more predicates than that opens their readers again.

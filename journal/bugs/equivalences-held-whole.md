@@ -8,6 +8,7 @@
 portions, and stores each vertex's parent in a sorted run. The objects are then worked on in buckets that keep each component together. One component's members and
 literals are still held at once. It has as many pairs as their product.
 
-**Tests.** `memory::a_symmetric_and_transitive_property_is_closed_in_portions`. The random histories with tiny budgets take two links at a time.
+**Tests.** `memory::a_symmetric_and_transitive_property_is_closed_in_portions`. `budgets::processes_with_different_budgets_agree` holds the portions against the reference.
+The other random suites hardly reach them, since the least budget has no room for the tables that recognise an equivalence.
 
 **Cost.** Links that do not fit take a few more exchanges for each portion. Those that fit take none.

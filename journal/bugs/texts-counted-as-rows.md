@@ -10,5 +10,6 @@ matched in slices whose texts fit, and an index is searched in as many parts as 
 bytes that its items point to.
 
 **Tests.** `memory::long_texts_are_compared_a_few_at_a_time`, `memory::long_texts_are_computed_with_a_few_at_a_time`. The random histories with tiny budgets hold no text at all.
+In `budgets::processes_with_different_budgets_agree` some processes hold all of theirs, and others a few.
 
 **Cost.** Texts that do not fit are read twice, and each part of an index repeats the join that searches it.

@@ -66,12 +66,14 @@ pub struct Setting {
     pub placement: u64,
     /// The engine's limits.
     pub tuning: Tuning,
+    /// The memory of each process, if they do not all have that of the `tuning`.
+    pub memories: Vec<Option<u64>>,
 }
 
 impl Setting {
     /// The limits that users get.
     pub fn usual(workers: usize) -> Self {
-        Self { workers, processes: 1, placement: 0, tuning: Tuning::default() }
+        Self { workers, processes: 1, placement: 0, tuning: Tuning::default(), memories: Vec::new() }
     }
 
     /// Limits so low that a few dozen triples take the paths that otherwise need millions. It never gives way to a rebuild.
@@ -113,6 +115,7 @@ impl Setting {
             processes: if workers.is_multiple_of(processes) { processes } else { 1 },
             placement,
             tuning,
+            memories: Vec::new(),
         }
     }
 
@@ -183,7 +186,8 @@ impl Setting {
                 changesets: changesets.iter().map(share).collect(),
                 record: Mutex::default(),
             };
-            let (execution, sender) = (execution.clone(), sender.clone());
+            let (mut execution, sender) = (execution.clone(), sender.clone());
+            execution.tuning.memory_bytes = *self.memories.get(process).unwrap_or(&self.tuning.memory_bytes);
             thread::spawn(move || {
                 let outcome = tessera_engine::run(&execution, &host, Peers { process, grid, sockets });
                 let _ = sender.send(outcome.map(|()| host.record.into_inner().expect("no panic").rounds));

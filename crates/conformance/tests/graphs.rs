@@ -1,5 +1,7 @@
 //! The engine against a plain replay and the reference reasoner, on histories that change graphs.
 
+#[path = "graphs/budgets.rs"]
+mod budgets;
 mod common;
 #[path = "graphs/dense.rs"]
 mod dense;
@@ -62,6 +64,16 @@ fn take_a_few_steps(history: &mut History, night: usize, rng: &mut Rng) {
 /// Each night makes a `change`, and now and then is a rebuild, from the batches or from the stored quads. Otherwise it must not turn to a rebuild, and may
 /// lose its workers after any round.
 fn check_nights(case: &Case, nights: usize, change: fn(&mut History, usize, &mut Rng)) -> Result<(), String> {
+    check_nights_under(|case, rng| cramped(case, workers(rng), rng), case, nights, change)
+}
+
+/// The same, with a setting from `draw` for each execution.
+fn check_nights_under(
+    draw: fn(&Case, &mut Rng) -> Setting,
+    case: &Case,
+    nights: usize,
+    change: fn(&mut History, usize, &mut Rng),
+) -> Result<(), String> {
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
@@ -77,7 +89,7 @@ fn check_nights(case: &Case, nights: usize, change: fn(&mut History, usize, &mut
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
         let mut changesets = vec![history.changeset()];
         let setting = loop {
-            let setting = cramped(case, workers(&mut rng), &mut rng);
+            let setting = draw(case, &mut rng);
             let mut checkpoints = setting.run_changesets(&rules, &closure, &changesets)?;
             let last = checkpoints.len() - 1;
             let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };

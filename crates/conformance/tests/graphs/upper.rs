@@ -121,7 +121,7 @@ fn a_stratum_takes_nothing_that_a_lower_one_concludes() {
 }
 
 /// Groups whose members are found by comparing values. There are so few subjects and values that many become hubs.
-fn grouped_by_value(seed: u64) -> Case {
+pub fn grouped_by_value(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);
     let bodies = [
         "?x <t:wants> ?a . ?y <t:has> ?v FILTER(?v = ?a)",
