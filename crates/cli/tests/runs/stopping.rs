@@ -137,6 +137,21 @@ fn files_that_nothing_needs_do_not_wait_out_their_time_on_a_disk_that_is_short_o
 }
 
 #[test]
+fn a_spare_copy_of_a_batch_does_not_wait_out_its_time_on_a_disk_that_is_short_of_room() {
+    let mut cluster = Cluster::stopped(TESSERA, 4);
+    cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "1h".into()));
+    cluster.start_all();
+    let mut site = Site::of(cluster);
+    site.tessera(&["init", "--nodes", "4"]);
+    site.save("one", b"<e:a> <e:b> <e:c> .\n");
+    let holder = (0..4).find(|&node| !site.files(node).is_empty()).unwrap();
+    site.tessera(&["admin", "drain", &site.address(holder)]);
+    site.kill(holder);
+    site.start_node(holder, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+    wait_until("the drained node's copy goes", || site.files(holder).is_empty());
+}
+
+#[test]
 fn a_purge_that_fills_the_disk_gives_advice_that_works_and_is_not_forgotten() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };

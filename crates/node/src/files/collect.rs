@@ -43,7 +43,13 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
     loop {
         tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let me = node.consensus.ready().await.node;
-        let (known, delay) = (node.consensus.local(), node.config.collect_after);
+        let (known, mut delay) = (node.consensus.local(), node.config.collect_after);
+        if delay > DELAY_WHEN_SHORT && !condemned.is_empty() {
+            let garbage = Vec::from_iter(condemned.keys().copied());
+            if let Ok(true) = node.files.on_disk(move |store| Ok(store.is_short_of_room(&garbage))).await {
+                delay = DELAY_WHEN_SHORT;
+            }
+        }
         let due = condemned.iter().filter(|(id, since)| since.elapsed() >= delay && is_chunk(&known, **id));
         let check = node.sound_elsewhere(me, due.map(|(id, _)| *id).collect());
         let checked = tokio::time::timeout(CHECK_TIME_MAX, check).await.unwrap_or_default();
@@ -84,10 +90,7 @@ pub(super) fn collect(
     };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
-    let garbage = Vec::from_iter(store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)));
-    let delay =
-        if delay > DELAY_WHEN_SHORT && store.is_short_of_room(&garbage) { DELAY_WHEN_SHORT } else { delay };
-    for id in garbage {
+    for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         let is_due = match is_chunk(catalog, id) {
             true => checked.contains(&id),
