@@ -615,6 +615,7 @@ paths:
           description: The batches that the cluster still awaits.
           content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
         "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, this one has published under other rules, or the backup lacks some of the lost history." }
+        "413": { $ref: "#/components/responses/Problem", description: The history needs nodes with more memory. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore/batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch"]

@@ -1,13 +1,11 @@
 //! The routes of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
 
 use std::io;
-use std::io::{BufReader, Read};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
@@ -25,13 +23,14 @@ use tokio::task::spawn_blocking;
 use crate::Problem;
 use crate::admin::check_rules;
 use crate::body::reader;
+use crate::history_room::{HistoryRoom, HistoryRooms};
 use crate::unread::ChunkRoom;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/backup", get(history))
         .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
-        .route("/admin/restore", put(begin_restore))
+        .route("/admin/restore", put(begin_restore).layer(Extension(HistoryRooms::default())))
         .route("/admin/restore/batches/{id}", put(restore_batch))
 }
 
@@ -87,14 +86,18 @@ async fn chunk(
 
 async fn begin_restore(
     Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(rooms): Extension<HistoryRooms>,
     body: Body,
 ) -> Result<Json<Vec<String>>, Problem> {
-    let (node, body) =
-        (&uploads.node, reader(&uploads.node, body).take(uploads.node.config.memory_bytes / 2));
-    let read = spawn_blocking(move || read_restore(body)).await.map_err(Problem::internal)?;
-    let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, rules } = read?;
+    let (node, body) = (&uploads.node, reader(&uploads.node, body));
+    let mut room = HistoryRoom::new(rooms, node.clone());
+    let read = spawn_blocking(move || room.read(body).map(|restore| (restore, room)));
+    let (restore, room) = read.await.map_err(Problem::internal)??;
+    let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, rules } = restore;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
-    let history = spawn_blocking(move || records_of(history)).await.map_err(Problem::internal)??;
+    let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
+    let (history, mut room) = records.await.map_err(Problem::internal)??;
+    room.grow_to(backup::bytes_to_restore(&history, &changes, rules.as_ref()))?;
     let advice =
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
     let chosen = rules.as_ref().unwrap_or(&history.rules).clone();
@@ -111,15 +114,6 @@ async fn begin_restore(
         )
         .await?,
     ))
-}
-
-/// The catalog of a history takes more memory than its text, so one that is cut off here could not have been held.
-fn read_restore(mut body: io::Take<impl Read>) -> Result<api::Restore, Problem> {
-    serde_json::from_reader(BufReader::new(&mut body)).map_err(|error| match body.limit() {
-        0 => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "this history needs nodes with more --memory"),
-        _ if error.is_io() => Problem::retry(format!("the request broke off: {error}")),
-        _ => Problem::bad_request(error),
-    })
 }
 
 async fn restore_batch(

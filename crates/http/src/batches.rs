@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, IF_MATCH};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
+use axum::http::{HeaderMap, StatusCode, Version};
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
@@ -58,9 +58,10 @@ async fn save(
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
     Query(SaveOptions { graph, replace, imports, again, since }): Query<SaveOptions>,
-    headers: HeaderMap,
+    (version, headers): (Version, HeaderMap),
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
+    check_length(version, &headers)?;
     if replace && graph.is_none() {
         return Err(Problem::bad_request("`replace` needs a `graph`"));
     }
@@ -84,6 +85,17 @@ async fn save(
         NewBatch { id, kind, graph, sender, imports, again, request: None, condition, is_patient: false };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// A client of HTTP/1.0 may end its body by closing, and that body would be taken for an empty one.
+pub(crate) fn check_length(version: Version, headers: &HeaderMap) -> Result<(), Problem> {
+    if version < Version::HTTP_11 && !headers.contains_key(CONTENT_LENGTH) {
+        return Err(Problem::new(
+            StatusCode::LENGTH_REQUIRED,
+            "an upload in HTTP/1.0 needs a Content-Length",
+        ));
+    }
+    Ok(())
 }
 
 /// Saves the body of a request as a batch, and says whether that is new.

@@ -12,6 +12,7 @@ mod body;
 mod caller;
 mod connection;
 mod console;
+mod history_room;
 mod host;
 mod metrics;
 mod output;

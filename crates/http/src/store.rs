@@ -17,7 +17,7 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
-use crate::batches::save_body;
+use crate::batches::{check_length, save_body};
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
 use crate::write::{WriteRequest, publish_waiting};
@@ -90,7 +90,10 @@ pub(crate) async fn write(
     }
     let (_, batch) = match head.method {
         Method::DELETE => write.uploads.save_chunks(new, std::iter::empty()).await?,
-        _ => save_body(&write.uploads, new, &head.headers, body).await?,
+        _ => {
+            check_length(head.version, &head.headers)?;
+            save_body(&write.uploads, new, &head.headers, body).await?
+        }
     };
     let status = if creates && batch.triples > 0 { StatusCode::CREATED } else { StatusCode::OK };
     write.respond(&reads, batch, status).await

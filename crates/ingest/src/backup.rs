@@ -15,13 +15,15 @@ use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
 
-use crate::Uploads;
+use crate::{Uploads, record};
 
 /// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
 pub const RECORDS_PER_PART: usize = 1_000;
 const NAME_BYTES_MAX: usize = 8 << 10;
 /// More than a piece of text takes, even if it does not compress.
 const CHUNK_BYTES_MAX: u32 = 128 << 20;
+/// How often a record is held at once on its way into the catalog: in commands, the log, the catalog and the history file.
+const RECORD_COPIES: u64 = 7;
 
 /// The catalog's records as a backup has them.
 pub fn describe_history<'a>(
@@ -129,6 +131,15 @@ pub async fn begin_restore(
     Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect())
 }
 
+/// The memory that [`begin_restore`] takes.
+pub fn bytes_to_restore(history: &History, changes: &[Event], rules: Option<&Rules>) -> u64 {
+    let sets = history.rule_sets.iter().chain([&history.rules]).chain(rules);
+    let files = sets.flat_map(|set| set.iter()).map(|file| record::texts_bytes([&file.name, &file.text]));
+    let batches = history.batches.iter().map(|(id, batch)| record::bytes(id, batch));
+    let fixed = size_of_val(changes) + size_of_val(&history.versions[..]);
+    RECORD_COPIES * (fixed + files.chain(batches).sum::<usize>()) as u64
+}
+
 fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
     records.split_off(records.len().saturating_sub(RECORDS_PER_PART))
 }
@@ -147,7 +158,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
     let batches = history.batches.into_iter().map(
         |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
             super::check_id(&batch)?;
-            let source = super::record::restored(source)?;
+            let source = record::restored(source)?;
             Ok((
                 batch,
                 Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn, purged },

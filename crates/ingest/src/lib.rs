@@ -124,10 +124,10 @@ impl Uploads {
         let pace = Pace::default();
         let pieces = Pieces::new(Timed(text, pace.clone()), format, compression, scope, &self.memory);
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
-        let room = pieces.room();
+        let (room, sender) = (pieces.room(), new.sender.clone());
         tokio::select! {
             saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
-            error = self.turns.until_in_the_way(&pace, room) => Err(error),
+            error = self.turns.until_in_the_way(sender, &pace, room) => Err(error),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tessera_api::Source;
-use tessera_catalog::Catalog;
+use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::Scope;
 
@@ -18,12 +18,14 @@ const RESTORED_SENDER_BYTES_MAX: usize = 96 << 10;
 const RESTORED_IMPORTS_BYTES_MAX: usize = 128 << 10;
 /// More than a document can declare, with its namespace.
 const PREFIX_BYTES_MAX: usize = 512;
-/// The imports that a request names, as [`imports_bytes`] counts them. A URL has room for fewer real ones.
+/// The imports that a request names, as [`texts_bytes`] counts them. A URL has room for fewer real ones.
 const IMPORTS_BYTES_MAX: usize = 128 << 10;
 /// So much of them takes no more than the rest of a record may, and is not counted against their share.
 const SHORT_IMPORTS_BYTES: usize = 2048;
 /// What a string takes beside its text.
 const STRING_BYTES: usize = 48;
+/// What a map of strings takes once it has an entry.
+const MAP_BYTES: usize = 512;
 
 pub(crate) fn check_graph(iri: &str) -> Result<(), Error> {
     if iri.len() > GRAPH_BYTES_MAX {
@@ -34,7 +36,7 @@ pub(crate) fn check_graph(iri: &str) -> Result<(), Error> {
 
 /// For those that a request names.
 pub(crate) fn check_imports(imports: &[String]) -> Result<(), Error> {
-    if imports_bytes(imports) > IMPORTS_BYTES_MAX {
+    if texts_bytes(imports) > IMPORTS_BYTES_MAX {
         return Err(Error::bad_input("`imports` names too many graphs"));
     }
     if !imports.iter().all(|iri| is_graph(iri)) {
@@ -47,8 +49,8 @@ pub(crate) fn check_imports(imports: &[String]) -> Result<(), Error> {
 
 /// Fails unless `imports` fit into `share_bytes`, beside those in `catalog`.
 pub(crate) fn check_room(imports: &[String], catalog: &Catalog, share_bytes: u64) -> Result<(), Error> {
-    let bytes = imports_bytes(imports);
-    let recorded = catalog.batches.values().map(|batch| imports_bytes(&batch.source.imports));
+    let bytes = texts_bytes(imports);
+    let recorded = catalog.batches.values().map(|batch| texts_bytes(&batch.source.imports));
     let long = recorded.filter(|&bytes| bytes > SHORT_IMPORTS_BYTES);
     if bytes > SHORT_IMPORTS_BYTES && (bytes + long.sum::<usize>()) as u64 > share_bytes {
         return Err(Error::bad_input(
@@ -84,8 +86,16 @@ fn is_graph(iri: &str) -> bool {
     check_graph(iri).is_ok() && Scope::of_batch("").in_graph(Some(iri)).is_ok()
 }
 
-fn imports_bytes(imports: &[String]) -> usize {
-    imports.iter().map(|iri| STRING_BYTES + iri.len()).sum()
+pub(crate) fn texts_bytes<'a>(texts: impl IntoIterator<Item = &'a String>) -> usize {
+    texts.into_iter().map(|text| STRING_BYTES + text.len()).sum()
+}
+
+/// The memory of a record without chunks.
+pub(crate) fn bytes(id: &String, Batch { source, .. }: &Batch) -> usize {
+    let Source { graph, sender, prefixes, imports, traces, .. } = source;
+    let names = prefixes.0.iter().flat_map(|(prefix, namespace)| [prefix, namespace]);
+    let texts = [id, sender].into_iter().chain(graph).chain(imports).chain(&traces.request).chain(names);
+    size_of::<Batch>() + texts_bytes(texts) + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
 }
 
 #[test]

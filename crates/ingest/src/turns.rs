@@ -1,6 +1,7 @@
 //! Divides the turns for uploads among their senders, and breaks off a slow upload that keeps others waiting.
 //!
 //! A client may be as slow as it likes, within the limits on any request, for as long as nobody waits for what it holds.
+//! Senders that have all the turns between them give one up to a sender that has none.
 
 use std::collections::HashMap;
 use std::io::{self, Read};
@@ -26,7 +27,13 @@ pub(crate) struct Turns {
     /// A sender waits here first, so that it can fill neither the turns nor the queue for them.
     by_sender: Mutex<HashMap<String, Weak<Semaphore>>>,
     each_max: usize,
+    /// Only one upload of the senders that have others is in the queue for `all`, so a new sender is soon at its head.
+    further: Semaphore,
     waiting: AtomicUsize,
+    /// How many senders have no turn, and have long waited for one.
+    kept_out: AtomicUsize,
+    /// The uploads of text with their senders, oldest first.
+    texts: Mutex<Vec<(String, Pace)>>,
 }
 
 /// Given back when dropped.
@@ -34,32 +41,47 @@ pub(crate) type Turn = [OwnedSemaphorePermit; 2];
 
 impl Turns {
     pub fn new(count: usize) -> Self {
-        let (by_sender, waiting) = Default::default();
-        Self { all: Arc::new(Semaphore::new(count)), by_sender, each_max: count - count / 4, waiting }
+        let (by_sender, waiting, kept_out, texts) = Default::default();
+        let (all, further) = (Arc::new(Semaphore::new(count)), Semaphore::new(1));
+        Self { all, by_sender, each_max: count - count / 4, further, waiting, kept_out, texts }
     }
 
     pub async fn take(&self, sender: &str) -> Result<Turn, Error> {
-        let own = self.of_sender(sender);
-        self.waiting.fetch_add(1, Relaxed);
-        let _waiting = scopeguard::guard((), |()| _ = self.waiting.fetch_sub(1, Relaxed));
-        let turn =
-            async { Some([own.acquire_owned().await.ok()?, self.all.clone().acquire_owned().await.ok()?]) };
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, turn).await;
-        turn.ok().flatten().ok_or_else(|| Error::unavailable("this node is busy with other uploads"))
+        let (own, is_first) = self.of_sender(sender);
+        let _waiting = counted_in(&self.waiting);
+        let turn = async {
+            let own = own.acquire_owned().await.ok()?;
+            let _queued = if is_first { None } else { self.further.acquire().await.ok() };
+            Some([own, self.all.clone().acquire_owned().await.ok()?])
+        };
+        let time_is_up = async {
+            tokio::time::sleep(LAG_MAX).await;
+            let _kept_out = is_first.then(|| counted_in(&self.kept_out));
+            tokio::time::sleep(QUEUE_TIME_MAX - LAG_MAX).await;
+        };
+        tokio::select! {
+            biased;
+            Some(turn) = turn => Ok(turn),
+            () = time_is_up => Err(Error::unavailable("this node is busy with other uploads")),
+        }
     }
 
-    fn of_sender(&self, sender: &str) -> Arc<Semaphore> {
+    /// Also says whether the sender has no other upload.
+    fn of_sender(&self, sender: &str) -> (Arc<Semaphore>, bool) {
         let mut by_sender = self.by_sender.lock();
         by_sender.retain(|_, own| own.strong_count() > 0);
-        by_sender.get(sender).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let own = Arc::new(Semaphore::new(self.each_max));
-            by_sender.insert(sender.to_owned(), Arc::downgrade(&own));
-            own
-        })
+        if let Some(own) = by_sender.get(sender).and_then(Weak::upgrade) {
+            return (own, false);
+        }
+        let own = Arc::new(Semaphore::new(self.each_max));
+        by_sender.insert(sender.to_owned(), Arc::downgrade(&own));
+        (own, true)
     }
 
     /// Returns once the upload that has this `pace` and `room` must give way to others.
-    pub async fn until_in_the_way(&self, pace: &Pace, room: Room) -> Error {
+    pub async fn until_in_the_way(&self, sender: String, pace: &Pace, room: Room) -> Error {
+        self.texts.lock().push((sender, pace.clone()));
+        let _listed = scopeguard::guard((), |()| self.texts.lock().retain(|(_, other)| !other.is(pace)));
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let [is_stalled, is_slow] = pace.0.lock().are_behind();
@@ -68,13 +90,41 @@ impl Turns {
                     "the upload comes too slowly, and others are waiting for its place",
                 );
             }
+            if self.kept_out.load(Relaxed) > 0 && self.next_to_go().is_some_and(|next| next.is(pace)) {
+                return Error::unavailable(
+                    "this sender has several uploads, and another is waiting for its first",
+                );
+            }
         }
     }
+
+    /// Of the uploads that wait for their clients, the newest of the sender with the most. A sender's only one never goes, so
+    /// senders cannot break off each other's by turns.
+    fn next_to_go(&self) -> Option<Pace> {
+        let (texts, mut counts) = (self.texts.lock(), HashMap::new());
+        let waiting = texts.iter().filter(|(_, pace)| pace.0.lock().waiting_since.is_some());
+        let numbered = waiting
+            .map(|(sender, pace)| (*counts.entry(sender).and_modify(|it| *it += 1).or_insert(1), pace));
+        let (count, pace) = numbered.max_by_key(|(count, _)| *count)?;
+        (count > 1).then(|| pace.clone())
+    }
+}
+
+/// Adds one to `count` until it is dropped.
+fn counted_in(count: &AtomicUsize) -> impl Drop {
+    count.fetch_add(1, Relaxed);
+    scopeguard::guard((), |()| _ = count.fetch_sub(1, Relaxed))
 }
 
 /// How long a client has kept this node waiting. Time in which the node does not ask for more is not counted.
 #[derive(Clone, Default)]
 pub(crate) struct Pace(Arc<Mutex<Lags>>);
+
+impl Pace {
+    fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
 
 #[derive(Default)]
 struct Lags {

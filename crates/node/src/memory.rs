@@ -86,6 +86,11 @@ impl MemoryShares {
         (self.upkeep / 8 * 3 / (EXPORT_PAGE_BYTES + 2 * self.export_names())).max(2)
     }
 
+    /// For the histories that begin restores, while no run is under way.
+    pub fn histories(self) -> u64 {
+        self.reasoning
+    }
+
     /// For the tables of one audit, and as much again for its checks.
     pub fn audit_tables(self) -> u64 {
         self.reasoning / 8

@@ -340,3 +340,25 @@ fn a_restore_records_no_more_than_an_upload_may() {
         });
     });
 }
+
+#[test]
+fn a_history_that_would_not_fit_is_refused() {
+    let hash = "0".repeat(64);
+    let batch = |id: usize, source: &str| {
+        format!(r#"{{"batch":"{id}","content_hash":"{hash}","chunks":0,"version":1,"source":{source}}}"#)
+    };
+    let batches = |count, source: &str| Vec::from_iter((0..count).map(|id| batch(id, source))).join(",");
+    let imports = format!(r#"{{"imports":[{}"\""]}}"#, r#""a","#.repeat(20_000_000));
+    // What is large once parsed, and what is large in the catalog.
+    let cases = [batches(1, &imports), batches(140_000, r#"{"prefixes":{"a":"b"}}"#)];
+    withstands(|cluster| {
+        let restore = |batches: &str| {
+            let history = format!(r#"{{"rules":[],"versions":[[0,null,0]],"batches":[{batches}]}}"#);
+            let body = format!(r#"{{"backup":"b","last_seen":0,"history":{history}}}"#);
+            retried(|| cluster.send(0, "PUT", "/admin/restore", "application/json", &body)).status
+        };
+        assert_eq!(cases.each_ref().map(|case| restore(case)), [413; 2]);
+        assert_eq!(restore(""), 200);
+        cluster.tessera(&["run"]);
+    });
+}

@@ -1,9 +1,10 @@
 //! Clients that send or read slowly give way to others.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use socket2::{Domain, Socket, Type};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::{TESSERA, lines};
@@ -15,8 +16,12 @@ fn small_cluster(memory: &str) -> Cluster {
     cluster
 }
 
-/// Returns once the node has read `start`.
 fn stall(cluster: &Cluster, id: usize, encoding: &str, start: &[u8]) -> TcpStream {
+    stall_on(TcpStream::connect(cluster.address(0)).unwrap(), cluster, id, encoding, start)
+}
+
+/// Returns once the node has read `start`.
+fn stall_on(mut socket: TcpStream, cluster: &Cluster, id: usize, encoding: &str, start: &[u8]) -> TcpStream {
     let received = || {
         let metrics = cluster.get(0, "/metrics").text;
         metrics
@@ -25,7 +30,7 @@ fn stall(cluster: &Cluster, id: usize, encoding: &str, start: &[u8]) -> TcpStrea
             .unwrap()
             .to_owned()
     };
-    let (before, mut socket) = (received(), TcpStream::connect(cluster.address(0)).unwrap());
+    let before = received();
     let head = format!(
         "PUT /batches/{id} HTTP/1.1\r\ncontent-type: application/n-triples\r\ncontent-length: 999999"
     );
@@ -75,6 +80,38 @@ fn stalled_uploads_give_up_their_turns() {
     wait_until("one has given way", || stalled[..6].iter().any(|it| has_answer(&it)));
     for socket in stalled[..6].iter().filter(has_answer) {
         assert_eq!(status_of(socket.try_clone().unwrap()), "503");
+    }
+}
+
+#[test]
+fn senders_with_all_the_turns_give_one_up() {
+    let cluster = small_cluster("256MiB");
+    let node = TcpStream::connect(cluster.address(0)).unwrap().peer_addr().unwrap();
+    let begin = |id: usize| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 254, 254, 1 + id as u8 % 4], 0)).into()).unwrap();
+        socket.connect(&node.into()).unwrap();
+        stall_on(socket.into(), &cluster, id, "identity", b"\n")
+    };
+    let mut steady = Vec::from_iter((0..8).map(begin));
+    std::thread::scope(|scope| {
+        let other = scope.spawn(|| cluster.put_batch(0, "other", lines(0..1)).status);
+        while !other.is_finished() {
+            steady.iter_mut().for_each(|socket| drop(socket.write_all(&[b'\n'; 1000])));
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(other.join().unwrap(), 201);
+    });
+}
+
+#[test]
+fn a_body_that_only_a_close_would_end_is_not_taken_for_an_empty_one() {
+    let cluster = Cluster::start(TESSERA, 1);
+    for path in ["/batches/new?replace=true&graph=x:g", "/store?graph=x:g"] {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        let request = format!("PUT {path} HTTP/1.0\r\ncontent-type: text/turtle\r\n\r\n<x:s> <x:p> <x:o> .");
+        socket.write_all(request.as_bytes()).unwrap();
+        assert_eq!(status_of(socket), "411", "{path}");
     }
 }
 
