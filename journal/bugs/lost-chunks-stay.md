@@ -17,3 +17,8 @@ which is more than thousands of recoveries pass over. That covers a node that re
 A node that returned after the restore, and had lost both its history files, deleted that history's chunks with no alarm, though they could be the last of a batch
 that the restore had never heard of. The catalog now remembers which jobs a restore has closed (`Event::Closed`), and such a node reports their chunks.
 It does so even if they were taken back, which it cannot know. Test: the end of `a_restore_closes_the_jobs_of_the_lost_history`.
+
+A holder that was killed just before a batch was saved has its chunk, and a whole history file without it. After a restore of other lost batches it deleted that chunk.
+When a member with the record returned later, the acknowledged batch could no longer be salvaged. Now a node keeps a lost history's chunks of which it has had no record
+while any member is not up, or has yet to erase. So a purge does not reach those until that member is back or removed; those that the node has reported go as before.
+Test: `forks::a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`.

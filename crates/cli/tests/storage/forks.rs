@@ -246,13 +246,8 @@ fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
     let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
     // As if the lost side had been through restores of its own.
     cluster.kill(KNOWING);
-    let id = FileId { job: JobId(1 << 50), number: 0 };
-    let mut stored =
-        fs::read(cluster.files(KNOWING).iter().find(|it| !chunk_terms(it).is_empty()).unwrap()).unwrap();
-    let (end, path) = (stored.len(), cluster.data(KNOWING).join(format!("files/{id}")));
-    let checksum = tessera_node::files::label_of(id, &stored[..end - 16]).checksums.whole;
-    stored[end - 8..].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(&path, stored).unwrap();
+    let chunk = cluster.files(KNOWING).into_iter().find(|it| !chunk_terms(it).is_empty()).unwrap();
+    let path = copy_chunk(&chunk, JobId(1 << 50));
     let reports = |cluster: &Cluster| {
         cluster.log(KNOWING).matches("ERROR tessera_consensus::history: the cluster has lost").count()
     };
@@ -263,4 +258,35 @@ fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
     cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
     wait_until("the chunk is deleted", || !path.exists());
+}
+
+/// The holder of a chunk may have been killed before it heard of the batch, whose record is then on other machines.
+#[test]
+fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away() {
+    let theirs = |cluster: &Cluster| save(cluster, "lost", &["lost"]);
+    let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
+    let is_lost = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"lost\"");
+    let recorded = cluster.files(KNOWING).into_iter().find(is_lost).unwrap();
+    let job = recorded.file_name().unwrap().to_str().unwrap().parse::<FileId>().unwrap().job;
+    let unrecorded = copy_chunk(&recorded, JobId(job.0 + 1000));
+    cluster.kill(3);
+    wait_until("the member is missed", || metric(&cluster, 0, "nodes_up") == 4);
+
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
+    cluster.tessera(&["admin", "purge"]);
+    wait_until("the chunk that was taken back is deleted", || !recorded.exists());
+    assert!(unrecorded.exists());
+    cluster.start_all();
+    wait_until("the other is deleted too", || !unrecorded.exists());
+}
+
+/// Puts the same content beside `chunk`, as if `job` had written it.
+fn copy_chunk(chunk: &Path, job: JobId) -> PathBuf {
+    let (id, mut stored) = (FileId { job, number: 0 }, fs::read(chunk).unwrap());
+    let (end, path) = (stored.len(), chunk.with_file_name(id.to_string()));
+    let checksum = tessera_node::files::label_of(id, &stored[..end - 16]).checksums.whole;
+    stored[end - 8..].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, stored).unwrap();
+    path
 }

@@ -96,13 +96,18 @@ impl HistoryFile {
         Ok(Self { paths, end, file: None, is_damaged: false, is_in_doubt, earlier, foreign, catalog, at })
     }
 
-    /// If records may be missing, the jobs whose chunks are named by those that the catalog did not have.
+    /// The [`Self::earlier_jobs`], if records may be missing.
     pub fn jobs_if_in_doubt(&self) -> Option<BTreeSet<JobId>> {
+        self.is_in_doubt.then(|| self.earlier_jobs())
+    }
+
+    /// The jobs whose chunks are named by the records that the catalog did not have.
+    pub fn earlier_jobs(&self) -> BTreeSet<JobId> {
         let labels = self.earlier.iter().flat_map(|record| match &record.item {
             Item::Batch(_, _, labels) => labels.as_slice(),
             _ => &[],
         });
-        self.is_in_doubt.then(|| labels.map(|label| label.id.job).collect())
+        labels.map(|label| label.id.job).collect()
     }
 
     /// The same records, to be compared with a group that the node does not follow. It must never be written.

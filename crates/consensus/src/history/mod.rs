@@ -53,6 +53,11 @@ impl Consensus {
         (compared_with == Some(replica.epoch)).then(|| replica.catalog.clone())
     }
 
+    /// The jobs of other histories whose batches this process has had the records of, and has reported if the catalog lacked them.
+    pub fn compared_jobs(&self) -> BTreeSet<JobId> {
+        self.0.history_progress.borrow().compared_jobs.clone()
+    }
+
     /// This node's copy of the catalog, once its history file has been compared with that and has all of it, or cannot be written.
     pub async fn until_recorded(&self) -> Result<Arc<Catalog>, Error> {
         let catalog = timeout(CONFIRM_TIME_MAX, self.until_compared()).await;
@@ -126,7 +131,11 @@ impl Consensus {
             }
         }
         self.drop_lost_log(epoch).await?;
-        self.0.history_progress.send_modify(|progress| progress.compared_with = Some(epoch));
+        let jobs = self.with_history(|file| file.earlier_jobs()).await?;
+        self.0.history_progress.send_modify(|progress| {
+            progress.compared_jobs.extend(jobs);
+            progress.compared_with = Some(epoch);
+        });
         Ok(())
     }
 

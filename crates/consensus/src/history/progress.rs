@@ -1,5 +1,9 @@
 //! What a node's tasks watch of its history file.
 
+use std::collections::BTreeSet;
+
+use tessera_catalog::JobId;
+
 use super::Confirmed;
 use super::file::HistoryFile;
 use crate::Error;
@@ -11,6 +15,8 @@ use crate::replica::Position;
 pub struct Progress {
     /// The group with whose catalog it has been compared, all that was lacking being on record there.
     pub compared_with: Option<Epoch>,
+    /// The jobs of the batches that it has had and a catalog lacked, or had in other chunks.
+    pub compared_jobs: BTreeSet<JobId>,
     /// The latest entry that it shows to have been committed.
     pub committed: Option<Rank>,
     /// The cluster whose batches it had when the node started. A disk that has lost its identity joins no other.

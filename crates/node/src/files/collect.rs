@@ -8,13 +8,15 @@
 //! That word does not cover the chunks of a job that the catalog never opened. It may have gone back in time, and then they
 //! may be the last copies of a batch. Nor does it cover another cluster's chunks. And a spare copy of a chunk that is on record goes
 //! only once the copies that count have been read.
+//!
+//! A restore closes the jobs of a lost history. But if this node has no record of such a chunk's batch, a member that is away may have one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, Content, FileId, NodeId};
+use tessera_catalog::{Catalog, Content, FileId, JobId, NodeId};
 use tessera_store::disk;
 
 use super::store::{DAMAGED, FILES};
@@ -29,6 +31,9 @@ const STALLED_AFTER: Duration = Duration::from_secs(120);
 
 /// Other nodes' disks hold up a collection for no longer.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A member that is back has this long to report lost history.
+const REPORT_TIME: Duration = Duration::from_secs(10);
 
 /// A disk is short of room if it has less than this many times what its garbage takes. The garbage then waits no longer than
 /// the second, so that it is gone before a run is stopped for filling the disks.
@@ -59,8 +64,10 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         if tessera_failpoints::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
             continue;
         }
-        let collected =
-            node.files.on_disk(move |store| collect(store, &catalog, me, &condemned, &checked, delay));
+        let compared = node.consensus.compared_jobs();
+        let collected = node
+            .files
+            .on_disk(move |store| collect(store, &catalog, me, &compared, &condemned, &checked, delay));
         condemned = collected.await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot collect files");
             GarbageSince::new()
@@ -77,6 +84,7 @@ pub(super) fn collect(
     store: &FileStore,
     catalog: &Catalog,
     me: NodeId,
+    compared: &BTreeSet<JobId>,
     before: &GarbageSince,
     checked: &HashSet<FileId>,
     delay: Duration,
@@ -88,6 +96,14 @@ pub(super) fn collect(
             catalog.machines_up(file.holders.iter().copied()) < catalog.copies_needed(file)
         })
     };
+    // A member erases only after it has reported.
+    let is_any_silent = catalog.nodes.keys().any(|node| !catalog.is_up(*node) || catalog.must_erase(*node));
+    let may_be_reported = |folder, id: FileId| {
+        is_any_silent
+            && catalog.is_of_other_history(id.job)
+            && !compared.contains(&id.job)
+            && may_be_chunk(&store.path(folder, id))
+    };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
@@ -96,13 +112,15 @@ pub(super) fn collect(
             true => checked.contains(&id),
             false => since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id),
         };
-        if store.is_unknown_chunk(catalog, FILES, id)
+        let is_awaited = may_be_reported(FILES, id);
+        if is_awaited
+            || store.is_unknown_chunk(catalog, FILES, id)
             || ((is_due || !before.contains_key(&id)) && store.is_foreign(FILES, id)?)
         {
             if !before.contains_key(&id) {
                 tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
             }
-            condemned.insert(id, since);
+            condemned.insert(id, if is_awaited { Instant::now() + REPORT_TIME } else { since });
         } else if is_due {
             store.remove(id)?;
         } else {
@@ -118,6 +136,7 @@ pub(super) fn collect(
             || is_short(id)
             || is_unreported(id)
             || store.is_unknown_chunk(catalog, DAMAGED, id)
+            || may_be_reported(DAMAGED, id)
     };
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;

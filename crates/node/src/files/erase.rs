@@ -72,9 +72,18 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     readers.stop_before(version);
     // As if a disk that was away had nothing to erase.
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
+        let compared = node.consensus.compared_jobs();
         let files = node.files.on_disk(move |store| {
             store.wait_for_writes();
-            collect(store, &catalog, holder.node, &GarbageSince::new(), &HashSet::new(), Duration::MAX)
+            collect(
+                store,
+                &catalog,
+                holder.node,
+                &compared,
+                &GarbageSince::new(),
+                &HashSet::new(),
+                Duration::MAX,
+            )
         });
         files.await?;
         failpoint("purge-while-erasing");
