@@ -1,7 +1,9 @@
 """Turns the text of an answer into Python's values."""
 
+import datetime
 import json
 import re
+from decimal import Decimal
 from functools import cache, lru_cache
 
 import pandas
@@ -11,6 +13,12 @@ XSD = "http://www.w3.org/2001/XMLSchema#"
 # Python has no date with a time zone, and no time finer than a microsecond.
 _ZONED_DATE = re.compile(rf'(Z|[+-]\d\d:\d\d)"\^\^<{XSD}(date|gYear|gYearMonth)>$')
 _FINE_TIME = re.compile(rf'\.\d{{6}}0*[1-9][^"]*"\^\^<{XSD}(dateTime|dateTimeStamp|time|duration|dayTimeDuration)>$')
+# Python reads more than XML Schema allows, such as 1_0 and 2020-W01-1.
+_SPELLINGS = {
+    (int, float, Decimal): re.compile(r"[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?|[+-]?INF|NaN", re.ASCII),
+    (datetime.date, datetime.datetime): re.compile(r"\d{4}(-\d\d(-\d\d(T\d\d:\d\d:\d\d.*)?)?)?", re.ASCII),
+    (datetime.time,): re.compile(r"\d\d:\d\d:\d\d.*", re.ASCII),
+}
 
 
 def to_frame(answer: str, raw: bool) -> pandas.DataFrame:
@@ -80,6 +88,8 @@ def _to_value(term: str) -> object:
     if getattr(literal, "ill_typed", False) or _ZONED_DATE.search(text) or _FINE_TIME.search(text):
         return str(literal)
     value = literal.toPython()  # type: ignore[attr-defined]
+    if any(type(value) in kinds and not spelling.fullmatch(literal.strip()) for kinds, spelling in _SPELLINGS.items()):
+        return str(literal)
     return str(value) if isinstance(value, rdflib.Literal) else value
 
 

@@ -81,7 +81,8 @@ def test_terms_come_back_as_they_went_in(closure: tessera.Closure) -> None:
 
 
 def test_what_python_has_no_value_for_is_not_altered(closure: tessera.Closure, tmp_path: Path) -> None:
-    typed = [("2020-01-01+05:00", "date"), ("2020-01-01T10:00:00.0000001Z", "dateTime"), ("a  b", "token"), ("a b", "token")]
+    typed = [("1_0", "integer"), ("2020-01-01+05:00", "date"), ("2020-01-01T10:00:00.0000001Z", "dateTime")]
+    typed += [("2020-W01-1", "date"), ("a  b", "token"), ("a b", "token"), ("infinity", "double")]
     lines = [f'<e:s> <e:p> "{text}"^^<{rdflib.XSD[datatype]}> .\n' for text, datatype in typed]
     (tmp_path / "values.nt").write_text("".join(lines))
     closure.extend(tmp_path / "values.nt")
