@@ -14,4 +14,9 @@ names the last sound backup: the damaged one may once have been complete, so goi
 `a_manifest_that_is_spoilt_as_it_is_written_leaves_the_backup_before_it_the_last` and
 `a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked` in `cli/tests/backup/places.rs`.
 
-**Cost.** Two more requests for each new chunk, one of which reads it.
+**A part that was missed.** `storage-unread-manifest-stays-last`: a manifest stayed if reading it back gave an error, and not wrong bytes.
+Now `add_manifest` deletes it after any failure, and syncs that, unless a file of that name was there before: that one is another backup's.
+The test is `a_manifest_that_cannot_be_read_back_leaves_the_backup_before_it_the_last`. An older manifest that cannot be read still fails
+`backup` and `restore`, since the error may pass.
+
+**Cost.** One more request for a manifest. Two more requests for each new chunk, one of which reads it.

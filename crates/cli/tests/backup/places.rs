@@ -1,7 +1,7 @@
 //! Places that spoil what is written, or that hold more than one cluster's backups.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -60,6 +60,19 @@ fn a_manifest_that_is_spoilt_as_it_is_written_leaves_the_backup_before_it_the_la
     let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
     spoil_last(&folder.join("manifests"));
     assert!(!resume(backup).status.success());
+    assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn a_manifest_that_cannot_be_read_back_leaves_the_backup_before_it_the_last() {
+    let (cluster, folder, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
+    // A link to itself cannot be opened.
+    let manifest = files(folder.join("manifests")).pop().unwrap();
+    fs::remove_file(&manifest).and_then(|()| symlink(&manifest, &manifest)).unwrap();
+    assert!(!resume(backup).status.success());
+    assert!(!manifest.is_symlink());
     assert_eq!(exported(&restored(&place)).len(), 2);
 }
 

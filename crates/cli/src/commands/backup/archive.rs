@@ -167,8 +167,15 @@ impl Archive {
     ) -> anyhow::Result<String> {
         let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
         let name = format!("{number:06}.{revision}-version-{}-{}", manifest.version(), checksum(&bytes));
-        self.write_unless_sound(&format!("manifests/{name}.json"), bytes.into(), 1)?;
-        Ok(name)
+        let path = format!("manifests/{name}.json");
+        // One that is there already is that of another backup, which may have succeeded.
+        let found = self.runtime.block_on(self.store.head(&path.as_str().into()));
+        let written = self.write_unless_sound(&path, bytes.into(), 1);
+        if written.is_err() && matches!(found, Err(object_store::Error::NotFound { .. })) {
+            // It may be gone, or never have been written. The first error says more.
+            let _ = self.delete(&path).and_then(|()| self.sync("manifests"));
+        }
+        written.map(|()| name)
     }
 
     /// Deletes all but the last `keep` backups, and then every chunk that none of those has. Returns how many backups and
