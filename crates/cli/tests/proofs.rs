@@ -17,6 +17,16 @@ const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 const SCHEMA: &str = "<x:Gene> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <x:Locus> .";
 const INSTANCE: &str = "<x:tp53> <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> <x:Gene> .";
 const LINK: &str = "<x:tp53> <http://www.w3.org/2002/07/owl#sameAs> <x:p53> .";
+const EXPLAIN: &str = "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:o%3E";
+
+/// Restarts the node after the run, so that the peak is not the run's.
+fn peak_after_a_run(cluster: &mut Cluster) -> u64 {
+    cluster.tessera(&["run"]);
+    cluster.kill(0);
+    cluster.start_all();
+    cluster.wait_ready();
+    cluster.peak_memory_bytes(0)
+}
 
 fn publish(cluster: &Cluster, batches: &[(&str, &str)]) {
     for (id, text) in batches {
@@ -58,6 +68,44 @@ fn a_proof_goes_down_to_the_batches_of_its_version() {
         format!("  {INSTANCE}  # in batch again"),
     ];
     assert_eq!(text.lines().collect::<Vec<_>>(), lines);
+}
+
+#[test]
+fn the_graphs_that_a_triple_has_left_take_no_memory_when_its_batches_are_sought() {
+    let (mut cluster, long) = (Cluster::start(TESSERA, 1), "g".repeat(240));
+    for batch in 0..40 {
+        let quads = (0..10_000).map(|number| format!("<x:s> <x:p> <x:o> <x:{long}{batch}-{number}> .\n"));
+        let (path, quads) = (format!("/batches/{batch}"), String::from_iter(quads));
+        assert!(retried(|| cluster.send(0, "PUT", &path, "application/n-quads", &quads)).status < 300);
+    }
+    let update = "DELETE DATA { <x:s> <x:p> <x:o> }";
+    assert!(retried(|| cluster.send(0, "POST", "/sparql", "application/sparql-update", update)).status < 300);
+    let quad = "<x:s> <x:p> <x:o> <x:\u{e9}> .";
+    assert!(retried(|| cluster.send(0, "PUT", "/batches/last", "application/n-quads", quad)).status < 300);
+    let before = peak_after_a_run(&mut cluster);
+    let proof = retried(|| cluster.get(0, EXPLAIN)).json();
+    assert_eq!(proof, json!({"triple": "<x:s> <x:p> <x:o> .", "batch": "last", "graphs": ["x:\u{e9}"]}));
+    let terms = r#"["<x:s>"]"#;
+    let found = retried(|| cluster.send(0, "POST", "/admin/mentions", "application/json", terms)).json();
+    assert_eq!(found["batches"].as_array().map(Vec::len), Some(41), "{found}");
+    let grown = (cluster.peak_memory_bytes(0) - before) >> 20;
+    assert!(grown < 100, "{grown} MiB");
+}
+
+#[test]
+fn many_proofs_with_many_graphs_take_turns() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let quads = String::from_iter((0..150_000).map(|number| format!("<x:s> <x:p> <x:o> <x:{number}> .\n")));
+    assert!(retried(|| cluster.send(0, "PUT", "/batches/all", "application/n-quads", &quads)).status < 300);
+    let before = peak_after_a_run(&mut cluster);
+    std::thread::scope(|threads| {
+        for _ in 0..8 {
+            threads.spawn(|| assert!(matches!(cluster.get(0, EXPLAIN).status, 200 | 503)));
+        }
+    });
+    assert_eq!(retried(|| cluster.get(0, EXPLAIN)).json()["batch"], "all");
+    let grown = (cluster.peak_memory_bytes(0) - before) >> 20;
+    assert!(grown < 300, "{grown} MiB");
 }
 
 #[test]

@@ -93,16 +93,43 @@ impl WantedFacts {
         })
     }
 
-    /// What `chunk` does to the wanted facts, in order.
+    /// What `chunk` comes to for the wanted facts, however often it repeats itself: its deletions, and then the additions that last.
     pub fn within(&self, chunk: &Chunk) -> Vec<Mention> {
+        let (mut deletions, mut seen) = (Vec::new(), HashSet::new());
+        let note = |Mention { action, graph, facts }: &Mention| {
+            if *action == Action::Add {
+                return;
+            }
+            let mut is_new = |fact| seen.insert((*action as u8, graph.clone(), fact));
+            let facts = Vec::from_iter(facts.iter().copied().filter(|&fact| is_new(Some(fact))));
+            if !facts.is_empty() || *action == Action::Clear && is_new(None) {
+                deletions.push(Mention { action: *action, graph: graph.clone(), facts });
+            }
+        };
+        let Replay(graphs) = Replay::of(self.mentions(chunk).inspect(note).map(|mention| ((), mention)));
+        let additions = graphs.into_iter().filter(|(_, held)| !held.is_empty()).map(|(graph, held)| {
+            let mut facts = Vec::from_iter(held.into_keys());
+            facts.sort_unstable();
+            Mention { action: Action::Add, graph, facts }
+        });
+        deletions.into_iter().chain(additions).collect()
+    }
+
+    /// The first operation of `chunk` that adds any of the wanted facts, even if that does not last.
+    pub fn first_addition(&self, chunk: &Chunk) -> Option<Mention> {
+        self.mentions(chunk).find(|mention| mention.action == Action::Add)
+    }
+
+    /// What `chunk` does to the wanted facts, in order.
+    fn mentions(&self, chunk: &Chunk) -> impl Iterator<Item = Mention> {
         let numbers: Vec<Option<usize>> =
             chunk.terms.iter().map(|term| self.terms.get(term).copied()).collect();
-        let position = |triple: &[u32; 3]| {
+        let position = move |triple: &[u32; 3]| {
             let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
             self.facts.get(&[subject?, predicate?, object?]).copied()
         };
-        let mention = |(action, graph, triples): (_, _, &[[u32; 3]])| {
-            let facts = Vec::from_iter(triples.iter().filter_map(position));
+        let mention = move |(action, graph, triples): (_, _, &[[u32; 3]])| {
+            let facts = Vec::from_iter(triples.iter().filter_map(&position));
             let graph = || chunk.graph(graph).map(graph_key);
             (action == Action::Clear || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
         };
@@ -110,7 +137,7 @@ impl WantedFacts {
             it.action == Action::DeleteEverywhere
                 || self.graphs.as_ref().is_none_or(|graphs| graphs.contains(&it.graph))
         };
-        chunk.changes().filter_map(mention).filter(matters).collect()
+        chunk.changes().filter_map(mention).filter(matters)
     }
 }
 

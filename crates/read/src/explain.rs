@@ -1,6 +1,6 @@
 //! Why a fact holds. The proof is found on demand, so runs record nothing for it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use crate::versions::{VersionReader, Versions};
 
 /// With its origins, a larger proof waits until there is room for it.
 const SMALL_PROOF_BYTES: usize = 1 << 20;
+/// About what it takes to replay the batches for one leaf in one graph.
+const REPLAY_BYTES: usize = 512;
 
 /// How a proof is written.
 #[derive(Clone, Copy)]
@@ -56,13 +58,15 @@ impl Queries {
                     true => Some(admission.large_proof(proof.bytes()).await?),
                     false => None,
                 };
-                let origins = origins(&self.versions, version, proof.leaves().cloned().collect()).await?;
-                let graphs = origins.values().flat_map(|origin| &origin.graphs).flatten();
-                let graph_bytes = graphs.map(String::len).sum::<usize>();
+                let leaves = Arc::from_iter(proof.leaves().cloned());
+                let graphs = graphs_holding(&self.versions, version, leaves.clone()).await?;
+                let graph_bytes =
+                    graphs.iter().flatten().flatten().map(|iri| iri.len() + REPLAY_BYTES).sum::<usize>();
                 if graph_bytes > SMALL_PROOF_BYTES {
                     drop(room);
                     room = Some(admission.large_proof(proof.bytes() + graph_bytes).await?);
                 }
+                let origins = origins(&self.versions, version, leaves, graphs).await?;
                 let is_in_the_way = room.is_some().then(|| admission.is_proof_room_wanted());
                 let written = output(self.versions.node.stopped.child_token(), move |out| {
                     let _until_done = (turn, room);
@@ -107,18 +111,28 @@ impl Task for ProofSearch {
     }
 }
 
-async fn origins(
+/// For each of `leaves`, the graphs that hold it.
+async fn graphs_holding(
     versions: &Arc<Versions>,
     version: u64,
     leaves: Arc<[Fact]>,
-) -> Result<HashMap<Fact, Origin>, Error> {
-    let facts = leaves.clone();
+) -> Result<Vec<Vec<Option<String>>>, Error> {
     let holding = move |closure: &Closure| {
         closure
-            .graphs_holding(&Vec::from_iter(facts.iter().map(|fact| fact.each_ref().map(String::as_bytes))))
+            .graphs_holding(&Vec::from_iter(leaves.iter().map(|fact| fact.each_ref().map(String::as_bytes))))
     };
-    let graphs = versions.open_in(&versions.node.consensus.local(), Some(version))?.run(holding).await?;
-    let mut batches = earliest_batches(&versions.node, version, leaves.clone()).await?;
+    versions.open_in(&versions.node.consensus.local(), Some(version))?.run(holding).await
+}
+
+async fn origins(
+    versions: &Versions,
+    version: u64,
+    leaves: Arc<[Fact]>,
+    graphs: Vec<Vec<Option<String>>>,
+) -> Result<HashMap<Fact, Origin>, Error> {
+    let names = BTreeSet::from_iter(graphs.iter().flatten()).into_iter();
+    let names = names.map(|graph| graph.as_ref().map(|iri| format!("<{iri}>"))).collect();
+    let mut batches = earliest_batches(&versions.node, version, leaves.clone(), names).await?;
     let origin = |(fact, graphs): (&Fact, _)| (fact.clone(), Origin { batch: batches.remove(fact), graphs });
     Ok(leaves.iter().zip(graphs).map(origin).collect())
 }

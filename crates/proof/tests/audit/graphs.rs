@@ -122,6 +122,16 @@ fn a_triple_of_many_graphs_is_replayed_only_for_those_of_the_sample() {
 }
 
 #[test]
+fn a_chunk_that_repeats_itself_is_replayed_as_what_it_comes_to() {
+    let turn = "A <e:s> <e:p> <e:o> <e:g> .\nD <e:s> <e:p> <e:o> <e:h> .\nD <e:s> <e:p> <e:o> <e:g> .\nA <e:s> <e:p> <e:o> <e:h> .\n";
+    let chunk = parse_document(turn.repeat(1000), Format::Patch).unwrap();
+    let mentions = WantedFacts::new(&[["<e:s>", "<e:p>", "<e:o>"].map(String::from)]).within(&chunk);
+    assert_eq!(mentions.len(), 3);
+    let replay = Replay::of(mentions.into_iter().map(|mention| ((), mention)));
+    assert!(replay.holds(Some("<e:h>"), 0) && !replay.holds(Some("<e:g>"), 0));
+}
+
+#[test]
 fn the_closure_of_a_history_passes_and_that_of_the_night_before_fails() {
     check_random_cases(0..150, |case| {
         let (rules, mut rng) = (&case.rule_set(), fastrand::Rng::with_seed(case.seed));

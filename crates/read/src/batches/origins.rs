@@ -20,7 +20,6 @@ use tessera_peer::Call;
 use tessera_proof::Fact;
 use tessera_proof::sources::{ChunkSummary, Mention, Replay, WantedFacts};
 use tessera_query::Error;
-use tessera_rdf::Action;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::{check_kept, chunks, holders_up, with_chunk};
@@ -46,7 +45,7 @@ struct Find {
     files: Vec<FileId>,
     /// Whether no batch deletes, and the first to have a fact is all that matters.
     only_adds: bool,
-    /// The graphs that matter, unless all do.
+    /// The graphs that matter. Without them, all that matters is whether a file adds any of the facts to any graph.
     graphs: Option<Graphs>,
 }
 
@@ -77,13 +76,16 @@ impl Batches {
 }
 
 /// The earliest batch of `version` that added each of `facts` to a graph that has held it since, if any did.
+/// `graphs` are those that hold any of them now. Millions of others may have done so.
 pub(crate) async fn earliest_batches(
     node: &Node,
     version: u64,
     facts: Arc<[Fact]>,
+    graphs: Graphs,
 ) -> Result<HashMap<Fact, String>, Error> {
     let catalog = node.consensus.local();
-    let earliest = Replay::of(mentions(node, &catalog, version, &facts, None, true).await?).earliest();
+    let earliest =
+        Replay::of(mentions(node, &catalog, version, &facts, Some(&graphs), true).await?).earliest();
     Ok(earliest.into_iter().map(|(fact, batch)| (facts[fact].clone(), batch.clone())).collect())
 }
 
@@ -103,12 +105,12 @@ pub(crate) async fn replay(
 pub(super) async fn all_batches(node: &Node, version: u64, facts: Arc<[Fact]>) -> Result<Vec<String>, Error> {
     let catalog = node.consensus.local();
     let mut found = mentions(node, &catalog, version, &facts, None, false).await?;
-    found.retain(|(_, mention)| mention.action == Action::Add);
     found.dedup_by_key(|(batch, _)| *batch);
     Ok(found.into_iter().map(|(batch, _)| batch.clone()).collect())
 }
 
-/// What the batches of `version` do to `facts`, in order. With `first_will_do`, additions that change nothing may be left out.
+/// What the batches of `version` do to `facts` in `graphs`, in order, or without those the first addition of each chunk.
+/// With `first_will_do`, additions that change nothing may be left out.
 async fn mentions<'c>(
     node: &Node,
     catalog: &'c Catalog,
@@ -149,6 +151,7 @@ async fn find(
     Find { facts, files, only_adds, graphs }: Find,
 ) -> <Find as Call>::Reply {
     let (Versions { node, admission, .. }, wanted) = (&*batches.versions, WantedFacts::new(&facts));
+    let one_will_do = graphs.is_none();
     let wanted = Arc::new(if let Some(graphs) = graphs { wanted.only_in(&graphs) } else { wanted });
     let summaries = Vec::from_iter(files.iter().map(|file| batches.summaries.lock().get(file).cloned()));
     let asked = wanted.clone();
@@ -163,7 +166,11 @@ async fn find(
         }
         let _permit = admission.owner_permit(Weight::Wide).await;
         let wanted = wanted.clone();
-        with_chunk(node, file, move |chunk| wanted.within(&chunk)).await
+        let read = move |chunk| match one_will_do {
+            true => Vec::from_iter(wanted.first_addition(&chunk)),
+            false => wanted.within(&chunk),
+        };
+        with_chunk(node, file, read).await
     };
     let note = |mentions: &Vec<Mention>| {
         located.lock().extend(mentions.iter().filter(|_| only_adds).flat_map(|it| it.facts.iter().copied()));
