@@ -13,6 +13,9 @@ Such a node may join an only voter again although it is no seed. An old disk of 
 At first that lost an acknowledged batch if those members had come back with empty disks, as is likely after an override: the voter's old disk took their silence about the node for proof.
 Now it waits for their own disks. And a node that knew only voters on that machine, or one that has since been removed, must be a seed, as before.
 
+The new process waits for the children of the old one, which stayed as zombies. On a full disk a restarted voter cannot vote, and so is rightly not ready;
+it said that it waited for the leader, and now names its disk (`a_voter_with_a_full_disk_does_not_keep_…`).
+
 **Tests.** `storage/afresh.rs`, `a_replica_continues_only_…`, both `the_only_voter_of_an_override_…`, and `a_node_that_only_removed_voters_know_of_…`.
 
 **Cost.** The requests under way on that node are broken off. A node that sleeps through a recovery and 4,096 proposals starts afresh needlessly. One field more in a call.

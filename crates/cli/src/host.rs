@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use rustix::process::{Pid, WaitOptions, waitpid};
 use sysinfo::System;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -60,6 +61,15 @@ pub fn start_anew(settings: &[(&str, &str)]) -> io::Error {
             Command::new(file).args(std::env::args_os().skip(1)).envs(settings.iter().copied()).exec()
         }
         Err(error) => error,
+    }
+}
+
+/// Waits in the background for the children that this process had before it [started anew](start_anew), or they would stay as zombies.
+/// It must not have started any of its own yet.
+pub fn reap_former_children() {
+    let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+    for child in children.split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)) {
+        std::thread::spawn(move || waitpid(Some(child), WaitOptions::empty()).is_ok());
     }
 }
 

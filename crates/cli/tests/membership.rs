@@ -218,6 +218,12 @@ fn a_voter_with_a_full_disk_does_not_keep_the_others_from_starting() {
     fs::write(cluster.data(0).join("ballast"), vec![1; 64 << 20]).unwrap_err();
     cluster.start_all();
     assert_eq!(retried(|| cluster.get(1, "/batches/a")).status, 200);
+    wait_until("it is ready, or says why not", || {
+        let answer = cluster.get(0, "/readyz");
+        answer.status == 200 || answer.text.contains("its disk")
+    });
+    fs::remove_file(cluster.data(0).join("ballast")).unwrap();
+    cluster.wait_ready();
 }
 
 #[test]

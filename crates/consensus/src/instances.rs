@@ -196,7 +196,11 @@ impl Request for StartInstance {
             return Ok(instance.id);
         }
         let id = random();
-        node.start_instance(&mut kept, (self.epoch, id), None).await?;
+        let started = node.start_instance(&mut kept, (self.epoch, id), None).await;
+        if let Err(Error::Storage(why)) = &started {
+            node.wait_for(format!("its disk to take the catalog, so that it can vote: {why}"));
+        }
+        started?;
         failpoint("raft-instance-started");
         Ok(id)
     }

@@ -79,7 +79,7 @@ impl Consensus {
             pushed_at: Default::default(),
             lost_at: (Instant::now() + PATIENCE).into(),
             reach: Default::default(),
-            handed_over_at: Default::default(),
+            handed_over: Default::default(),
             fitness: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),

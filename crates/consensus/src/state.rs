@@ -85,8 +85,8 @@ pub(crate) struct Shared {
     pub lost_at: Mutex<Instant>,
     /// What became of the last ping, and whom it was for.
     pub reach: Mutex<Option<(Leader, Reach)>>,
-    /// When this node last asked another to lead in its place.
-    pub handed_over_at: Mutex<Option<std::time::Instant>>,
+    /// When this node last asked another to lead in its place, and for how long after that it would rather stay.
+    pub handed_over: Mutex<Option<(std::time::Instant, Duration)>>,
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,

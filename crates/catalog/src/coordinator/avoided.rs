@@ -10,6 +10,8 @@ use super::Fault;
 use crate::NodeId;
 
 const FAULT_REMEMBERED: Duration = Duration::from_secs(30);
+/// A new cut renews other members' cuts only so long after their expiry, or a long run could lose node after node.
+const RENEWED_WITHIN: Duration = Duration::from_secs(60);
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(300);
 
 /// At most one member in so many is left out for slowness. More would point at the data, not at machines.
@@ -30,10 +32,13 @@ impl AvoidedNodes {
     pub fn add_fault(&mut self, member: NodeId, fault: &Fault, now: Instant) {
         match fault {
             Fault::Unreachable(peer) => {
-                // A stall takes as long to notice as a cut is remembered, and the fault may be the member's own.
+                // A stall takes as long to notice as a cut is remembered, and the fault may be the member's own, or one of several.
                 self.cuts.insert((member, *peer), now);
-                let its_cuts = self.cuts.iter_mut().filter(|((from, _), _)| *from == member);
-                its_cuts.for_each(|(_, until)| *until = now + FAULT_REMEMBERED);
+                for ((from, _), until) in &mut self.cuts {
+                    if *from == member || now < *until + RENEWED_WITHIN {
+                        *until = now + FAULT_REMEMBERED;
+                    }
+                }
             }
             Fault::Full(node) | Fault::Disk(node, _) => _ = self.broken.insert(*node, now + FAULT_REMEMBERED),
             Fault::Crashed(_) => {
@@ -135,5 +140,18 @@ fn a_node_that_finds_one_link_after_another_stalled_is_left_out_itself() {
         avoided.add_fault(NodeId(3), &Fault::Unreachable(NodeId(peer)), now);
         let chosen = avoided.choose((0..4).map(NodeId).collect(), |_| true, now);
         assert!(chosen.len() == 3 && !chosen.contains(&NodeId(left_out)), "{chosen:?}");
+    }
+}
+
+#[test]
+fn stalls_that_follow_each_other_add_up_and_rare_ones_do_not() {
+    for (between, expected) in
+        [(FAULT_REMEMBERED * 3 / 2, vec![0, 2, 4]), (FAULT_REMEMBERED * 4, vec![0, 1, 2, 4])]
+    {
+        let (mut avoided, now) = (AvoidedNodes::default(), Instant::now());
+        avoided.add_fault(NodeId(0), &Fault::Unreachable(NodeId(1)), now);
+        avoided.add_fault(NodeId(2), &Fault::Unreachable(NodeId(3)), now + between);
+        let chosen = avoided.choose((0..5).map(NodeId).collect(), |_| true, now + between);
+        assert_eq!(chosen, expected.into_iter().map(NodeId).collect());
     }
 }

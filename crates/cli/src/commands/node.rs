@@ -120,6 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => args,
     };
     host::fit_allocator(Some(args.memory.unwrap_or_else(host::memory_budget_bytes)))?;
+    host::reap_former_children();
     let filter = EnvFilter::try_new(&args.log).map_err(bad_input)?;
     // A log on a full disk must not take the node with it.
     let logger =

@@ -1,5 +1,7 @@
 //! Nodes that keep running while the cluster goes on without some of what they have seen.
 
+use std::path::Path;
+
 use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::catalog::{assert_says, copy_folder, salvage, salvaged, stop_all};
@@ -41,6 +43,7 @@ fn nodes_that_were_paused_on_the_lost_side_forget_its_version_and_take_part_in_r
     (1..3).for_each(|node| assert!(subjects(&cluster, node, 2).contains("x:lost")));
 
     (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    let children = Vec::from_iter((1..3).flat_map(|node| cluster.family(node).split_off(1)));
     cluster.kill(0);
     copy_folder(&old, &cluster.data(0));
     cluster.start_node(0, &[]);
@@ -50,6 +53,9 @@ fn nodes_that_were_paused_on_the_lost_side_forget_its_version_and_take_part_in_r
     (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
     wait_until("every node raises the alarm", || {
         (0..3).all(|node| cluster.get(node, "/readyz").text.contains("batch lost"))
+    });
+    wait_until("their former children are gone", || {
+        children.iter().all(|child| !Path::new(&format!("/proc/{}", child.id)).exists())
     });
     assert_says(salvage(&cluster, &[2], &["--partial"]), true, "");
     let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "2"]).spawn().unwrap();

@@ -63,7 +63,7 @@ impl Consensus {
             instance,
             leader,
             predecessor,
-            handed_over_before: *self.0.handed_over_at.lock(),
+            handed_over_before: *self.0.handed_over.lock(),
             slow: self.slow_nodes().into(),
             latest_replies: Default::default(),
             replicas_under_way: Semaphore::new(REPLICAS_AT_ONCE_MAX),

@@ -24,8 +24,8 @@ pub struct LeaderState {
     pub leader: Leader,
     /// The leader before, whose silence caused the election.
     pub predecessor: Option<String>,
-    /// When this process last gave up the lead, in an earlier term.
-    pub handed_over_before: Option<std::time::Instant>,
+    /// When this process last gave up the lead, in an earlier term, and for how long after that it would rather stay.
+    pub handed_over_before: Option<(std::time::Instant, std::time::Duration)>,
     pub slow: Mutex<BTreeSet<NodeId>>,
     /// From whichever process has each member's address. One that cannot call the leader cannot join either.
     pub latest_replies: Mutex<BTreeMap<NodeId, HeartbeatReply>>,

@@ -22,8 +22,10 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// A node that could not store an instance, as on a full or broken disk, is not offered another for this long.
 const UNFIT_FOR: Duration = Duration::from_secs(10);
-/// There may be no voter that all can call. So one that has handed over and leads again stays for this long, if the cluster can work.
-const STAYS_FOR: Duration = Duration::from_secs(600);
+/// There may be no voter that all can call. So one that has handed over and leads again stays for a while, if the cluster can work.
+/// At first only briefly, since it may be a new fault that another voter does not have.
+const STAY_MIN: Duration = Duration::from_secs(10);
+const STAY_MAX: Duration = Duration::from_secs(600);
 
 impl LeaderState {
     pub(super) async fn keep_voters(&self) {
@@ -47,7 +49,9 @@ impl LeaderState {
         let wanted = policy::voters(&replica.catalog, &voting, &passed_over);
 
         if let Some(successor) = self.successor(&replica.catalog, &current) {
-            *self.node.0.handed_over_at.lock() = Some(Instant::now());
+            let lately = self.handed_over_before.filter(|(at, _)| at.elapsed() < 2 * STAY_MAX);
+            let stay = lately.map_or(STAY_MIN, |(_, stay)| STAY_MAX.min(3 * stay));
+            *self.node.0.handed_over.lock() = Some((Instant::now(), stay));
             self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
             return Err(Error::unavailable("the leader is unfit, and hands over"));
         }
@@ -119,9 +123,10 @@ impl LeaderState {
         };
         // At worst the cluster then has to do without this machine instead.
         let gained = machines_that_reach(Reach::OtherVoters);
-        let stays = self.handed_over_before.is_some_and(|at| at.elapsed() < STAYS_FOR);
-        let is_in_the_way = (gained > 1 && !stays)
-            || (gained > 0 && machines_that_reach(Reach::Leader) < catalog.copies.batch);
+        let stays = self.handed_over_before.is_some_and(|(at, stay)| at.elapsed() < stay);
+        let needed = catalog.copies.batch.max(catalog.copies.segment);
+        let is_in_the_way =
+            (gained > 1 && !stays) || (gained > 0 && machines_that_reach(Reach::Leader) < needed);
         // The last leader may have handed over for the same reason.
         let is_new = |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.nodes[node].profile.address);
 
