@@ -22,4 +22,5 @@ The cluster tests of `consensus` save empty batches while a node of three is awa
 
 **Cost.** Availability. While one machine of three is down or cannot write, withdrawals and changes of rules get 503, as batches always did. They are
 committed all the same, so a withdrawal takes effect, and its retry is acknowledged once the machine is back or the number of copies is lowered.
-The same goes for a batch's retry if no node that is up remembers it. Each acknowledgement takes one more call between nodes.
+The same goes for a batch's retry if no node that is up remembers it, as after a full restart. That is a delay and no other answer: the 503 has `Retry-After`,
+`GET /batches/{id}` gives the acknowledgement meanwhile, and other content still gets 409. Each acknowledgement takes one more call between nodes.

@@ -12,8 +12,11 @@ nothing in doubt. A record of ended jobs in the file itself would not have done:
 The opposite mistake was there too. A node in doubt that waited for its cluster had both files written anew by the scrub, and after another restart it trusted
 them. The note now says that they are in doubt, until they have been compared.
 
+At first an old note also vouched for a copy that was plainly damaged after the noted end. A copy with a damaged record is now never taken for whole.
+
 **Tests.** `the_chunk_of_a_failed_upload_is_no_lost_history_while_either_history_file_is_whole` (storage), and
 `a_node_is_in_doubt_unless_a_copy_is_whole_and_stays_so_until_it_has_compared` (consensus).
 
 **Cost.** One more small file, and a write to it for each change. That is not synced, so after a power loss the note may be some seconds old. It misleads only if
 then one copy is lost too, and the other is cut back to within those seconds. A directory of 0.2 has no note until its first start.
+Two sound copies that are alike are trusted whatever end the note gives, as in 0.2, since a crash just after they were written anew leaves them so.

@@ -12,10 +12,12 @@
 - A catalog that lacks one raises the alarm. A lost purge marks the fork as a lost version does, so the restore takes what it left of the batches.
 - The restore takes the last lost change of rules, unless the cluster has changed its rules since, which is then the later change. A salvage of both sides has the
   changed rules too. A restore from disks that lack the change is refused.
+- Rules that stay get a new event, above those of the lost side. At first they could share a number with one, and a second restore, from a node that knew of one more lost change, overwrote them.
 - Two versions that differ only in their rules raise the alarm.
 - `backup` and `salvage` refuse a place whose last backup has other rules, unless they have gone on from those.
 
 **Tests.** Five in `storage/alarm.rs`, from `a_lost_change_of_rules_raises_the_alarm_and_is_taken_back` on, and `a_cluster_that_lacks_only_a_change_of_rules_buries_no_backup` (backup).
+`rules_that_were_set_after_the_loss_stay_through_two_restores` (catalog).
 
 **Cost.** Some 20 bytes of the catalog for each change. The events share a set with those that an operator has given up, and there is a new kind of record and of command, so
 the files of 0.2 still open. 0.2 cannot read the new ones. Manifests have two more fields. What 0.2 changed has no event, and its loss is noticed only as before.

@@ -81,11 +81,16 @@ impl Catalog {
         let lacking = changes.iter().filter(|event| self.lacks(event));
         let lost = Vec::from_iter(lacking.filter_map(Event::change_of_rules));
         let (Some(first), Some(last)) = (lost.iter().min(), lost.iter().max()) else { return };
-        if self.last_change_of_rules().is_none_or(|(ours, _)| ours < first.0) {
+        let ours_are_later = self.last_change_of_rules().is_some_and(|(ours, _)| ours >= first.0);
+        if !ours_are_later {
             let mut known = old.rule_sets.iter().chain([&old.rules]);
             let Some(rules) = known.find(|rules| RulesId::of(rules) == last.1) else { return };
             self.rules = rules.clone();
         }
         lost.into_iter().for_each(|(number, rules)| self.settle(Event::RulesChanged { number, rules }));
+        // Another node may yet tell of the next lost change, whose number must not be above ours.
+        if ours_are_later {
+            self.note_rules();
+        }
     }
 }

@@ -6,6 +6,7 @@ use tessera_catalog::{
     Batch, Catalog, Command, Event, History, Holder, JobId, NodeId, Outcome, Profile, Purpose, Refusal,
     Rules, RulesId, Upload, Version,
 };
+use tessera_rules::RuleFile;
 
 /// The kind of each batch is in its id, and each `release` and `other` replaces one graph. One that ends in `!` has been purged, and `-` is missing.
 fn batches(ids: &str) -> Vec<(String, Batch)> {
@@ -177,4 +178,25 @@ fn a_backup_keeps_the_record_of_a_version_that_lists_batches_again() {
     let mut catalog = created();
     catalog.apply(&command).unwrap();
     assert_eq!([1, 4].map(|version| catalog.versions[&version].batches.join(" ")), ["a c", "b c"]);
+}
+
+#[test]
+fn rules_that_were_set_after_the_loss_stay_through_two_restores() {
+    let rules = |name: &str| Rules::from(vec![RuleFile { name: name.into(), text: String::new() }]);
+    // Either of two changes with one number may have the higher id.
+    for [ours, theirs] in [["a", "b"], ["b", "a"]] {
+        let mut catalog = created();
+        catalog.apply(&SetRules { rules: rules(ours) }).unwrap();
+        // The second node to return has followed the lost side for longer.
+        let mut events = Vec::new();
+        for (number, name) in [(1, theirs), (2, "last")] {
+            events.push(Event::RulesChanged { number, rules: RulesId::of(&rules(name)) });
+            catalog.apply(&ReportLost { address: name.into(), events: events.clone(), at_ms: 0 }).unwrap();
+            let mut command = restore("-", 5 + number, false);
+            let RestoreWithChanges { history, changes, .. } = &mut command else { unreachable!() };
+            (history.rules, *changes) = (rules(name), events.clone());
+            catalog.apply(&command).unwrap();
+            assert_eq!(catalog.rules, rules(ours));
+        }
+    }
 }

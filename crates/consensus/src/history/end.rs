@@ -86,21 +86,29 @@ mod tests {
             (["gone", "old", "kept"], true),
             (["gone", "kept", "gone"], true),
             (["gone", "gone", "kept"], true),
+            (["gone", "kept", "torn"], true),
+            (["torn", "kept", "old"], false),
+            (["gone", "torn", "old"], true),
+            (["torn", "torn", "old"], true),
         ];
         for (fates, is_in_doubt) in cases {
             let folder = tempfile::tempdir().unwrap();
             let paths = ["history", "copy", "history.end"].map(|name| folder.path().join(name));
             let load = || HistoryFile::load([paths[0].clone(), paths[1].clone()], Some(0)).unwrap();
-            let (mut file, mut replica, mut old) = (load(), Replica::default(), Vec::new());
+            let (mut file, mut replica, mut old) = (load(), Replica::default(), Default::default());
             for id in ["first", "second"] {
-                old = fs::read(&paths[0]).unwrap_or_default();
+                old = paths.each_ref().map(|path| fs::read(path).unwrap_or_default());
                 Arc::make_mut(&mut replica.catalog).batches.insert(id.into(), Arc::<Batch>::default());
                 file.record(&replica).unwrap();
             }
-            for (path, fate) in paths.iter().zip(fates) {
+            for ((path, old), fate) in paths.iter().zip(old).zip(fates) {
                 match fate {
                     "gone" => fs::remove_file(path).unwrap(),
-                    "old" => fs::write(path, &old).unwrap(),
+                    "old" => fs::write(path, old).unwrap(),
+                    "torn" => {
+                        let whole = fs::read(path).unwrap();
+                        fs::write(path, &whole[..whole.len() - 5]).unwrap();
+                    }
                     _ => {}
                 }
             }

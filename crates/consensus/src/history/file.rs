@@ -74,8 +74,10 @@ impl HistoryFile {
         let (first, second) = (first?, second?);
         let is_whole = first == second && !first.is_empty() && !first.contains(&None);
         let end = End::beside(&paths[0]);
-        let is_in_doubt =
-            end.is_in_doubt() || !(is_whole || paths.iter().any(|path| end.is_reached_by(path)));
+        // The note may be old, and then says nothing of damage after its end.
+        let is_vouched_for = |copy: &[_], path| !copy.contains(&None) && end.is_reached_by(path);
+        let is_in_doubt = end.is_in_doubt()
+            || !(is_whole || is_vouched_for(&first, &paths[0]) || is_vouched_for(&second, &paths[1]));
         // The last records are of the group that the node followed last. Those of a lost history may rank higher.
         let last = [&first, &second].map(|records| records.iter().flatten().next_back().map(|it| it.at.0));
         let followed = last.into_iter().flatten().max();
