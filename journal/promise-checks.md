@@ -10,10 +10,35 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 30a47d1 | 16 | 1,001 | 221,347 | 9,958 | 1,740 (1,681) | 121 | 81 | 82 | P30, P37, P53, P59, P63, P71, P73 | P89 |
 | 59dbe3e | 10 | 531 | 116,195 | 5,331 | 958 (914) | 68 | 51 | 85 | P53, P59, P63, P71 | P89 |
 | e9fbf9b | 5 | 357 | 78,641 | 3,392 | 720 (697) | 41 | 26 | 84 | P53, P63, P71 | P6, P34, P89 |
+| 4c9c3d2 | 13 | 695 | 180,612 | 8,044 | 1,246 (1,195) | 81 | 67 | 86 | P53, P63, P81 | P89 |
+| ed5b709 | 5 | 328 | 84,234 | 3,970 | 587 (563) | 39 | 26 | 84 | P37, P53, P63 | P6, P34, P89 |
+| c78b474 | 7 | 430 | 98,200 | 4,285 | 654 (622) | 45 | 35 | 87 | P53, P63 | P89 |
 
-The row of e9fbf9b is a shorter selection, with all the scenes; the abort behind P59 is still there, but did not strike. The two before it each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
+The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
+Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 4c9c3d2, ed5b709 and c78b474
+The seeds were 7102 to 7148, 7201 to 7211, and 7301 to 7311 with 7321 and 7322. The first covers every profile, and a cluster of three. The machine had a load of 100 to 270
+on 32 cores throughout, and no time limit was missed for that. No answer was wrong, no batch that a disk still had was lost, nothing purged stayed, and no process panicked. P59 and P71 now held.
+
+- **P81**, once, at 4c9c3d2. A spoilt manifest stayed the last backup, so a plain `restore` failed. That happens if reading it back gives an error and not wrong bytes,
+  as `storage-unread-manifest-stays-last` shows every time. New, and [fixed](bugs/spoilt-backup-writes.md) after c78b474.
+- **P37**, once, at ed5b709. One disk was full for five seconds, and a step of 20,653 rows got 410 from then on. The judge names P36, as the closures were small.
+  `promise-full-disk-drops-large-changes` shows it every time. It was still there at c78b474, but did not strike.
+- **P53**, only where a checkpoint's holders stayed away for 50 s, or two disks were emptied at once. Two nodes that were killed, paused or cut off for 20 s cost at most three rounds. Known.
+- **P63**, only where all copies of a file were rolled back or lost: earlier versions and changes get 410, a run begins again, and without a batch's copies no version is published. Known.
+
+**Added among the random faults:** updates that read and their retries; old uploads again, reordered or nearly the same; other updates under used ids; one upload to two nodes at once;
+clients that hang up; partial bodies; `verify` after updates; a wrong MTU; one-way cuts in a ring; a restart with one node behind a firewall; a neighbour's disk; a file in the place of a folder; a missing history file.
+
+**Added as scenes:** 27 forks that lose rules, purges, patches, replacements and withdrawals, where nodes keep running through `admin recover`, some with purges on both sides or an interrupted restore;
+`admin recover` under load; two nodes away in mid-run; copies that cannot be read; a leader with a wrong MTU or a firewall for good.
+
+**Mistakes of the check.** Seven early runs and one scene are not counted, since new clients were wrong. One expected a `WHERE` to see batches that wait, one sent a malformed URL, and one sent a purged term again.
+They were replaced by runs with new seeds. One verdict was corrected: at ed5b709 the scene of P66 destroyed a holder's disk 40 ms into an upload, which left two copies. The judge has always
+excused that for other faults of disks. In this scene and that of P64 it now counts that one disk, and demands the other two copies. The judge caught all 22 doctored records before that change.
 
 ## Broken at 59dbe3e
 - **P53**, a run redoes at most three rounds when several machines fail. It begins again at round 0 if a checkpoint's holders are all away or have lost it. Known.
