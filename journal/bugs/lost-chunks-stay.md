@@ -20,5 +20,13 @@ It does so even if they were taken back, which it cannot know. Test: the end of 
 
 A holder that was killed just before a batch was saved has its chunk, and a whole history file without it. After a restore of other lost batches it deleted that chunk.
 When a member with the record returned later, the acknowledged batch could no longer be salvaged. Now a node keeps a lost history's chunks of which it has had no record
-while any member is not up, or has yet to erase. So a purge does not reach those until that member is back or removed; those that the node has reported go as before.
+while any other member is not up. So a purge does not reach those until that member is back or removed; those that the node has reported go as before.
 Test: `forks::a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`.
+
+That first gave a member 10 seconds to report once it was up, so a slow one still lost the batch. And it counted members that had yet to erase, the node itself among them,
+so such a chunk outlasted every purge by a moment. Now a member is not up before it has compared its history, and nothing else is waited for.
+Tests: `forks::a_member_is_not_up_before_it_has_compared_its_history` and `a_purge_spares_lost_chunks_only_for_another_member_that_is_away`.
+Cost: a node that starts gets work only after that comparison, which its reads already waited for.
+
+Two cases stay open, and pull opposite ways: `storage-removed-member-has-last-record` and `storage-purge-spares-lost-chunk`. Keeping the chunk for good would widen the second.
+A node that put off erasing until all are up could not become ready, and two such nodes would wait for each other.

@@ -108,6 +108,8 @@ impl Consensus {
                 self.wait_for("its disk to be rid of what was purged".into());
                 Ok(())
             }
+            // Once it is up, the others delete the chunks of a lost history that it has not reported.
+            _ if self.compared().is_none() => Ok(()),
             Some(holder) if !self.local().is_up(holder.node) && is_in_touch => self.check_files(holder).await,
             _ => Ok(()),
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use tessera_catalog::{FileId, JobId};
 use tessera_rdf::Chunk;
@@ -279,6 +280,18 @@ fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away(
     assert!(unrecorded.exists());
     cluster.start_all();
     wait_until("the other is deleted too", || !unrecorded.exists());
+}
+
+/// The others take its being up as its word that it has no record left to report.
+#[test]
+fn a_member_is_not_up_before_it_has_compared_its_history() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    cluster.kill(2);
+    wait_until("the member is missed", || metric(&cluster, 0, "nodes_up") == 2);
+    let started = Instant::now();
+    cluster.start_node(2, &[("TESSERA_FAILPOINTS", "history-before-comparing=sleep:5000@1")]);
+    wait_until("it is back", || metric(&cluster, 0, "nodes_up") == 3);
+    assert!(started.elapsed() >= Duration::from_secs(5));
 }
 
 /// Puts the same content beside `chunk`, as if `job` had written it.

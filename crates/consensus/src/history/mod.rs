@@ -41,6 +41,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
 
 fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
+    tessera_failpoints::failpoint("history-before-comparing");
     (file.compare(replica), file.jobs_if_in_doubt())
 }
 

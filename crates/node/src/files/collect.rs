@@ -32,9 +32,6 @@ const STALLED_AFTER: Duration = Duration::from_secs(120);
 /// Other nodes' disks hold up a collection for no longer.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// A member that is back has this long to report lost history.
-const REPORT_TIME: Duration = Duration::from_secs(10);
-
 /// A disk is short of room if it has less than this many times what its garbage takes. The garbage then waits no longer than
 /// the second, so that it is gone before a run is stopped for filling the disks.
 const ROOM_PER_GARBAGE_BYTE: u64 = 16;
@@ -79,6 +76,11 @@ fn is_chunk(catalog: &Catalog, id: FileId) -> bool {
     catalog.files.get(&id).is_some_and(|file| file.content == Content::Chunk)
 }
 
+/// A member reports lost history before it is up, and before it collects.
+pub(super) fn may_another_report(catalog: &Catalog, me: NodeId) -> bool {
+    catalog.nodes.keys().any(|node| *node != me && !catalog.is_up(*node))
+}
+
 /// Of the chunks that are on record, deletes only those whose other copies have been `checked`.
 pub(super) fn collect(
     store: &FileStore,
@@ -96,8 +98,7 @@ pub(super) fn collect(
             catalog.machines_up(file.holders.iter().copied()) < catalog.copies_needed(file)
         })
     };
-    // A member erases only after it has reported.
-    let is_any_silent = catalog.nodes.keys().any(|node| !catalog.is_up(*node) || catalog.must_erase(*node));
+    let is_any_silent = may_another_report(catalog, me);
     let may_be_reported = |folder, id: FileId| {
         is_any_silent
             && catalog.is_of_other_history(id.job)
@@ -112,15 +113,14 @@ pub(super) fn collect(
             true => checked.contains(&id),
             false => since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id),
         };
-        let is_awaited = may_be_reported(FILES, id);
-        if is_awaited
+        if may_be_reported(FILES, id)
             || store.is_unknown_chunk(catalog, FILES, id)
             || ((is_due || !before.contains_key(&id)) && store.is_foreign(FILES, id)?)
         {
             if !before.contains_key(&id) {
                 tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
             }
-            condemned.insert(id, if is_awaited { Instant::now() + REPORT_TIME } else { since });
+            condemned.insert(id, since);
         } else if is_due {
             store.remove(id)?;
         } else {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use tessera_catalog::{Catalog, Command, Content, File, FileId, JobId, Label, NodeId};
+use tessera_catalog::{Catalog, Command, Content, File, FileId, Health, JobId, Label, NodeId, Profile};
 use tessera_peer::{Addressee, Network, ProcessName};
 use tessera_store::{Entry, Id, Segment};
 
-use super::collect::collect;
+use super::collect::{collect, may_another_report};
 use super::stored::PART_BYTES_MAX;
 use super::transfer::Write;
 use super::{FileError, FileStore, Files, label_of};
@@ -149,6 +149,20 @@ fn a_file_that_was_set_aside_is_put_back_only_if_it_reads_well() {
         store.recover_damaged(|_| Some(label)).unwrap();
         assert_eq!(store.has(label.id), damage.is_none());
     }
+}
+
+#[test]
+fn a_purge_spares_lost_chunks_only_for_another_member_that_is_away() {
+    let profile = |n: u64| {
+        let name = n.to_string();
+        Profile { address: name.clone(), machine: name, workers: 1, disk: n, incarnation: n }
+    };
+    let mut catalog = Catalog::default();
+    catalog.apply(&Command::Create { nodes: vec![profile(1), profile(2)], rules: Arc::default() }).unwrap();
+    catalog.last_purge.version = 1;
+    assert!(!may_another_report(&catalog, NodeId(0)));
+    Arc::make_mut(catalog.nodes.get_mut(&NodeId(0)).unwrap()).health = Health::Down;
+    assert_eq!([0, 1].map(|me| may_another_report(&catalog, NodeId(me))), [false, true]);
 }
 
 #[tokio::test]
