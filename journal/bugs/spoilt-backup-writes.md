@@ -15,8 +15,10 @@ names the last sound backup: the damaged one may once have been complete, so goi
 `a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked` in `cli/tests/backup/places.rs`.
 
 **A part that was missed.** `storage-unread-manifest-stays-last`: a manifest stayed if reading it back gave an error, and not wrong bytes.
-Now `add_manifest` deletes it after any failure, and syncs that, unless a file of that name was there before: that one is another backup's.
+Now `add_manifest` deletes it after any lasting failure, and syncs that, unless a file of that name was there before: that one is another backup's.
 The test is `a_manifest_that_cannot_be_read_back_leaves_the_backup_before_it_the_last`. An older manifest that cannot be read still fails
 `backup` and `restore`, since the error may pass.
+At first an error that passed was enough, and that deleted a sound manifest which an overlapping backup had already reported as its own.
+Now the chunks must be listed, and the manifest must then fail a second reading (`a_backup_that_can_read_nothing_for_a_moment_leaves_…`).
 
 **Cost.** One more request for a manifest. Two more requests for each new chunk, one of which reads it.

@@ -5,6 +5,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tessera_testkit::cluster::{Cluster, retried};
 
 use crate::{
@@ -73,6 +74,19 @@ fn a_manifest_that_cannot_be_read_back_leaves_the_backup_before_it_the_last() {
     fs::remove_file(&manifest).and_then(|()| symlink(&manifest, &manifest)).unwrap();
     assert!(!resume(backup).status.success());
     assert!(!manifest.is_symlink());
+    assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn a_backup_that_can_read_nothing_for_a_moment_leaves_the_manifest_that_another_relies_on() {
+    let (cluster, _folder, place) = with_a_batch();
+    let other = stopped_at(&cluster, "backup-before-manifest=stop@1", &["backup", &place]);
+    // The first write is that of the manifest, since the chunk is there.
+    let failing = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
+    assert!(resume(other).status.success());
+    let no_files = Rlimit { current: Some(0), maximum: Some(0) };
+    prlimit(Some(Pid::from_child(&failing)), Resource::Nofile, no_files).unwrap();
+    resume(failing);
     assert_eq!(exported(&restored(&place)).len(), 2);
 }
 

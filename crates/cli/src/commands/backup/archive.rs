@@ -171,7 +171,9 @@ impl Archive {
         // One that is there already is that of another backup, which may have succeeded.
         let found = self.runtime.block_on(self.store.head(&path.as_str().into()));
         let written = self.write_unless_sound(&path, bytes.into(), 1);
-        if written.is_err() && matches!(found, Err(object_store::Error::NotFound { .. })) {
+        // One that overlaps this may rely on it by now. So it stays if nothing can be read, or if the error has passed.
+        let is_spoilt = || self.chunk_sizes().is_ok() && self.manifest_text(&name).is_err();
+        if written.is_err() && matches!(found, Err(object_store::Error::NotFound { .. })) && is_spoilt() {
             // It may be gone, or never have been written. The first error says more.
             let _ = self.delete(&path).and_then(|()| self.sync("manifests"));
         }
