@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Signal, kill_process};
+use rustix::thread::gettid;
 
 static FAILPOINTS: LazyLock<Vec<Failpoint>> = LazyLock::new(|| {
     let text = std::env::var("TESSERA_FAILPOINTS").unwrap_or_default();
@@ -28,7 +29,9 @@ pub fn failpoint(name: &str) {
             eprintln!("failpoint {name}: {:?}", point.action);
             match point.action {
                 Action::Signal(signal) => {
-                    kill_process(getpid(), signal).expect("a process may signal itself");
+                    // It is for the whole process either way. But under the process's id it goes to the main
+                    // thread, and until that is scheduled this one runs on, past the moment.
+                    kill_process(gettid(), signal).expect("a process may signal itself");
                 }
                 Action::Sleep(time) => std::thread::sleep(time),
             }
