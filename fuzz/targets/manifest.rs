@@ -6,13 +6,16 @@ use std::sync::LazyLock;
 
 use archive::{Archive, Place};
 
-// The command line is no library, so its module is compiled here, with the one function that it needs.
+// The command line is no library, so its module is compiled here, with the two functions that it needs.
 #[path = "../../crates/cli/src/commands/backup/archive.rs"]
 mod archive;
 mod exit {
     pub fn bad_input(error: impl std::fmt::Display) -> anyhow::Error {
         anyhow::anyhow!("{error}")
     }
+}
+mod output {
+    pub fn tell(_: impl std::fmt::Display) {}
 }
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir().unwrap());
