@@ -7,3 +7,6 @@
 **Fix.** The signal is sent under the id of that thread, which then stops at once. The test is unchanged, and takes 4 s.
 
 **Cost.** None.
+
+Separately, `upload-labelled` had been put in the table of docs/testing.md, from which the fault suite takes its failpoints, though that workload has no replacement
+with blank nodes. The table is as it was, and `a_release_whose_node_dies_or_pauses_with_its_labels_is_saved_through_another` crashes and pauses a node there.

@@ -1,6 +1,6 @@
 //! A request is saved as it was sent and means the same on every node, or it is refused.
 
-use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use crate::updates::{apply, found, update};
 use crate::{BINARY, rows};
@@ -157,4 +157,35 @@ fn a_release_that_a_move_overtakes_gets_blank_nodes_of_its_own() {
         assert_eq!(update(&cluster, "wait=false", &[], "MOVE <e:staging> TO <e:night>").status, 202);
     });
     assert_each_release_has_its_node(&cluster);
+}
+
+#[test]
+fn a_release_whose_node_dies_or_pauses_with_its_labels_is_saved_through_another() {
+    for (action, signal) in [("crash", Signal::KILL), ("stop", Signal::CONT)] {
+        // With a fourth node, batches get their copies while one is away.
+        let mut cluster = Cluster::stopped(BINARY, 4);
+        cluster.start_node(3, &[("TESSERA_FAILPOINTS", &format!("upload-labelled={action}@1"))]);
+        cluster.start_all();
+        cluster.init();
+        let put = |node| {
+            cluster.send(
+                node,
+                "PUT",
+                "/batches/release?graph=e:g&replace=true",
+                "text/turtle",
+                "[] a <e:Sample> .",
+            )
+        };
+        let has_struck = || cluster.log(3).contains("failpoint upload-labelled");
+        std::thread::scope(|scope| {
+            let first = scope.spawn(|| std::iter::repeat_with(|| put(3)).find(|_| has_struck()).unwrap());
+            wait_until("it has its labels", has_struck);
+            assert_eq!(retried(|| put(0)).status, 201, "{action}");
+            cluster.signal(3, signal);
+            assert!([0, 200, 503].contains(&first.join().unwrap().status), "{action}");
+        });
+        cluster.tessera(&["run"]);
+        assert_eq!(rows(&cluster, 0, "", "SELECT * { ?s a <e:Sample> }").len(), 1, "{action}");
+        assert_eq!(cluster.status(0)["batches"], 1, "{action}");
+    }
 }
