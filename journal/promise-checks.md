@@ -13,11 +13,15 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 4c9c3d2 | 13 | 695 | 180,612 | 8,044 | 1,246 (1,195) | 81 | 67 | 86 | P53, P63, P81 | P89 |
 | ed5b709 | 5 | 328 | 84,234 | 3,970 | 587 (563) | 39 | 26 | 84 | P37, P53, P63 | P6, P34, P89 |
 | c78b474 | 7 | 430 | 98,200 | 4,285 | 654 (622) | 45 | 35 | 87 | P53, P63 | P89 |
+| 66464b9 | 5 | 306 | 89,660 | 4,170 | 715 (689) | 35 | 26 | 86 | P53, P63 | P6, P89 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 66464b9
+The same selection as at ed5b709, with the seeds 7401 to 7411. P53 and P63 broke only in the known ways below.
 
 ## 4c9c3d2, ed5b709 and c78b474
 The seeds were 7102 to 7148, 7201 to 7211, and 7301 to 7311 with 7321 and 7322. The first covers every profile, and a cluster of three. The machine had a load of 100 to 270
@@ -38,7 +42,7 @@ clients that hang up; partial bodies; `verify` after updates; a wrong MTU; one-w
 
 **Mistakes of the check.** Seven early runs and one scene are not counted, since new clients were wrong. One expected a `WHERE` to see batches that wait, one sent a malformed URL, and one sent a purged term again.
 They were replaced by runs with new seeds. One verdict was corrected: at ed5b709 the scene of P66 destroyed a holder's disk 40 ms into an upload, which left two copies. The judge has always
-excused that for other faults of disks. In this scene and that of P64 it now counts that one disk, and demands the other two copies. The judge caught all 22 doctored records before that change.
+excused that for other faults of disks. In this scene and that of P64 it now counts that one disk, and demands the other two copies. Someone else found the new rule right, and the judge still catches all 22 doctored records.
 
 ## Broken at 59dbe3e
 - **P53**, a run redoes at most three rounds when several machines fail. It begins again at round 0 if a checkpoint's holders are all away or have lost it. Known.

@@ -177,15 +177,26 @@ fn a_release_whose_node_dies_or_pauses_with_its_labels_is_saved_through_another(
             )
         };
         let has_struck = || cluster.log(3).contains("failpoint upload-labelled");
+        let mut status = 0;
         std::thread::scope(|scope| {
-            let first = scope.spawn(|| std::iter::repeat_with(|| put(3)).find(|_| has_struck()).unwrap());
+            let first = scope.spawn(|| {
+                wait_until("it has reached its labels", || {
+                    status = put(3).status;
+                    has_struck()
+                });
+            });
             wait_until("it has its labels", has_struck);
             assert_eq!(retried(|| put(0)).status, 201, "{action}");
-            cluster.signal(3, signal);
-            assert!([0, 200, 503].contains(&first.join().unwrap().status), "{action}");
+            wait_until("the first try has ended", || {
+                cluster.signal(3, signal);
+                first.is_finished()
+            });
         });
+        let (statuses, asked): (&[_], _) = if action == "stop" { (&[200, 503], 3) } else { (&[0], 0) };
+        assert!(statuses.contains(&status), "{action}: {status}");
+        assert_eq!(retried(|| put(asked)).status, 200, "{action}");
         cluster.tessera(&["run"]);
-        assert_eq!(rows(&cluster, 0, "", "SELECT * { ?s a <e:Sample> }").len(), 1, "{action}");
-        assert_eq!(cluster.status(0)["batches"], 1, "{action}");
+        assert_eq!(rows(&cluster, asked, "", "SELECT * { ?s a <e:Sample> }").len(), 1, "{action}");
+        assert_eq!(cluster.status(asked)["batches"], 1, "{action}");
     }
 }
