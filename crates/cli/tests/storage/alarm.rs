@@ -185,6 +185,8 @@ fn the_chunk_of_a_failed_upload_is_no_lost_history_while_either_history_file_is_
 
 /// The scrub wants to write the replaced file again, which a folder in the place of its draft prevents. Returns that folder.
 fn block_history_file(cluster: &Cluster, node: usize) -> PathBuf {
+    // A node is ready before it has first written the file. On three nodes, this is acknowledged only once each has.
+    set_rules(cluster, "owl-horst");
     let [history, same, obstacle] =
         ["history", "same", "history.draft"].map(|it| cluster.data(node).join(it));
     fs::create_dir(&obstacle).unwrap();
