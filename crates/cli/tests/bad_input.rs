@@ -105,6 +105,30 @@ fn a_file_that_is_replaced_keeps_its_permissions() {
 }
 
 #[test]
+fn a_file_is_synced_before_it_gets_its_name_and_its_folder_after() {
+    let Some(strace) = tessera_testkit::program("strace") else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path().canonicalize().unwrap();
+    std::fs::write(folder.join("data.nt"), GOOD).unwrap();
+    std::fs::create_dir(folder.join("behind")).unwrap();
+    std::fs::write(folder.join("behind/old.nt"), "").unwrap();
+    std::os::unix::fs::symlink("behind/old.nt", folder.join("link.nt")).unwrap();
+    for (name, place) in [("new.nt", ""), ("new.nt.gz", ""), ("new.nt.zst", ""), ("link.nt", "/behind")] {
+        let mut command = Command::new(&strace);
+        command.current_dir(&folder).args(["-f", "-y", "-o", "trace", "-e", "trace=write,fsync,/^rename"]);
+        let output = command.args([env!("CARGO_BIN_EXE_tessera"), "reason", "data.nt", "-o", name]).output();
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+        let trace = std::fs::read_to_string(folder.join("trace")).unwrap();
+        let lines = Vec::from_iter(trace.lines());
+        let last = |call, path| lines.iter().rposition(|line| line.contains(call) && line.contains(path));
+        let (file, place) = (".partial", format!("<{}{place}>", folder.display()));
+        let calls =
+            [last(" write(", file), last(" fsync(", file), last(" rename", file), last(" fsync(", &place)];
+        assert!(calls.is_sorted() && calls[0].is_some(), "{name}: {trace}");
+    }
+}
+
+#[test]
 fn odd_options_neither_exhaust_memory_nor_replace_a_log() {
     let folder = tempfile::tempdir().unwrap();
     let log = folder.path().join("log.nt");
