@@ -1,23 +1,40 @@
 """Turns the text of an answer into Python's values."""
 
-import datetime
 import json
 import re
-from decimal import Decimal
 from functools import cache, lru_cache
 
 import pandas
 import rdflib
 
 XSD = "http://www.w3.org/2001/XMLSchema#"
-# Python has no date with a time zone, and no time finer than a microsecond.
-_ZONED_DATE = re.compile(rf'(Z|[+-]\d\d:\d\d)"\^\^<{XSD}(date|gYear|gYearMonth)>$')
-_FINE_TIME = re.compile(rf'\.\d{{6}}0*[1-9][^"]*"\^\^<{XSD}(dateTime|dateTimeStamp|time|duration|dayTimeDuration)>$')
-# Python reads more than XML Schema allows, such as 1_0 and 2020-W01-1.
+_DECIMAL = r"[+-]?(\d+(\.\d*)?|\.\d+)"
+_DATE = r"\d{4}-\d\d-\d\d"
+_FRACTION = r"(\.\d{1,6}0*)?"
+_TIME = rf"\d\d:\d\d:\d\d{_FRACTION}(Z|[+-]((0\d|1[0-3]):[0-5]\d|14:00))?"
+_MONTHS = r"-?P(?=.)(\d+Y)?(\d+M)?"
+# rdflib reads the seconds as a float.
+_DAYS = rf"(\d+D)?(T(?=.)(\d+H)?(\d+M)?((\d{{1,9}}{_FRACTION}|\d{{1,15}})S)?)?"
+# The spellings that XML Schema allows and that Python has a value for: no date with a time zone, and no time finer than a
+# microsecond. rdflib would make something of many others, such as 1_0 and 2020-W01-1.
 _SPELLINGS = {
-    (int, float, Decimal): re.compile(r"[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?|[+-]?INF|NaN", re.ASCII),
-    (datetime.date, datetime.datetime): re.compile(r"\d{4}(-\d\d(-\d\d(T\d\d:\d\d:\d\d.*)?)?)?", re.ASCII),
-    (datetime.time,): re.compile(r"\d\d:\d\d:\d\d.*", re.ASCII),
+    XSD + datatype: re.compile(spelling, re.ASCII)
+    for datatypes, spelling in [
+        ("integer long int short byte nonPositiveInteger negativeInteger", r"[+-]?\d+"),
+        ("nonNegativeInteger positiveInteger unsignedLong unsignedInt unsignedShort unsignedByte", r"[+-]?\d+"),
+        ("decimal", _DECIMAL),
+        ("double float", rf"{_DECIMAL}([eE][+-]?\d+)?|[+-]?INF|NaN"),
+        ("gYear", r"\d{4}"),
+        ("gYearMonth", r"\d{4}-\d\d"),
+        ("date", _DATE),
+        ("time", _TIME),
+        ("dateTime dateTimeStamp", f"{_DATE}T{_TIME}"),
+        ("duration", _MONTHS + _DAYS),
+        ("yearMonthDuration", _MONTHS),
+        ("dayTimeDuration", f"-?P(?=.){_DAYS}"),
+        ("base64Binary", r"[A-Za-z\d+/ ]*([AEIMQUYcgkosw048] ?=|[AQgw] ?= ?=)?"),
+    ]
+    for datatype in datatypes.split()
 }
 
 
@@ -84,12 +101,12 @@ def _to_value(term: str) -> object:
     if text.startswith("<"):
         return text[1:-1]
     literal = to_rdflib_term(text)
+    assert isinstance(literal, rdflib.Literal)
+    spelling = _SPELLINGS.get(str(literal.datatype))
     # rdflib would take a boolean "yes" for False.
-    if getattr(literal, "ill_typed", False) or _ZONED_DATE.search(text) or _FINE_TIME.search(text):
+    if getattr(literal, "ill_typed", False) or (spelling and not spelling.fullmatch(literal)):
         return str(literal)
-    value = literal.toPython()  # type: ignore[attr-defined]
-    if any(type(value) in kinds and not spelling.fullmatch(literal.strip()) for kinds, spelling in _SPELLINGS.items()):
-        return str(literal)
+    value = literal.toPython()
     return str(value) if isinstance(value, rdflib.Literal) else value
 
 

@@ -90,6 +90,27 @@ def test_what_python_has_no_value_for_is_not_altered(closure: tessera.Closure, t
     assert sorted(closure.to_rdflib().serialize(format="nt").splitlines(keepends=True)) == lines
 
 
+def test_a_value_is_converted_only_if_its_datatype_has_that_spelling(closure: tessera.Closure, tmp_path: Path) -> None:
+    cases = [
+        ("integer", "+1", ["\u00a01"]),
+        ("decimal", "-.5", ["1e3", "INF", "NaN"]),
+        ("double", "1.E-3", ["\u00a01"]),
+        ("date", "2020-01-01", ["2020-01-01T10:00:00"]),
+        ("dateTime", "2020-01-01T10:00:00.1234560-14:00", ["2020-01-01", "2020-01-01T10:00:00,1234567"]),
+        ("time", "10:00:00.5Z", ["10:00:00+05", "10:00:00+23:00", "10:00:00+05:30:15"]),
+        ("duration", "-P1Y2M3DT4H5M6.7S", ["P1W", "PT", "P1DT", "PT0.5H", "PT86399999999.999999S"]),
+        ("dayTimeDuration", "PT1M", ["P1M"]),
+        ("yearMonthDuration", "P1M", ["P1D"]),
+        ("base64Binary", "YWJj YQ==", ["Y!Q==", "YR==", "YQ==YQ=="]),
+    ]
+    lines = (f'<e:s> <e:{kind}> "{text}"^^<{rdflib.XSD[kind]}> .\n' for kind, good, bad in cases for text in [good, *bad])
+    (tmp_path / "values.nt").write_text("".join(lines), encoding="utf-8")
+    closure.extend(tmp_path / "values.nt")
+    for kind, _, bad in cases:
+        values = closure.query(f"SELECT ?o {{ <e:s> <e:{kind}> ?o }}").o
+        assert sorted(value for value in values if isinstance(value, str)) == sorted(bad)
+
+
 def test_a_value_from_a_frame_is_explained_however_it_was_written(closure: tessera.Closure, tmp_path: Path) -> None:
     values = '"2020-01-01T10:00:00Z"^^xsd:dateTime, "7"^^xsd:int, 1.5e0, "NaN"^^xsd:float, "1"^^xsd:boolean'
     (tmp_path / "values.ttl").write_text(f"@prefix xsd: <{rdflib.XSD}> . @prefix : <{EX}> . :s :p {values} . [] :q 007 .")
