@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router, http};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
-use tessera_api::{Graphs, Mentions, Verifying};
+use tessera_api::{Graphs, Verifying};
 use tessera_node::{Node, shortened};
 use tessera_query::Form;
 use tessera_read::{ProofFormat, Reads};
@@ -148,9 +148,14 @@ async fn explain(
 }
 
 /// The terms are in the body, which is never logged.
-async fn mentions(reads: WithReads, Json(terms): Json<Vec<String>>) -> Result<Json<Mentions>, Problem> {
+async fn mentions(
+    reads: WithReads,
+    http: http::Version,
+    Json(terms): Json<Vec<String>>,
+) -> Result<Response, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
-    Ok(Json(reads.batches.mentions(terms).await?))
+    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.mentions(terms).await?, http)?)
+        .into_response())
 }
 
 fn canonical(term: &str) -> Result<String, Problem> {

@@ -16,7 +16,9 @@ mod request;
 mod shards;
 pub mod sparql;
 
-pub use closure::{Closure, cache::CliqueCache, export::Form, graphs::GraphPage, names::Names};
+pub use closure::{
+    Closure, cache::CliqueCache, export::Form, graphs::GraphPage, mentions::Mentioned, names::Names,
+};
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;
 pub use error::Error;

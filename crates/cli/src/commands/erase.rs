@@ -23,6 +23,9 @@ use crate::progress::Progress;
 use crate::table::table;
 use crate::units::count;
 
+/// Half of what a node takes in one request.
+const PORTION_BYTES: usize = 1 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix. Their aliases are erased too
@@ -44,7 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut terms = args.terms.iter().map(|term| in_full(term, &prefixes)).collect::<Result<Vec<_>, _>>()?;
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let found = mentions(&client, &terms)?;
+    let mut found = mentions(&client, &terms)?;
+    found.quads.sort();
     let note = note_of(found.cluster, &terms);
     if !found.unknown.is_empty() && !note.exists() {
         let records =
@@ -81,9 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let purged = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
     terms.extend(found.terms);
-    let left = mentions(&client, &terms)?;
+    let left = portions(&terms).map(|terms| mentions(&client, terms)).collect::<Result<Vec<_>, _>>()?;
     _ = fs::remove_file(note);
-    check_erased(&left)?;
+    left.iter().try_for_each(check_erased)?;
     progress.line(format!(
         "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
          make a new one with `tessera backup TO --keep 1`",
@@ -143,6 +147,19 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
         left.records.join(", ")
     );
     Ok(())
+}
+
+/// A term may have more aliases than fit one request.
+fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
+    let mut bytes = 0;
+    terms.split_inclusive(move |term| {
+        bytes += term.len() + r#""","#.len();
+        let is_full = bytes >= PORTION_BYTES;
+        if is_full {
+            bytes = 0;
+        }
+        is_full
+    })
 }
 
 fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {

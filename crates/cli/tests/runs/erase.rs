@@ -113,6 +113,40 @@ fn a_term_is_erased_where_it_is_a_datatype_too() {
 }
 
 #[test]
+fn more_is_erased_than_a_node_holds_at_once() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "1GiB")]);
+    cluster.init();
+    // The list repeats the long name, and so has 40 MiB.
+    let donor = format!("<x:donor-{}>", "7".repeat(20 << 10));
+    for (batch, visits) in [("spring", 0..1000), ("autumn", 1000..2000)] {
+        let text = visits.map(|visit| format!("<x:visit> [ <x:secret> {visit} ] ;"));
+        save(&cluster, batch, &format!("{donor} {} .", String::from_iter(text)));
+    }
+    save(&cluster, "other", "<x:s> <x:p> <x:o> .");
+    let output = erase(&cluster, &[&donor]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr).replace(&donor, "DONOR");
+    assert!(output.status.success(), "{said}");
+    let senders =
+        Vec::from_iter(said.split_whitespace().filter(|it| ["spring", "autumn", "other"].contains(it)));
+    assert_eq!(senders, ["spring", "autumn"]);
+    let shown = Vec::from_iter(str::from_utf8(&output.stdout).unwrap().lines());
+    assert!(shown.len() == 4000 && shown.is_sorted(), "{} lines", shown.len());
+    assert_eq!(cluster.tessera(&["export"]).trim(), "<x:s> <x:p> <x:o> .");
+}
+
+#[test]
+fn an_erasure_checks_more_aliases_than_fit_one_request() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let long = "a".repeat(300 << 10);
+    let aliases =
+        (0..9).map(|n| format!("<x:donor-7> <http://www.w3.org/2002/07/owl#sameAs> <x:donor-{n}{long}> ."));
+    save(&cluster, "donors", &String::from_iter(aliases));
+    assert_ends(&cluster, &["<x:donor-7>"], 0, "erased");
+    assert_eq!(files_with(&cluster.data(0), "x:donor"), [] as [PathBuf; 0]);
+}
+
+#[test]
 fn a_purge_erases_the_chunks_of_an_upload_whose_node_has_died() {
     let mut cluster = Cluster::stopped(TESSERA, 4);
     cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));

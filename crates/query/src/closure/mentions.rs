@@ -5,10 +5,12 @@
 //! term, such as an annotated axiom, but not the rest of a list that contains the term.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
+use super::names::REPLIES_BYTES_MAX;
 use super::pages::FETCH_ROWS;
 use crate::error::Result;
 use crate::request::quads::GraphFilter;
@@ -20,6 +22,9 @@ const FOUND_MAX: usize = 100_000;
 /// A triple and a graph that holds it.
 type GraphTriple = ([Id; 3], Id);
 
+/// What [`Closure::mentions`] has found. As text it may be too much to hold.
+pub struct Mentioned(Vec<GraphTriple>);
+
 impl Closure {
     /// Those of `terms` that the closure has, and all their aliases.
     pub fn with_aliases(&self, terms: &[&[u8]]) -> Result<Vec<String>> {
@@ -30,9 +35,8 @@ impl Closure {
         Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
     }
 
-    /// The asserted triples that name any of `terms`, with those of the blank nodes that hang from them, in order. Each is
-    /// three terms, and a fourth for its graph unless that is the unnamed one.
-    pub fn mentions(&self, terms: &[String]) -> Result<Vec<Vec<String>>> {
+    /// The asserted triples that name any of `terms`, with those of the blank nodes that hang from them.
+    pub fn mentions(&self, terms: &[String]) -> Result<Mentioned> {
         let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
         let mut seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
         let as_resource = seen.iter().filter(|term| term.is_resource());
@@ -54,14 +58,34 @@ impl Closure {
             check_size(found.len())?;
             new = self.held(patterns)?;
         }
+        Ok(Mentioned(found.into_iter().collect()))
+    }
 
+    /// Hands `take` the triples in portions that can be held, each in order. A triple is three terms, and a fourth for its
+    /// graph unless that is the unnamed one.
+    pub fn for_each_mentioned(
+        &self,
+        Mentioned(found): &Mentioned,
+        mut take: impl FnMut(BTreeSet<Vec<String>>) -> Result<()>,
+    ) -> Result<()> {
         let ids = |&(triple, graph): &GraphTriple| {
             triple.into_iter().chain((graph != Id::UNNAMED_GRAPH).then_some(graph))
         };
-        let names = self.names(View::Asserted, found.iter().flat_map(ids).collect())?;
-        self.check_held(found.iter().flat_map(ids).map(|id| names.one(id).len()).sum())?;
-        let text = |id| names.text(id);
-        Ok(BTreeSet::from_iter(found.iter().map(|quad| ids(quad).map(text).collect())).into_iter().collect())
+        let keys = |range: Range<usize>| found[range].iter().flat_map(ids).collect();
+        let (mut portion, mut bytes) = (BTreeSet::new(), 0);
+        let bytes_max = self.held_bytes_max.min(REPLIES_BYTES_MAX);
+        self.for_each_names(View::Asserted, found.len(), bytes_max, keys, |range, names| {
+            for quad in &found[range] {
+                if bytes > self.held_bytes_max {
+                    take(std::mem::take(&mut portion))?;
+                    bytes = 0;
+                }
+                bytes += ids(quad).map(|id| names.one(id).len()).sum::<usize>();
+                portion.insert(ids(quad).map(|id| names.text(id)).collect());
+            }
+            Ok(())
+        })?;
+        take(portion)
     }
 
     fn held(&self, patterns: Vec<Pattern>) -> Result<BTreeSet<GraphTriple>> {

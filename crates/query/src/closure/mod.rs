@@ -6,7 +6,7 @@ mod effect;
 pub(crate) mod export;
 pub(crate) mod graphs;
 pub(crate) mod literals;
-mod mentions;
+pub(crate) mod mentions;
 pub(crate) mod names;
 pub(crate) mod pages;
 pub(crate) mod search;

@@ -21,7 +21,7 @@ use crate::{Closure, Error, Reply, Request, Texts, View};
 pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 
 /// Bounds the memory that one request takes at the owners, which no sandbox limits.
-const REPLIES_BYTES_MAX: usize = 4 << 20;
+pub(super) const REPLIES_BYTES_MAX: usize = 4 << 20;
 /// Added to each owner's share of the bytes, since its terms may be longer than the average.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 

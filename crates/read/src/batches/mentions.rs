@@ -1,24 +1,29 @@
 //! All that is asserted about some terms, who sent it, and where else the cluster has those terms.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 use tessera_api::Mentions;
 use tessera_catalog::{Catalog, FileId};
 use tessera_node::files::FileError;
+use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_query::Closure;
+use tessera_query::{Closure, Error as QueryError, Mentioned};
 use tessera_rdf::Chunk;
+use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
 use super::origins::{Batches, TIME_MAX, all_batches, finder};
 use crate::admission::Weight;
 use crate::scatter::scatter;
-use crate::versions::Versions;
+use crate::stream::{Output, output};
+use crate::versions::{VersionReader, Versions};
 
 /// A node names no further literal of a datatype after this much. The check after an erasure then still finds the rest.
 const LITERALS_BYTES_MAX: usize = 4 << 20;
@@ -36,9 +41,10 @@ impl Call for FindTerms {
 }
 
 impl Batches {
-    /// What the latest version asserts about the terms `asked` for, which are in canonical text.
-    pub async fn mentions(&self, asked: Vec<String>) -> Result<Mentions, Error> {
-        let (node, _permit) = (&self.versions.node, self.versions.admission.export().await?);
+    /// What the latest version asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
+    /// written as the client reads it.
+    pub async fn mentions(&self, asked: Vec<String>) -> Result<Output, Error> {
+        let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut absent = BTreeSet::from_iter(asked.clone());
         let names = move |closure: &Closure| {
             closure.with_aliases(&Vec::from_iter(asked.iter().map(String::as_bytes)))
@@ -52,28 +58,58 @@ impl Batches {
         let literals = Vec::from_iter(in_batches.difference(&wanted).cloned());
 
         let reader = self.versions.open(None).await?;
-        let version = reader.version;
+        let (version, node) = (reader.version, node.clone());
         reader.mark_heavy();
-        let find = move |closure: &Closure| {
-            let terms = names(closure)?;
-            Ok((closure.mentions(&[terms.clone(), literals].concat())?, terms))
-        };
-        let (quads, terms) = reader.run(find).await?;
-        terms.iter().for_each(|term| _ = absent.remove(term));
+        output(reader.replicas.cancelled.clone(), move |out| {
+            let (_until_done, closure) = (permit, reader.bounded());
+            let (found, terms) = in_background(|| {
+                let terms = names(&closure)?;
+                Ok::<_, QueryError>((closure.mentions(&[terms.clone(), literals].concat())?, terms))
+            })?;
+            terms.iter().for_each(|term| _ = absent.remove(term));
 
+            out.write_all(br#"{"quads":"#).map_err(Error::unavailable)?;
+            let senders = write_quads(&node, &reader, &found, out)?;
+            let catalog = node.consensus.local();
+            let batches = senders.iter().map(|id| Ok(catalog.listed(id, catalog.batch(id)?)));
+            let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
+            batches.sort_by_key(|listed| listed.batch.sequence);
+
+            let records = records_with(&catalog, &terms.iter().chain(&absent).cloned().collect());
+            let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
+            let (quads, cluster) = (Vec::new(), catalog.cluster);
+            let rest =
+                Mentions { version, terms, quads, batches, only_in_batches, unknown, records, cluster };
+            let rest = serde_json::to_value(rest).map_err(Error::internal)?;
+            for (name, value) in rest.as_object().into_iter().flatten().filter(|(name, _)| *name != "quads") {
+                write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
+            }
+            out.write_all(b"}").map_err(Error::unavailable)
+        })
+        .await
+    }
+}
+
+/// Writes what was `found` as a JSON list, and returns the batches that added any of it.
+fn write_quads(
+    node: &Node,
+    reader: &VersionReader,
+    found: &Mentioned,
+    out: &mut impl Write,
+) -> Result<BTreeSet<String>, QueryError> {
+    let (mut senders, mut json) = (BTreeSet::new(), serde_json::Serializer::new(out));
+    let mut list = json.serialize_seq(None).map_err(io::Error::from)?;
+    reader.bounded().for_each_mentioned(found, |quads| {
         let triples =
             BTreeSet::from_iter(quads.iter().map(|quad| [0, 1, 2].map(|place| quad[place].clone())));
-        let senders = all_batches(node, version, triples.into_iter().collect()).await?;
-        let catalog = node.consensus.local();
-        let batches = senders.iter().map(|id| Ok(catalog.listed(id, catalog.batch(id)?)));
-        let batches = batches.collect::<Result<_, Error>>()?;
-
-        let (cluster, all) = (catalog.cluster, terms.iter().chain(&absent).cloned().collect());
-        let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
-        let records = tokio::task::spawn_blocking(move || records_with(&catalog, &all));
-        let records = records.await.map_err(Error::internal)?;
-        Ok(Mentions { version, terms, quads, batches, only_in_batches, unknown, records, cluster })
-    }
+        let search = all_batches(node, reader.version, triples.into_iter().collect());
+        let batches = Handle::current().block_on(reader.replicas.cancelled.run_until_cancelled(search));
+        let batches = batches.ok_or(QueryError::Cancelled)?;
+        senders.extend(batches.map_err(|error| QueryError::Unavailable(error.to_string()))?);
+        Ok(quads.iter().try_for_each(|quad| list.serialize_element(quad)).map_err(io::Error::from)?)
+    })?;
+    list.end().map_err(io::Error::from)?;
+    Ok(senders)
 }
 
 /// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and the literals of which they are the datatype.
