@@ -15,4 +15,6 @@ and the catalog refuses the later one. The update then publishes what waits and 
 **Cost.** The next replacement of the graph, and of one in 64 others, deletes and adds all its triples with blank nodes. So does each graph's first after the upgrade.
 An update that has missed such a replacement waits for a run even with `wait=false`, and is a 503 if that happens 20 times in a row.
 That does happen while a client replaces the graph without a pause and with `wait=false`: at 23 replacements a second, 3 of 5 such updates got it, and at 4 a second none of 74.
+Nothing is saved then, and a retry succeeds once the replacements pause. To let the update win, the catalog would have to keep a claim for it, end that if its node dies, and meanwhile have
+every replacement relabel. That is more risk than this 503 is worth.
 A batch's record has a new part, `Traces`. Records without it are stored as in 0.2, but 0.2 cannot read the others.
