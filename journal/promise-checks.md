@@ -55,7 +55,8 @@ excused that for other faults of disks. In this scene and that of P64 it now cou
 - P30 (410 for the latest version) and P37 (large changes went early), which were known, and have been fixed since.
 - A `MOVE` whose run was cancelled answered 200, emptied its target and moved nothing. The documents of 948f3c0 allowed that, so it is not counted above. 36a7977 fixed it, and the check now forbids it.
 - P73, once: just after a purge, a live segment that had been set aside as damaged held erased terms. A second earlier the check had spoilt that node's files, which includes copying one over
-  another. That is the likely cause, but the record did not say which files. It now does, and excuses only a file that it has itself overwritten so during that purge.
+  another. That is the likely cause, but the record did not say which files. It now does, and excused a file that it had itself overwritten so during that purge.
+  That hid a real breach, which is now [fixed](bugs/purge-missed-misnamed-files.md).
 
 ## What was added to the check
 - Among the random faults: `MOVE`, and `COPY` with `DROP`, of graphs whose batches wait; nights that add and delete under strata that share a class; a trickle of additions; RDF/XML, JSON-LD,

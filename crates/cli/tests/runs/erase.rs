@@ -163,6 +163,27 @@ fn a_purge_erases_the_chunks_of_an_upload_whose_node_has_died() {
 }
 
 #[test]
+fn a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    cluster.environment.push(("TESSERA_SCRUB_EVERY".into(), "1h".into()));
+    cluster.start_all();
+    cluster.init();
+    save(&cluster, "stays", "<x:donor-6> <x:name> \"Charles\" .");
+    save(&cluster, "goes", "<x:donor-7> <x:name> \"Ada\" .");
+    // A purge reads only one good copy of a chunk.
+    let with = |node, word| files_with(&cluster.data(node).join("files"), word);
+    for node in [1, 2] {
+        std::fs::copy(&with(node, "donor-7")[0], &with(node, "donor-6")[0]).unwrap();
+    }
+    cluster.tessera(&["withdraw", "goes"]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.wait_ready();
+    let left = Vec::from_iter((0..3).flat_map(|node| files_with(&cluster.data(node), "donor-7")));
+    assert_eq!(left, [] as [PathBuf; 0]);
+    assert!(cluster.tessera(&["export"]).contains("Charles"));
+}
+
+#[test]
 fn a_purge_spares_an_upload_that_is_under_way() {
     let cluster = Cluster::start(TESSERA, 3);
     let mut upload = std::net::TcpStream::connect(cluster.address(1)).unwrap();

@@ -6,9 +6,11 @@ use std::collections::HashSet;
 use std::{fs, io};
 
 use rustix::io::Errno;
-use tessera_catalog::FileId;
+use tessera_catalog::{Catalog, FileId, Label};
+use tessera_store::disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
+use super::stored::{has_content, read_trailer};
 use super::{FileError, FileStore};
 
 /// The errors that say nothing about the disk or its files.
@@ -49,6 +51,34 @@ impl FileStore {
             }
         }
         outcome
+    }
+
+    /// Removes this cluster's files that are no longer on record, but lie under the name of one that is. They may hold what was purged.
+    ///
+    /// What may be a damaged copy of the file on record stays, and so does a file that was written under that name.
+    pub(super) fn clear_misnamed(&self, catalog: &Catalog) -> io::Result<()> {
+        let is_misnamed = |folder, due: Label| {
+            let file = disk::open(&self.path(folder, due.id))?;
+            let Some((found, cluster)) = read_trailer(due.id, &file)? else { return Ok(false) };
+            let (has, should) = (found.checksums, due.checksums);
+            io::Result::Ok(
+                cluster == catalog.cluster
+                    && has.whole != should.whole
+                    && has.tail != should.tail
+                    && catalog.files.values().all(|other| other.checksums.whole != has.whole)
+                    && !has_content(&file, found)?,
+            )
+        };
+        // In this order, since a file may be set aside meanwhile.
+        for folder in [FILES, DAMAGED] {
+            for due in self.list_folder(folder)?.into_iter().filter_map(|id| catalog.label(id)) {
+                if is_misnamed(folder, due).unwrap_or(false) {
+                    tracing::error!(file = %due.id, "erasing an old file that lies under this one's name");
+                    remove_if_present(&self.path(folder, due.id))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Every file that is here, and not known to be bad.

@@ -83,7 +83,8 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
                 &GarbageSince::new(),
                 &HashSet::new(),
                 Duration::MAX,
-            )
+            )?;
+            Ok(store.clear_misnamed(&catalog)?)
         });
         files.await?;
         failpoint("purge-while-erasing");

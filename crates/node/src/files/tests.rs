@@ -206,6 +206,38 @@ async fn a_sound_file_of_another_cluster_is_never_passed_on_and_is_set_aside() {
     assert!(b.fetch(&a.address, theirs.0).await.is_err() && a.store.holds(ours.0));
 }
 
+#[tokio::test]
+async fn only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed() {
+    let [live, other, old] = [1000, 1001, 1002].map(file);
+    let mut catalog = Catalog::default();
+    for Label { id, bytes, checksums } in [live.0, other.0] {
+        catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
+    }
+    let (node, _directory) = node(0).await;
+    let stored = |file: &(Label, Bytes)| {
+        node.store.adopt(&stage(&node.store, std::slice::from_ref(file))).unwrap();
+        fs::read(node.store.path("files", file.0.id)).unwrap()
+    };
+    let mut kept = vec![stored(&live), stored(&other), stored(&(label_of(live.0.id, &old.1), old.1.clone()))];
+    let rot: [fn(&mut Vec<u8>); 1] = [|stored| stored[999] ^= 1];
+    for damage in damages().into_iter().chain(rot) {
+        kept.push(stored(&live));
+        damage(kept.last_mut().unwrap());
+    }
+    let old = stored(&old);
+    for path in ["files", "damaged"].map(|folder| node.store.path(folder, live.0.id)) {
+        let stays = |bytes: &[u8], catalog: &Catalog| {
+            fs::write(&path, bytes).unwrap();
+            node.store.clear_misnamed(catalog).unwrap();
+            path.exists()
+        };
+        assert!(kept.iter().all(|bytes| stays(bytes, &catalog)));
+        let mut foreign = catalog.clone();
+        foreign.cluster += 1;
+        assert!(stays(&old, &foreign) && !stays(&old, &catalog));
+    }
+}
+
 #[test]
 fn a_segment_opens_only_if_it_is_the_one_on_record_even_under_the_right_trailer() {
     let directory = TempDir::new().unwrap();

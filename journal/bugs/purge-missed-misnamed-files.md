@@ -1,0 +1,15 @@
+# A purge missed an old file under a live file's name
+
+**Showed** once in a [check of the promises](../promise-checks.md) (P73), which had copied one file over another and then excused that. Staged, it showed every time:
+after the purge, a node had the erased chunk in `files/` or `damaged/`, until the scrub and a repair had replaced it. On a large disk that takes hours.
+
+**Cause.** A purge erased by name. A misdirected write or two swapped names leave old content under a name that stays.
+
+**Fix** (`node/files/damage`, `clear_misnamed`). When a node erases, it reads the trailer of each file that stays, set aside or not. It deletes one that is of this cluster, has
+neither checksum of the file on record, is no other file on record, and was not written under that name. So nothing goes that could be a damaged last copy.
+
+**Left.** A few stray sectors within a live file are still found only by the scrub, or by a reader.
+
+**Tests.** `a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another`, and `only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed`.
+
+**Cost.** One short read for each file, in a purge and at each start of a cluster that has been purged. No format has changed.
