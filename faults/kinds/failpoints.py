@@ -3,7 +3,7 @@
 import re
 import signal
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 # This one fires again in each attempt, so no run could end if all nodes were armed with it.
@@ -34,14 +34,14 @@ def restart_all(t, failpoints):
 
 
 @contextmanager
-def operator_at_hand(t, victim, may_lack_a_quorum):
+def operator_at_hand(t, victim):
     """Voters that have lost their quorum wait for the last of them. If all others keep saying so, with a 503, they are overridden."""
     over = threading.Event()
 
     def watch():
         seen = 0
         while not over.wait(1):
-            waits = may_lack_a_quorum() and all(t.waits_only_for(node, victim) for node in t.others(victim))
+            waits = all(t.waits_only_for(node, victim) for node in t.others(victim))
             seen = seen + 1 if waits else 0
             if seen >= 3:
                 t.cluster.command(t.others(victim)[0], "admin", "recover", "--accept-data-loss")
@@ -59,6 +59,7 @@ def fault_at(name, action):
     """Arms the failpoint on every node, as nobody can tell which will pass it. The first to do so is the victim.
 
     The others may crash there too, and come back unarmed. If they stop there, they are woken at once.
+    So only a victim that stops before there is a quorum may call for an operator: one that crashes returns, and a pause costs no vote.
     """
 
     def fault(t):
@@ -78,21 +79,19 @@ def fault_at(name, action):
         victim = t.progress.demand(f"the failpoint {name} is reached", ["wait"] * 100 + ["restart one"], first_struck)
         t.strike(f"{action} at a failpoint", victim, failpoint=name)
         victim.signal(signal.SIGSTOP if action == "stop" else signal.SIGKILL)
-        over = threading.Event()
+        over, awake = threading.Event(), [node for node in t.nodes if node is not victim]
 
-        def wake_others():
+        def keep_awake():
             while not over.wait(0.2):
-                for node in t.nodes:
-                    if node is not victim:
-                        node.signal(signal.SIGCONT)
+                for node in list(awake):
+                    node.signal(signal.SIGCONT)
 
-        def may_lack_a_quorum():
-            return name in IN_RECOVERY or any(has_struck(it, name, marks[it]) for it in t.nodes if it is not victim)
-
-        threading.Thread(target=wake_others, daemon=True).start()
+        threading.Thread(target=keep_awake, daemon=True).start()
         try:
-            with operator_at_hand(t, victim, may_lack_a_quorum):
+            with operator_at_hand(t, victim) if action == "stop" and name in IN_RECOVERY else nullcontext():
                 t.carry_on(victim)
+            # Once may not do: if it was stopped between its line in the log and its own signal, that is yet to come.
+            awake.append(victim)
             victim.signal(signal.SIGCONT)
             t.progress.whole_job([victim.address])
         finally:
