@@ -12,12 +12,14 @@ for node in range(4):
 for node in range(5):
     c.start(node)
 c.healthy()
-kept = lambda: len(os.listdir(c.disk(4) / "files"))
-saved = next((n + 1 for n in range(50) if c.put(f"b{n}", f"<x:s{n}> <x:p> <x:o> .\n") and kept() <= n), None)
-scene(saved, "the last node has a copy of every batch")
-time.sleep(1)
+# Each has three copies, so the last node lacks some twelve of them.
+saved = 30
+for n in range(saved):
+    c.put(f"batch-{n}", f"<x:s{n}> <x:p> <x:o> .\n")
+scene(wait(lambda: f"batch-{saved - 1}".encode() in (c.disk(4) / "history").read_bytes(), 60), "the last node has not recorded the batches")
 
 c.stop()
+scene(len(os.listdir(c.disk(4) / "files")) < saved, "the last node has a copy of every batch")
 for node in range(4):
     shutil.rmtree(c.disk(node))
     shutil.copytree(TMP / f"old-{node}", c.disk(node))
