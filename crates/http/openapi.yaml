@@ -809,9 +809,11 @@ components:
           type: array
           items:
             type: object
-            required: [number, hash]
+            required: [number, id, after, hash]
             properties:
-              number: { type: integer }
+              number: { type: integer, description: Later changes have higher numbers. }
+              id: { type: integer, description: Tells it from the same change on another side of a fork. }
+              after: { type: integer, description: "The id of the change that had set the rules before, or 0." }
               hash: { type: string, pattern: "^[0-9a-f]{32}$", description: Of the new rules. }
               rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Only a salvage has them. }
         purges:
@@ -920,6 +922,7 @@ components:
         closure_bytes: { type: integer, description: One copy of the closure's segments. }
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
         unfinished_purge: { type: boolean, description: "Present once the run has ended, for as long as the status says the same." }
+        waiting_for: { type: string, description: "What a purge that has published its version waits for, if that may need an operator." }
     Round:
       type: object
       required: [round, derived, shipped, new, retired, seconds]

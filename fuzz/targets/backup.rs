@@ -24,6 +24,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         keep_lost,
         changes,
         rules,
+        at_ms: 0,
     };
     tessera_fuzz::apply_commands(Some(restore), commands);
 });

@@ -19,4 +19,4 @@ At first an old note also vouched for a copy that was plainly damaged after the 
 
 **Cost.** One more small file, and a write to it for each change. That is not synced, so after a power loss the note may be some seconds old. It misleads only if
 then one copy is lost too, and the other is cut back to within those seconds. A directory of 0.2 has no note until its first start.
-Two sound copies that are alike are trusted whatever end the note gives, as in 0.2, since a crash just after they were written anew leaves them so.
+Two sound copies that are alike were at first [trusted whatever end the note gave](old-history-files-trusted.md).

@@ -28,5 +28,4 @@ so such a chunk outlasted every purge by a moment. Now a member is not up before
 Tests: `forks::a_member_is_not_up_before_it_has_compared_its_history` and `a_purge_spares_lost_chunks_only_for_another_member_that_is_away`.
 Cost: a node that starts gets work only after that comparison, which its reads already waited for.
 
-Two cases stay open, and pull opposite ways: `storage-removed-member-has-last-record` and `storage-purge-spares-lost-chunk`. Keeping the chunk for good would widen the second.
-A node that put off erasing until all are up could not become ready, and two such nodes would wait for each other.
+[Two more cases](unclaimed-chunks.md) were mended later. Since then a purge waits for such chunks, and a removal does not release them.

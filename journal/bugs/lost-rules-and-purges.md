@@ -17,7 +17,7 @@
 - `backup` and `salvage` refuse a place whose last backup has other rules, unless they have gone on from those.
 
 **Tests.** Five in `storage/alarm.rs`, from `a_lost_change_of_rules_raises_the_alarm_and_is_taken_back` on, and `a_cluster_that_lacks_only_a_change_of_rules_buries_no_backup` (backup).
-`rules_that_were_set_after_the_loss_stay_through_two_restores` (catalog).
+`after_restores_the_rules_are_those_that_were_set_last` (catalog), which came with [a better order of changes](order-of-lost-rules.md).
 
 **Cost.** Some 20 bytes of the catalog for each change. The events share a set with those that an operator has given up, and there is a new kind of record and of command, so
 the files of 0.2 still open. 0.2 cannot read the new ones. Manifests have two more fields. What 0.2 changed has no event, and its loss is noticed only as before.

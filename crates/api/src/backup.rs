@@ -30,8 +30,12 @@ pub struct History {
 /// A change of rules in a [`History`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleChange {
-    /// Its place in the order of changes, from 1.
+    /// Later changes have higher numbers.
     pub number: u64,
+    /// Tells it from the same change on another side of a fork.
+    pub id: u64,
+    /// The id of the change that had set the rules before, or 0.
+    pub after: u64,
     /// Tells the new rules from any others. 32 hexadecimal digits.
     #[serde(with = "hex")]
     pub hash: [u8; 16],

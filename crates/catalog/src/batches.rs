@@ -277,10 +277,10 @@ impl Catalog {
         Ok(version)
     }
 
-    pub(crate) fn set_rules(&mut self, rules: &Rules) -> Result<u64, Refusal> {
+    pub(crate) fn set_rules(&mut self, rules: &Rules, at_ms: u64) -> Result<u64, Refusal> {
         self.check_unsealed()?;
         self.check_own_id(rules)?;
-        self.change_rules(rules);
+        self.change_rules(rules, at_ms);
         self.set_back_for_rules()?;
         Ok(self.next_version())
     }

@@ -3,11 +3,30 @@
 //!
 //! Invariant: the change of rules with the highest number is the one to the current rules.
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fork::Place;
 use crate::refusal::require;
 use crate::{Catalog, Command, Event, History, Refusal, Rules, RulesId};
+
+const EXACT_IN_JSON: u64 = 1 << 53;
+
+/// The record of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChangeOfRules {
+    /// Above those of all earlier changes, and no less than its time. So it also orders changes that knew nothing of each other.
+    pub number: u64,
+    /// Tells it from the same change on another side of a fork.
+    pub id: u64,
+    /// The id of the change that had set the rules before, or 0.
+    pub after: u64,
+    /// The new rules.
+    pub rules: RulesId,
+}
 
 impl Catalog {
     /// The changes of rules and the purges that this catalog has made, taken back or given up.
@@ -19,20 +38,43 @@ impl Catalog {
         Arc::make_mut(&mut self.lost).settled.insert(event);
     }
 
-    pub(crate) fn change_rules(&mut self, rules: &Rules) {
-        if self.rules != *rules {
-            self.rules = rules.clone();
-            self.note_rules();
-        }
+    /// An operator's change. It counts even if the rules are the same, since it overrules what may have been lost.
+    pub(crate) fn change_rules(&mut self, rules: &Rules, at_ms: u64) {
+        self.rules = rules.clone();
+        let id = self.note_rules(at_ms);
+        self.put_in_force(id, id);
     }
 
-    fn note_rules(&mut self) {
-        let number = self.last_change_of_rules().map_or(0, |(number, _)| number).saturating_add(1);
-        self.settle(Event::RulesChanged { number, rules: RulesId::of(&self.rules) });
+    /// Returns the id of the event. Two sides of a fork never have the same next job.
+    fn note_rules(&mut self, at_ms: u64) -> u64 {
+        let next = self.last_change_of_rules().map_or(0, |last| last.number).saturating_add(1);
+        let (number, after) = (next.max(at_ms.min(EXACT_IN_JSON / 2)), self.in_force().1);
+        let id = 1 + xxh3_64_with_seed(&number.to_le_bytes(), self.next_job) % (EXACT_IN_JSON - 1);
+        self.settle(Event::RulesChanged(ChangeOfRules {
+            number,
+            id,
+            after,
+            rules: RulesId::of(&self.rules),
+        }));
+        id
     }
 
-    fn last_change_of_rules(&self) -> Option<(u64, RulesId)> {
+    fn last_change_of_rules(&self) -> Option<ChangeOfRules> {
         self.changes().filter_map(Event::change_of_rules).max()
+    }
+
+    /// The ids of the last change that was made here, and of that which has set the current rules. 0 stands for none.
+    fn in_force(&self) -> (u64, u64) {
+        let ids = self.lost.settled.iter().find_map(|event| match *event {
+            Event::RulesInForce { own, current } => Some((own, current)),
+            _ => None,
+        });
+        ids.unwrap_or_default()
+    }
+
+    fn put_in_force(&mut self, own: u64, current: u64) {
+        self.unsettle(|event| matches!(event, Event::RulesInForce { .. }));
+        self.settle(Event::RulesInForce { own, current });
     }
 
     /// A [restore](Self::begin_restore) of a backup that tells of these `changes`, perhaps under other `rules` than its own.
@@ -46,6 +88,7 @@ impl Catalog {
             keep_lost,
             ref changes,
             ref rules,
+            at_ms,
         } = *command
         else {
             unreachable!("it is called for no other command")
@@ -53,8 +96,8 @@ impl Catalog {
         let old = self.whole_history(history, parts)?;
         let place = if keep_lost { Place::ForkDespitePurges } else { Place::Fork };
         let of_rules = changes.iter().filter(|event| event.change_of_rules().is_some());
-        let mut numbers = changes.iter().filter_map(Event::change_of_rules).map(|(number, _)| number);
-        require(numbers.all(|number| number < 1 << 53), "a number that JSON can carry")?;
+        let mut numbers = changes.iter().filter_map(Event::change_of_rules).map(|change| change.number);
+        require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
         if self.has_lost_history() {
             self.take_back_rules(&old, changes);
             // The batches of these are taken from the backup, since they count as versions that were lost.
@@ -65,32 +108,38 @@ impl Catalog {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
         self.begin_restore(backup, last_seen, old, accept_loss, place)?;
-        if self.last_change_of_rules().is_some_and(|(_, last)| last != RulesId::of(&self.rules)) {
-            self.note_rules();
+        if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.rules)) {
+            self.note_rules(0);
         }
         let Some(rules) = rules else { return Ok(()) };
         match self.version(last_seen + 1) {
             Some(first) if first.rules == RulesId::of(rules) => Ok(()),
             Some(first) => Err(Refusal::RestoredUnderOtherRules(first.version)),
-            None => self.set_rules(rules).map(drop),
+            None => self.set_rules(rules, at_ms).map(drop),
         }
     }
 
-    /// The last of the lost changes takes effect, unless this catalog's rules have been changed since the fork, and so later.
+    /// A lost change is the earlier if its side never had the last change that was made here. Of the others the last takes effect.
     fn take_back_rules(&mut self, old: &History, changes: &[Event]) {
-        let lacking = changes.iter().filter(|event| self.lacks(event));
-        let lost = Vec::from_iter(lacking.filter_map(Event::change_of_rules));
-        let (Some(first), Some(last)) = (lost.iter().min(), lost.iter().max()) else { return };
-        let ours_are_later = self.last_change_of_rules().is_some_and(|(ours, _)| ours >= first.0);
-        if !ours_are_later {
+        let lost =
+            Vec::from_iter(changes.iter().filter(|it| self.lacks(it)).filter_map(Event::change_of_rules));
+        let known = self.changes().filter_map(Event::change_of_rules);
+        let all = BTreeSet::from_iter(known.chain(lost.iter().copied()));
+        let (own, current) = self.in_force();
+        let number_of = |id| all.iter().find(|it| it.id == id).map_or(0, |it| it.number);
+        let (own_number, current_number) = (number_of(own), number_of(current));
+        let mut follows_own = HashMap::from([(0, own == 0)]);
+        for change in &all {
+            // The record of the change before may be damaged.
+            let follows = follows_own.get(&change.after).copied().unwrap_or(change.number > own_number);
+            follows_own.insert(change.id, follows || change.id == own);
+        }
+        if let Some(last) = lost.iter().filter(|it| follows_own[&it.id] && it.number > current_number).max() {
             let mut known = old.rule_sets.iter().chain([&old.rules]);
-            let Some(rules) = known.find(|rules| RulesId::of(rules) == last.1) else { return };
+            let Some(rules) = known.find(|rules| RulesId::of(rules) == last.rules) else { return };
             self.rules = rules.clone();
+            self.put_in_force(own, last.id);
         }
-        lost.into_iter().for_each(|(number, rules)| self.settle(Event::RulesChanged { number, rules }));
-        // Another node may yet tell of the next lost change, whose number must not be above ours.
-        if ours_are_later {
-            self.note_rules();
-        }
+        lost.into_iter().for_each(|change| self.settle(Event::RulesChanged(change)));
     }
 }

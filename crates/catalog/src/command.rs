@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
-/// `at_ms` is Unix time, for reports only.
+/// `at_ms` is Unix time, for reports, and for the [number](crate::ChangeOfRules::number) of a change of rules.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "fields are explained with their command")]
 pub enum Command {
@@ -138,9 +138,14 @@ pub enum Command {
         keep_lost: bool,
         changes: Vec<Event>,
         rules: Option<Rules>,
+        at_ms: u64,
     },
-    /// A node that knows of lost history has a chunk of this job. The ids up to it are passed over, so that a restore closes them.
+    /// A node has a chunk of this job, from a lost history. The ids up to it are passed over, so that a restore closes them.
     SkipThrough { job: JobId },
+    /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
+    Spared { holder: Holder, version: u64 },
+    /// [`SetRules`](Self::SetRules), with the time that logs of 0.2 lack.
+    SetRulesAt { rules: Rules, at_ms: u64 },
 }
 
 impl Command {

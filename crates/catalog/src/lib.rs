@@ -1,5 +1,6 @@
 //! The catalog: what the cluster has agreed on, as a state machine that refuses any command that would break
-//! one of the README's promises. It does no I/O and reads no clock. Commands carry times, but only for reports and to expire old changes.
+//! one of the README's promises. It does no I/O and reads no clock. Commands carry times, but only for reports, to expire old changes,
+//! and to order changes of rules that were lost apart.
 //!
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
 //! [`policy`] decides what follows from the state alone, and [`coordinator`] what a run does next.
@@ -29,6 +30,7 @@ mod sequences;
 #[cfg(test)]
 mod simulation;
 mod state;
+mod unclaimed;
 mod versions;
 
 #[cfg(test)]
@@ -38,6 +40,7 @@ use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
+pub use changes::ChangeOfRules;
 pub use changesets::Changeset;
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};

@@ -12,7 +12,10 @@ use tessera_api::Purged;
 
 use crate::fork::Place;
 use crate::refusal::require;
-use crate::{Batch, Catalog, History, JobId, Refusal, Restore, RulesId, RunState, Version};
+use crate::{
+    Batch, Catalog, ChangeOfRules, History, Holder, JobId, NodeId, Refusal, Restore, RulesId, RunState,
+    Version,
+};
 
 const EXAMPLES_MAX: usize = 5;
 /// More ids of jobs than thousands of recoveries pass over. So a restore closes those of a lost history even if no node has named them.
@@ -32,14 +35,22 @@ pub enum Event {
     Rewritten { batch: String, version: u64 },
     /// An upload wrote chunks, and no record is left to say whether it became a batch.
     Uploaded { job: JobId },
-    /// The rules were changed to these. The changes are numbered from 1.
-    RulesChanged { number: u64, rules: RulesId },
+    /// The rules were changed.
+    RulesChanged(ChangeOfRules),
     /// A purge was made. The id of the next job tells it from one of the same version on another side of a fork.
     Purged { version: u64, next_job: JobId },
     /// A version was published under these rules. It is reported only if the rest of its record is known.
     PublishedUnder { version: u64, rules: RulesId },
     /// A restore has closed these jobs, which the catalog never opened. No node reports this.
     Closed { from: JobId, until: JobId },
+    /// A member was removed while it was not up, so its disk may know of lost history. No node reports this, or the rest.
+    Unheard { address: String, disk: u64 },
+    /// A process has erased all but the chunks that may be the last of a lost batch.
+    Spared { holder: Holder },
+    /// It was up then, so no purge is done until its node has erased those too.
+    HoldsUpPurges { node: NodeId },
+    /// The ids of the last change of rules that this catalog has made itself, and of the one that has set the current rules.
+    RulesInForce { own: u64, current: u64 },
 }
 
 /// What nodes have reported.
@@ -77,9 +88,9 @@ impl Event {
         }
     }
 
-    /// The number of the change and the new rules, if they were changed.
-    pub fn change_of_rules(&self) -> Option<(u64, RulesId)> {
-        if let Self::RulesChanged { number, rules } = self { Some((*number, *rules)) } else { None }
+    /// The change, if the rules were changed.
+    pub fn change_of_rules(&self) -> Option<ChangeOfRules> {
+        if let Self::RulesChanged(change) = self { Some(*change) } else { None }
     }
 }
 
@@ -96,6 +107,12 @@ impl fmt::Display for Event {
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
             Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
             Self::Closed { from, until } => write!(formatter, "the jobs from {from} until {until}"),
+            Self::Unheard { .. }
+            | Self::Spared { .. }
+            | Self::HoldsUpPurges { .. }
+            | Self::RulesInForce { .. } => {
+                write!(formatter, "{self:?}")
+            }
         }
     }
 }
@@ -136,6 +153,10 @@ impl Catalog {
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
             }
             Event::RulesChanged { .. } | Event::Purged { .. } | Event::Closed { .. } => false,
+            Event::Unheard { .. }
+            | Event::Spared { .. }
+            | Event::HoldsUpPurges { .. }
+            | Event::RulesInForce { .. } => false,
         };
         !is_known && !self.lost.settled.contains(event)
     }
@@ -163,6 +184,7 @@ impl Catalog {
         if lacking.is_empty() {
             return;
         }
+        self.note_report(address);
         let lost = Arc::make_mut(&mut self.lost);
         lost.events.extend(lacking);
         lost.known_to.insert(address.to_owned());

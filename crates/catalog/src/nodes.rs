@@ -231,7 +231,7 @@ impl Catalog {
 
     pub(crate) fn ready(&mut self, holder: Holder, missing: &[FileId]) -> Result<(), Refusal> {
         self.lost(holder, missing)?;
-        if self.must_erase(holder.node) && !planted("ready-before-erasing") {
+        if !self.may_be_up(holder.node) && !planted("ready-before-erasing") {
             return Err(Refusal::NotErased(holder.node));
         }
         self.note_missing_chunks(holder.node, missing);
@@ -282,6 +282,7 @@ impl Catalog {
         self.abandon_work_of(id, "was removed");
         self.forget_copies_on(id);
         self.nodes.remove(&id);
+        self.note_removal(id, &node);
         self.drop_old_versions();
         self.removed_disks.extend([node.profile.disk, hash_of(&node.profile.address)]);
         Ok(())

@@ -223,6 +223,7 @@ impl Catalog {
         let next_job = JobId(self.next_job);
         self.last_purge = LastPurge { version, next_job };
         self.settle(Event::Purged { version, next_job });
+        self.forget_spared();
     }
 
     pub(crate) fn drop_closures_before(&mut self, version: u64) {
@@ -240,6 +241,9 @@ impl Catalog {
         self.check_current(holder)?;
         let node = self.node_mut(holder.node)?;
         node.erased = node.erased.max(version);
+        if version >= self.last_purge.version {
+            self.stop_waiting_for(holder.node);
+        }
         Ok(())
     }
 
@@ -251,7 +255,8 @@ impl Catalog {
         }
         let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
         let is_done = |report: &Report| {
-            self.nodes.values().all(|node| node.health != Health::Up || node.erased >= report.version)
+            let mut unerased = self.nodes.iter().filter(|(_, node)| node.erased < report.version);
+            !unerased.any(|(id, node)| node.health == Health::Up || self.holds_up_purges(*id))
         };
         for run in Vec::from_iter(erasing.filter(|(_, report)| is_done(report)).map(|(run, _)| *run)) {
             Arc::make_mut(&mut self.reports[&run]).state = RunState::Published;

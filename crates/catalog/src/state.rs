@@ -111,13 +111,17 @@ impl Catalog {
             | C::SaveBatchAfter { .. }
             | C::Withdraw { .. }
             | C::SetRules { .. }
+            | C::SetRulesAt { .. }
             | C::StartRun { .. }
             | C::Purge { .. }
                 if self.has_lost_history() =>
             {
                 self.check_serving()?
             }
-            C::Recovered { jobs_skipped } => self.skip_jobs(*jobs_skipped)?,
+            C::Recovered { jobs_skipped } => {
+                self.forget_spared();
+                self.skip_jobs(*jobs_skipped)?
+            }
             C::SkipThrough { job } => self.skip_through(*job),
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
@@ -135,7 +139,8 @@ impl Catalog {
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),
-            C::SetRules { rules } => return self.set_rules(rules).map(Outcome::Version),
+            C::SetRules { rules } => return self.set_rules(rules, 0).map(Outcome::Version),
+            C::SetRulesAt { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {
                 let history = self.whole_history(history, *parts)?;
                 self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?
@@ -155,6 +160,7 @@ impl Catalog {
                 self.rewrite_batches(*job, *run, *through, batches)?
             }
             C::Erased { holder, version } => self.erased(*holder, *version)?,
+            C::Spared { holder, version } => self.spared(*holder, *version)?,
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),

@@ -47,6 +47,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         keep_lost: false,
         changes: Vec::new(),
         rules: None,
+        at_ms: 0,
     }
 }
 
@@ -180,23 +181,78 @@ fn a_backup_keeps_the_record_of_a_version_that_lists_batches_again() {
     assert_eq!([1, 4].map(|version| catalog.versions[&version].batches.join(" ")), ["a c", "b c"]);
 }
 
-#[test]
-fn rules_that_were_set_after_the_loss_stay_through_two_restores() {
-    let rules = |name: &str| Rules::from(vec![RuleFile { name: name.into(), text: String::new() }]);
-    // Either of two changes with one number may have the higher id.
-    for [ours, theirs] in [["a", "b"], ["b", "a"]] {
-        let mut catalog = created();
-        catalog.apply(&SetRules { rules: rules(ours) }).unwrap();
-        // The second node to return has followed the lost side for longer.
-        let mut events = Vec::new();
-        for (number, name) in [(1, theirs), (2, "last")] {
-            events.push(Event::RulesChanged { number, rules: RulesId::of(&rules(name)) });
-            catalog.apply(&ReportLost { address: name.into(), events: events.clone(), at_ms: 0 }).unwrap();
-            let mut command = restore("-", 5 + number, false);
-            let RestoreWithChanges { history, changes, .. } = &mut command else { unreachable!() };
-            (history.rules, *changes) = (rules(name), events.clone());
-            catalog.apply(&command).unwrap();
-            assert_eq!(catalog.rules, rules(ours));
+fn rules(name: &str) -> Rules {
+    Rules::from(vec![RuleFile { name: name.into(), text: String::new() }])
+}
+
+/// Plays a story, and returns the name of the cluster's rules at its end.
+///
+/// `a` sets those rules. `(` begins a history that is lost at `)`, and `*` is a disk that knows it so far. `1` restores
+/// what the first such disk knows, `1?` accepts the loss of that, and `1=a` restores it with `--rules a`.
+fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
+    let (mut catalog, mut old, mut disks) = (created(), Vec::new(), Vec::<Catalog>::new());
+    for (step, word) in (1..).zip(story.split(' ')) {
+        let at_ms = clock(step);
+        match (word, word[..1].parse::<usize>()) {
+            ("(", _) => old.push(catalog.clone()),
+            ("*", _) => disks.push(catalog.clone()),
+            (")", _) => {
+                catalog = old.pop().unwrap();
+                catalog.apply(&Recovered { jobs_skipped: step << 32 }).unwrap();
+            }
+            (_, Err(_)) => drop(catalog.apply(&SetRulesAt { rules: rules(word), at_ms }).unwrap()),
+            (_, Ok(disk)) => {
+                let (disk, is_given_up) = (&disks[disk - 1], word.ends_with('?'));
+                let events = Vec::from_iter(disk.changes().cloned());
+                catalog.apply(&ReportLost { address: "node".into(), events: events.clone(), at_ms }).unwrap();
+                assert!(catalog.check_serving().is_err(), "no alarm at {word} in {story}");
+                let mut command = restore("-", 5 + step, is_given_up);
+                let RestoreWithChanges { history, changes, rules: given, .. } = &mut command else {
+                    unreachable!()
+                };
+                if !is_given_up {
+                    (history.rules, *changes) = (disk.rules.clone(), events);
+                }
+                *given = word.split_once('=').map(|(_, name)| rules(name));
+                catalog.apply(&command).unwrap();
+            }
         }
+        // A salvage goes by this.
+        let last = catalog.changes().filter_map(Event::change_of_rules).max();
+        assert!(last.is_none_or(|last| last.rules == RulesId::of(&catalog.rules)), "{story}");
+    }
+    catalog.rules[0].name.clone()
+}
+
+#[test]
+fn after_restores_the_rules_are_those_that_were_set_last() {
+    let stories = [
+        ("( a * ) 1", "a"),
+        ("( a * last * ) b 1 2", "b"),
+        ("( b * last * ) a 1 2", "a"),
+        ("( a * b * ) 1 2", "b"),
+        // The same rules on both sides, or those that the cluster has already.
+        ("( a b * ) a 1", "a"),
+        ("a ( b * ) a 1", "a"),
+        ("a ( b * c * ) 1=a 2", "a"),
+        // One change is given up, and the next is not.
+        ("a ( b * c * ) 1? 2", "c"),
+        ("a ( b * c * ) 1? d 2", "d"),
+        // Two forks.
+        ("( a b * ) c ( d * ) 1 2", "d"),
+        ("( a b * ) c ( d * ) 2 1", "d"),
+        ("( a * ) b 1 ( c * ) 2", "c"),
+        ("( a * ) 1 ( b * ) c 2", "c"),
+    ];
+    let clocks: [fn(u64) -> u64; 3] = [|step| step * 1000, |_| 0, |step| (100 - step) * 1000];
+    for clock in clocks {
+        assert_eq!(
+            stories.map(|(story, _)| (story, rules_after(story, clock))),
+            stories.map(|(story, last)| (story, last.to_owned()))
+        );
+    }
+    // Only the clocks can tell which of these two was the later.
+    for story in ["( a b * ) ( c * ) 1 2", "( a b * ) ( c * ) 2 1"] {
+        assert_eq!(rules_after(story, clocks[0]), "c", "{story}");
     }
 }

@@ -38,7 +38,9 @@ impl Consensus {
             Command::SaveBatch { batch, .. } | Command::SaveBatchAfter { batch, .. } => {
                 self.confirm_history(Some(batch)).await?
             }
-            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
+            Command::Withdraw { .. } | Command::SetRules { .. } | Command::SetRulesAt { .. } => {
+                self.confirm_history(None).await?
+            }
             Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}
         }

@@ -104,8 +104,12 @@ impl Consensus {
         match self.holder() {
             _ if self.disk_fails() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
-            Some(holder) if !self.local().is_up(holder.node) && self.local().must_erase(holder.node) => {
-                self.wait_for("its disk to be rid of what was purged".into());
+            Some(holder) if !self.local().is_up(holder.node) && !self.local().may_be_up(holder.node) => {
+                let catalog = self.local();
+                self.wait_for(match catalog.has_spared(holder.node) {
+                    true => catalog.why_unerased(holder.node),
+                    false => "its disk to be rid of what was purged".into(),
+                });
                 Ok(())
             }
             // Once it is up, the others delete the chunks of a lost history that it has not reported.

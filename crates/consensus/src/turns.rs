@@ -89,6 +89,7 @@ impl Ordering {
             | C::RestoreWithChanges { .. }
             | C::CancelRun { .. }
             | C::SetRules { .. }
+            | C::SetRulesAt { .. }
             | C::SetCopies { .. }
             | C::NameCopies { .. }
             | C::KeepVersions { .. }
@@ -123,6 +124,7 @@ impl Ordering {
             | C::RecordStep { .. } => return None,
             // These state what stays true, or can only cost time.
             C::Erased { .. }
+            | C::Spared { .. }
             | C::NoteEffect { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }

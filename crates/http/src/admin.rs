@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
 use tessera_catalog::{Command, Content, NodeId, Refusal, Rules};
 use tessera_consensus::Error;
-use tessera_node::Node;
+use tessera_node::{Node, now_ms};
 use tessera_rules::{RuleError, RuleFile};
 use tessera_sandbox::Ended;
 
@@ -48,7 +48,7 @@ pub(crate) async fn set_rules(
     Json(sets): Json<Vec<RuleSet>>,
 ) -> StatusAnswer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
-    change(&node, Command::SetRules { rules: resolve(&node, sets).await? }).await
+    change(&node, Command::SetRulesAt { rules: resolve(&node, sets).await?, at_ms: now_ms() }).await
 }
 
 pub(crate) async fn set_copies(

@@ -97,7 +97,9 @@ async fn begin_restore(
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
     let (history, mut room) = records.await.map_err(Problem::internal)??;
-    room.grow_to(backup::bytes_to_restore(&history, &changes, rules.as_ref()))?;
+    let bytes = backup::bytes_to_restore(&history, &changes, rules.as_ref());
+    room.grow_to(bytes)?;
+    room.check_members(bytes).await?;
     let advice =
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
     let chosen = rules.as_ref().unwrap_or(&history.rules).clone();

@@ -1,16 +1,20 @@
 //! Bounds the memory that the histories of restores take, from their first byte until the catalog has them.
 //!
 //! They have the share for reasoning, which is free when a cluster can take a restore. The length of a text says little about what it
-//! takes once it is parsed, so it is weighed by its parts before the parser sees them.
+//! takes once it is parsed, so it is weighed by its parts before the parser sees them. Its records then go to every member,
+//! so each that is running must have that share for them.
 
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures::future::try_join_all;
 use tessera_api as api;
-use tessera_node::Node;
+use tessera_catalog::NodeId;
+use tessera_node::{Node, RoomForHistories};
 
 use crate::Problem;
 
@@ -20,6 +24,9 @@ const PER_STRING: u64 = 64;
 const PER_CONTAINER: u64 = 192;
 /// An error may quote a string, escaped twice.
 const PER_BYTE_OF_LONGEST_STRING: u64 = 24;
+
+const FITS_ANY_NODE: u64 = 16 << 20;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The bytes that all histories hold.
 #[derive(Clone, Default)]
@@ -52,6 +59,26 @@ impl HistoryRoom {
         taken.map_err(|_| Problem::retry("a run or another restore has the memory for this history"))?;
         self.bytes += more;
         Ok(())
+    }
+
+    /// Refuses records of so many bytes unless the other members have room for them too.
+    pub async fn check_members(&self, bytes: u64) -> Result<(), Problem> {
+        let (node, catalog) = (&self.node, self.node.consensus.local());
+        let check = async |member: NodeId| {
+            let (name, to) = (catalog.name(member), node.consensus.latest_addressee(&catalog, member));
+            match node.network.call(&to, &RoomForHistories, ANSWER_TIME_MAX).await {
+                Ok(room) if room < bytes => Err(Problem::new(
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    format!("this history needs more --memory on {name}"),
+                )),
+                Err(error) if node.consensus.local().is_up(member) => {
+                    Err(Problem::retry(format!("{name} does not say how much memory it has: {error}")))
+                }
+                _ => Ok(()),
+            }
+        };
+        let members = catalog.nodes.keys().filter(|_| bytes > FITS_ANY_NODE);
+        try_join_all(members.copied().map(check)).await.map(drop)
     }
 
     /// Parses a request, on a thread that may block.

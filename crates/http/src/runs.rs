@@ -104,7 +104,10 @@ async fn report(
     let unfinished_purge = report.state != RunState::Running && catalog.is_purge_unfinished();
     let described = describe(run, report, details.unwrap_or_default());
     let no_changes_because = described.changes.is_none().then(|| why_no_changes(&catalog, report)).flatten();
-    Ok(Json(api::Run { unfinished_purge, no_changes_because, ..described }))
+    let keeping =
+        catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
+    let waiting_for = keeping.map(|node| catalog.why_unerased(*node));
+    Ok(Json(api::Run { unfinished_purge, waiting_for, no_changes_because, ..described }))
 }
 
 /// For a report that has no changes. `None` if they may yet come, or if there is no version to have any.

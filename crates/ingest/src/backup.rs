@@ -9,8 +9,10 @@ use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
 use tessera_api as api;
-use tessera_catalog::{Batch, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version};
-use tessera_node::{Error, Node};
+use tessera_catalog::{
+    Batch, ChangeOfRules, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version,
+};
+use tessera_node::{Error, Node, now_ms};
 use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
@@ -57,9 +59,9 @@ pub fn describe_changes<'a>(
 ) {
     for event in changes {
         match *event {
-            Event::RulesChanged { number, rules: id } => {
-                let rules = known.get(&id).map(rule_sets);
-                history.rule_changes.push(api::RuleChange { number, hash: id.0, rules })
+            Event::RulesChanged(ChangeOfRules { number, id, after, rules: hash }) => {
+                let rules = known.get(&hash).map(rule_sets);
+                history.rule_changes.push(api::RuleChange { number, id, after, hash: hash.0, rules })
             }
             Event::Purged { version, next_job } => {
                 history.purges.push(api::PastPurge { version, id: next_job.0 })
@@ -71,10 +73,9 @@ pub fn describe_changes<'a>(
 
 /// The same as the catalog has them.
 pub fn changes_of(history: &api::History) -> Vec<Event> {
-    let of_rules = history
-        .rule_changes
-        .iter()
-        .map(|it| Event::RulesChanged { number: it.number, rules: RulesId(it.hash) });
+    let of_rules = history.rule_changes.iter().map(|&api::RuleChange { number, id, after, hash, .. }| {
+        Event::RulesChanged(ChangeOfRules { number, id, after, rules: RulesId(hash) })
+    });
     let purges =
         history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
     of_rules.chain(purges).collect()
@@ -126,6 +127,7 @@ pub async fn begin_restore(
         keep_lost,
         changes,
         rules,
+        at_ms: now_ms(),
     })
     .await?;
     Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect())

@@ -18,5 +18,5 @@ pub use allowed_service::AllowedService;
 pub use clock::now_ms;
 pub use config::{Config, TlsFiles};
 pub use error::{Error, shortened};
-pub use memory::{MemoryShares, allow_huge_pages, peak_memory_bytes};
+pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, peak_memory_bytes};
 pub use node::Node;

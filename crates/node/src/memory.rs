@@ -3,6 +3,9 @@
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
 //! what they leave. Audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
+use serde::{Deserialize, Serialize};
+use tessera_peer::Call;
+
 /// A share is at least this, unless that would leave reasoning less than half.
 const SHARE_BYTES_MIN: u64 = 256 << 20;
 /// A page of triples, and the lines that wait for the client.
@@ -11,6 +14,15 @@ const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 
 /// How many audits a node takes part in at once.
 pub(crate) const AUDITS_MAX: usize = 2;
+
+/// Asks a node for its [share for histories](MemoryShares::histories).
+#[derive(Serialize, Deserialize)]
+pub struct RoomForHistories;
+
+impl Call for RoomForHistories {
+    const NAME: &'static str = "memory.histories";
+    type Reply = u64;
+}
 
 /// In bytes.
 #[derive(Clone, Copy, Debug)]

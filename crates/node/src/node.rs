@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::counters::Counters;
 use crate::files::{FileError, FileStore, Files};
-use crate::memory::AUDITS_MAX;
+use crate::memory::{AUDITS_MAX, RoomForHistories};
 use crate::{Config, Error, data_directory};
 
 /// A running node.
@@ -53,6 +53,8 @@ impl Node {
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
         };
+        let room = config.memory().histories();
+        network.handle(move |RoomForHistories| async move { room });
         let consensus = Consensus::start(membership, network.clone()).await?;
         let files = Files::new(store, network.clone(), consensus.watch(), config.memory().copies());
         let (audits, counters) = (Arc::new(Semaphore::new(AUDITS_MAX)), Counters::default());

@@ -72,7 +72,7 @@ pub fn follow(
     progress: &Progress,
     mut on_round: impl FnMut(&Round),
 ) -> anyhow::Result<Run> {
-    let (mut rounds_seen, mut attempts_seen) = (0, 1);
+    let (mut rounds_seen, mut attempts_seen, mut waiting_for) = (0, 1, None);
     let report = client.await_run(run, |report| {
         for pair in report.attempts.windows(2).skip(attempts_seen - 1) {
             let cause = pair[0].ended_by.as_deref().unwrap_or("an unknown cause");
@@ -81,6 +81,10 @@ pub fn follow(
         attempts_seen = attempts_seen.max(report.attempts.len());
         report.rounds.iter().skip(rounds_seen).for_each(&mut on_round);
         rounds_seen = rounds_seen.max(report.rounds.len());
+        if let Some(what) = report.waiting_for.as_ref().filter(|_| report.waiting_for != waiting_for) {
+            progress.line(format!("the purge waits for {what}"));
+        }
+        waiting_for.clone_from(&report.waiting_for);
         progress.show(format!("run {run}: round {}", report.round), None);
     })?;
     if report.unfinished_purge {

@@ -106,6 +106,34 @@ fn rules_that_were_set_after_the_loss_or_for_the_restore_stay() {
 }
 
 #[test]
+fn rules_that_both_sides_have_set_stay() {
+    let mut cluster = started();
+    lose(&mut cluster, |cluster| ["rdfs", "owl-el"].iter().for_each(|name| set_rules(cluster, name)));
+    set_rules(&cluster, "rdfs");
+    await_alarm(&mut cluster, "a change of rules");
+    take_back(&mut cluster, &[KNOWING], &["--last-seen", "5"]);
+    assert_rules(&cluster, "rdfs");
+}
+
+#[test]
+fn a_salvage_of_both_sides_of_a_second_fork_has_the_rules_that_were_set_last() {
+    let mut cluster = started();
+    lose(&mut cluster, |cluster| set_rules(cluster, "owl-el"));
+    set_rules(&cluster, "owl-rl");
+    await_alarm(&mut cluster, "a change of rules");
+    take_back(&mut cluster, &[KNOWING], &["--last-seen", "5"]);
+
+    lose(&mut cluster, |cluster| set_rules(cluster, "rdfs"));
+    await_alarm(&mut cluster, "a change of rules");
+    stop_all(&mut cluster);
+    fs::remove_dir_all(salvaged(&cluster)).unwrap();
+    assert_says(salvage(&cluster, &[0, 1, 2, 3, KNOWING], &["--partial"]), true, "salvaged");
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", &salvaged(&cluster), "--last-seen", "10"]);
+    assert_rules(&new, "rdfs");
+}
+
+#[test]
 fn a_version_of_the_same_number_and_size_under_other_rules_raises_the_alarm() {
     let mut cluster = started();
     lose(&mut cluster, |cluster| {
@@ -181,6 +209,20 @@ fn the_chunk_of_a_failed_upload_is_no_lost_history_while_either_history_file_is_
         await_alarm(&mut cluster, "batch late-0");
         take_back(&mut cluster, &[KNOWING], &["--last-seen", "5"]);
     }
+}
+
+#[test]
+fn a_node_whose_history_files_are_both_older_than_their_note_reports_its_chunks() {
+    let mut cluster = started();
+    let files = ["history", "catalog/history.copy"].map(|it| cluster.data(KNOWING).join(it));
+    stop_all(&mut cluster);
+    let old = fs::read(&files[0]).unwrap();
+    restart(&mut cluster);
+    lose(&mut cluster, |cluster| save_batches(cluster, "late", 1));
+    files.iter().for_each(|file| fs::write(file, &old).unwrap());
+    let salvage = salvage(&cluster, &[KNOWING], &[]);
+    await_alarm(&mut cluster, "the upload in the files");
+    assert_says(salvage, false, "chunks that no record names");
 }
 
 /// The scrub wants to write the replaced file again, which a folder in the place of its draft prevents. Returns that folder.

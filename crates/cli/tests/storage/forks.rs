@@ -262,8 +262,8 @@ fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
 }
 
 /// The holder of a chunk may have been killed before it heard of the batch, whose record is then on other machines.
-#[test]
-fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away() {
+/// Returns a cluster that was restored while node 3 was away, a lost chunk with a record, and one without.
+fn restored_without_a_member() -> (Cluster, PathBuf, PathBuf) {
     let theirs = |cluster: &Cluster| save(cluster, "lost", &["lost"]);
     let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
     let is_lost = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"lost\"");
@@ -275,11 +275,90 @@ fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away(
 
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
     cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
-    cluster.tessera(&["admin", "purge"]);
-    wait_until("the chunk that was taken back is deleted", || !recorded.exists());
-    assert!(unrecorded.exists());
+    (cluster, recorded, unrecorded)
+}
+
+/// Starts a purge, which must come to wait for `what`. Returns the path of its report.
+#[track_caller]
+fn purge_until(cluster: &Cluster, what: &str) -> String {
+    let started = retried(|| cluster.send(0, "POST", "/admin/purge", "text/plain", ""));
+    let path = format!("/runs/{}", started.json()["run"]);
+    wait_until("the purge says what it waits for", || {
+        let report = retried(|| cluster.get(0, &path)).json();
+        assert_eq!(report["state"], "running");
+        report["waiting_for"].as_str().is_some_and(|it| it.contains(what))
+    });
+    path
+}
+
+fn is_done(cluster: &Cluster, report: &str) -> bool {
+    retried(|| cluster.get(0, report)).json()["state"] == "published"
+}
+
+#[test]
+fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away() {
+    let (mut cluster, recorded, unrecorded) = restored_without_a_member();
+    let purge = purge_until(&cluster, &cluster.address(3));
+    assert!(!recorded.exists() && unrecorded.exists());
+    cluster.kill(KNOWING);
+    cluster.start_node(KNOWING, &[]);
+    cluster.wait_ready();
+    assert!(unrecorded.exists() && !is_done(&cluster, &purge));
     cluster.start_all();
-    wait_until("the other is deleted too", || !unrecorded.exists());
+    wait_until("the purge is done", || is_done(&cluster, &purge));
+    assert!(!unrecorded.exists());
+}
+
+#[test]
+fn a_lost_chunk_without_a_record_stays_if_that_member_is_removed() {
+    let (cluster, _, unrecorded) = restored_without_a_member();
+    cluster.tessera(&["admin", "remove", &cluster.address(3)]);
+    let purge = purge_until(&cluster, &cluster.address(3));
+    fs::remove_file(unrecorded).unwrap();
+    wait_until("the purge is done", || is_done(&cluster, &purge));
+}
+
+/// The record may be on a node that joined only in the lost history.
+#[test]
+fn a_lost_chunk_that_no_member_claims_is_set_aside_until_a_purge() {
+    let (mut cluster, recorded, unrecorded) = restored_without_a_member();
+    cluster.start_all();
+    wait_until("both have been dealt with", || !recorded.exists() && !unrecorded.exists());
+    let aside = cluster.data(KNOWING).join("unclaimed").join(unrecorded.file_name().unwrap());
+    assert!(aside.exists());
+    cluster.tessera(&["admin", "purge"]);
+    wait_until("it is erased", || !aside.exists());
+}
+
+/// With no record of its batch on any disk there is no alarm, and no restore.
+#[test]
+fn a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node() {
+    let mut cluster = Cluster::start(TESSERA, 4);
+    save(&cluster, "base", &["kept"]);
+    let chunk = (0..4).flat_map(|node| cluster.files(node)).find(|it| !chunk_terms(it).is_empty()).unwrap();
+    let original = cluster.directory().join("chunk");
+    fs::copy(chunk, &original).unwrap();
+    let lost = copy_chunk(&original, JobId(1 << 50));
+    let path = cluster.data(3).join("files").join(lost.file_name().unwrap());
+    let return_with_it = |cluster: &mut Cluster| {
+        cluster.kill(3);
+        fs::copy(&lost, &path).unwrap();
+        cluster.start_all();
+    };
+    return_with_it(&mut cluster);
+    cluster.wait_ready();
+    let purge = purge_until(&cluster, &cluster.address(3));
+    fs::remove_file(&path).unwrap();
+    wait_until("the purge is done", || is_done(&cluster, &purge));
+
+    return_with_it(&mut cluster);
+    wait_until("the node says what it waits for", || {
+        let answer = cluster.get(3, "/readyz");
+        assert_ne!(answer.status, 200);
+        answer.text.contains("the last of a lost batch")
+    });
+    fs::remove_file(&path).unwrap();
+    cluster.wait_ready();
 }
 
 /// The others take its being up as its word that it has no record left to report.

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use socket2::{Domain, Socket, Type};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
+use crate::TESSERA;
 use crate::costly::{QUERY, numbered, withstands};
 
 const OWL: &str = "http://www.w3.org/2002/07/owl#";
@@ -361,4 +362,20 @@ fn a_history_that_would_not_fit_is_refused() {
         assert_eq!(restore(""), 200);
         cluster.tessera(&["run"]);
     });
+}
+
+#[test]
+fn a_history_that_would_not_fit_on_another_node_is_refused() {
+    let mut cluster = Cluster::stopped(TESSERA, 2);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "4GiB")]);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.init();
+    let hash = "0".repeat(64);
+    let batch = |id| format!(r#"{{"batch":"{id}","content_hash":"{hash}","chunks":0,"version":1}}"#);
+    let batches = Vec::from_iter((0..100_000).map(batch)).join(",");
+    let history = format!(r#"{{"rules":[],"versions":[[0,null,0]],"batches":[{batches}]}}"#);
+    let body = format!(r#"{{"backup":"b","last_seen":0,"history":{history}}}"#);
+    let answer = retried(|| cluster.send(0, "PUT", "/admin/restore", "application/json", &body));
+    assert_eq!(answer.status, 413, "the small node has had {} bytes", cluster.peak_memory_bytes(1));
+    assert!(answer.text.contains(&cluster.address(1)), "{answer:?}");
 }

@@ -1,7 +1,8 @@
 //! A note of where the history file ends, by which one copy is known to be whole although the other is lost.
 //! Nothing in a copy can show that, since one that is old or was cut short looks just as sound.
 //!
-//! The note follows the records, and is not synced. Without it, two copies that differ are in doubt.
+//! The note follows the records, so at any moment some copy reaches it. If none does, both are old, however alike.
+//! It is synced only when the copies are written anew. Without it, two copies that differ are in doubt.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,7 +18,7 @@ use crate::record_file::{RecordFile, read_uncached};
 /// The length of the file and its hash. Its encoding has a fixed size, so that it can be written in place.
 type Note = [[u8; 8]; 2];
 
-/// Says that even copies that are alike may lack records.
+/// No copy reaches this, so it says that they may lack records.
 const IN_DOUBT: Note = [[0; 8]; 2];
 
 #[derive(Default)]
@@ -28,8 +29,10 @@ impl End {
         Self(history.with_extension("end"))
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.read() == Some(IN_DOUBT)
+    /// Whether there is a note, and it tells of more than any of these copies has. The node may be running.
+    pub fn is_past(&self, copies: &[PathBuf]) -> bool {
+        let note = self.read();
+        note.is_some() && !copies.iter().any(|copy| self.is_reached_by(copy)) && self.read() == note
     }
 
     /// Whether this copy has all that the file had when the note was written.
@@ -39,8 +42,17 @@ impl End {
     }
 
     pub fn note(&self, copy: &RecordFile) {
+        self.note_and(copy, |_| Ok(()));
+    }
+
+    /// For a copy that was written anew, before the other is. Neither would then reach the earlier note.
+    pub fn note_durably(&self, copy: &RecordFile) {
+        self.note_and(copy, disk::sync);
+    }
+
+    fn note_and(&self, copy: &RecordFile, then: impl Fn(&File) -> io::Result<()>) {
         let (bytes, hash) = copy.written();
-        if self.write([bytes, hash].map(u64::to_le_bytes)).is_err() {
+        if self.write([bytes, hash].map(u64::to_le_bytes)).and_then(|file| then(&file)).is_err() {
             // An earlier note would vouch for a copy that is behind.
             _ = disk::watched(|| fs::remove_file(&self.0));
         }
@@ -83,6 +95,8 @@ mod tests {
             (["kept", "gone", "kept"], false),
             (["old", "kept", "kept"], false),
             (["kept", "kept", "gone"], false),
+            (["old", "old", "old"], false),
+            (["old", "old", "kept"], true),
             (["gone", "old", "kept"], true),
             (["gone", "kept", "gone"], true),
             (["gone", "gone", "kept"], true),

@@ -46,6 +46,11 @@ pub fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
     record_file::read(path)
 }
 
+/// Whether a node's disk shows that both copies of its history file lack records, sound as they may look.
+pub fn lacks_records(copies: &[PathBuf; 2]) -> bool {
+    End::beside(&copies[0]).is_past(copies)
+}
+
 /// The file holds `earlier`, and then the items of `catalog`.
 pub struct HistoryFile {
     paths: [PathBuf; 2],
@@ -76,7 +81,7 @@ impl HistoryFile {
         let end = End::beside(&paths[0]);
         // The note may be old, and then says nothing of damage after its end.
         let is_vouched_for = |copy: &[_], path| !copy.contains(&None) && end.is_reached_by(path);
-        let is_in_doubt = end.is_in_doubt()
+        let is_in_doubt = end.is_past(&paths)
             || !(is_whole || is_vouched_for(&first, &paths[0]) || is_vouched_for(&second, &paths[1]));
         // The last records are of the group that the node followed last. Those of a lost history may rank higher.
         let last = [&first, &second].map(|records| records.iter().flatten().next_back().map(|it| it.at.0));
@@ -192,12 +197,15 @@ impl HistoryFile {
             self.end.note_doubt()?;
         }
         let records = self.records();
-        let [first, second] = self.paths.each_ref().map(|path| RecordFile::create(path, &records));
-        let copies = [first?, second?];
-        if !self.is_in_doubt {
-            self.end.note(&copies[0]);
-        }
-        (self.file, self.is_damaged) = (Some(copies), false);
+        let mut is_to_note = !self.is_in_doubt;
+        let [first, second] = self.paths.each_ref().map(|path| {
+            let copy = RecordFile::create(path, &records)?;
+            if std::mem::take(&mut is_to_note) {
+                self.end.note_durably(&copy);
+            }
+            io::Result::Ok(copy)
+        });
+        (self.file, self.is_damaged) = (Some([first?, second?]), false);
         Ok(())
     }
 

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::confirm::CONFIRM_TIME_MAX;
 pub(crate) use self::confirm::{Confirm, Confirmed};
 pub(crate) use self::file::HistoryFile;
-pub use self::file::{Item, Record, read};
+pub use self::file::{Item, Record, lacks_records, read};
 pub(crate) use self::progress::Progress;
 pub(crate) use self::report::{Forked, SendCatalog};
 use crate::calls::Request;
@@ -120,12 +120,16 @@ impl Consensus {
     async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
         let (epoch, catalog) = (replica.epoch, replica.catalog.clone());
         let events = self.events_lacking(replica, compare).await?;
+        // Even with nothing to report, or a later purge would take these chunks for newer than itself.
+        let unknown_chunks = self.0.config.unknown_chunks.clone();
+        let last_job = blocking(move || {
+            let jobs = unknown_chunks(&catalog).unwrap_or_default().into_iter().map(|chunk| chunk.job);
+            jobs.filter(|job| !catalog.is_closed(*job)).max()
+        });
+        if let Some(job) = last_job.await? {
+            self.propose_after(self.position(), Command::SkipThrough { job }).await?;
+        }
         if !events.is_empty() {
-            let unknown_chunks = self.0.config.unknown_chunks.clone();
-            let chunks = blocking(move || unknown_chunks(&catalog)).await?.unwrap_or_default();
-            if let Some(job) = chunks.iter().map(|chunk| chunk.job).max() {
-                self.propose_after(self.position(), Command::SkipThrough { job }).await?;
-            }
             self.propose_after(self.position(), self.report_of(events)).await?;
             if let Err(refusal) = self.local().check_serving() {
                 tracing::error!("{refusal}");

@@ -27,10 +27,14 @@ pub(super) struct Extent {
     ranks: Vec<Option<Rank>>,
 }
 
+fn copies_in(directory: &Path) -> [PathBuf; 2] {
+    [directory.join(HISTORY), directory.join(CATALOG).join(history::COPY)]
+}
+
 /// The sound records in each copy of a directory's history file.
 pub(super) fn read(directory: &Path, extents: &mut Vec<Extent>, gaps: &mut Vec<Gap>) -> Vec<Vec<Record>> {
     let mut sound = Vec::new();
-    for path in [directory.join(HISTORY), directory.join(CATALOG).join(history::COPY)] {
+    for path in copies_in(directory) {
         match history::read(&path) {
             Ok(records) => {
                 let ranks = records.iter().map(|record| Some(record.as_ref()?.at)).collect();
@@ -82,7 +86,7 @@ pub(super) fn damaged_records(extents: &[Extent]) -> impl Iterator<Item = Gap> {
 }
 
 /// An upload that broke off leaves such chunks too, so they count as a loss only if the directory's
-/// history is missing, or damaged with nothing to make up for it.
+/// history is missing or old, or damaged with nothing to make up for it.
 pub(super) fn unnamed_chunks(directory: &Path, extents: &[Extent], named: &BTreeSet<FileId>) -> Option<Gap> {
     let folders = FOLDERS_WITH_COPIES.iter().filter_map(|name| fs::read_dir(directory.join(name)).ok());
     let unnamed = BTreeSet::from_iter(folders.flatten().flatten().filter_map(|entry| {
@@ -97,7 +101,7 @@ pub(super) fn unnamed_chunks(directory: &Path, extents: &[Extent], named: &BTree
     );
     let is_known = |own: &Extent| match own.ranks.contains(&None) {
         true => extents.iter().any(|other| own.is_covered_by(other)),
-        false => !own.ranks.is_empty(),
+        false => !own.ranks.is_empty() && !history::lacks_records(&copies_in(directory)),
     };
     let has_history = extents.iter().any(|own| own.directory == directory && is_known(own));
     Some(Gap { text, may_lose: !has_history })

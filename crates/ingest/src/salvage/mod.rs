@@ -154,11 +154,9 @@ impl Disks {
         Ok(history)
     }
 
-    /// Unless both sides of a fork have changed the rules. If only the lost side has, its records may rank lower.
+    /// The ranks of records do not tell which side of a fork has changed the rules last.
     fn rules_of_last_change(&self) -> Option<&Rules> {
-        let changes = Vec::from_iter(self.changes.iter().filter_map(Event::change_of_rules));
-        let (_, last) = changes.last().filter(|_| changes.is_sorted_by(|one, next| one.0 < next.0))?;
-        self.rule_sets.get(last)
+        self.rule_sets.get(&self.changes.iter().filter_map(Event::change_of_rules).max()?.rules)
     }
 
     /// `None` if the record of its rules is damaged on every disk.

@@ -9,17 +9,18 @@
 //! may be the last copies of a batch. Nor does it cover another cluster's chunks. And a spare copy of a chunk that is on record goes
 //! only once the copies that count have been read.
 //!
-//! A restore closes the jobs of a lost history. But if this node has no record of such a chunk's batch, a member that is away may have one.
+//! A restore closes the jobs of a lost history. But if this node has no record of such a chunk's batch, a member that is away may have one,
+//! even if it has been removed meanwhile. And so may a node that only the lost history knew, so only a purge deletes it.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use tessera_catalog::{Catalog, Content, FileId, JobId, NodeId};
+use tessera_catalog::{Catalog, Content, Event, FileId, JobId, NodeId};
 use tessera_store::disk;
 
-use super::store::{DAMAGED, FILES};
+use super::store::{DAMAGED, FILES, UNCLAIMED};
 use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore, between_listings};
 use crate::Node;
@@ -76,9 +77,8 @@ fn is_chunk(catalog: &Catalog, id: FileId) -> bool {
     catalog.files.get(&id).is_some_and(|file| file.content == Content::Chunk)
 }
 
-/// A member reports lost history before it is up, and before it collects.
 pub(super) fn may_another_report(catalog: &Catalog, me: NodeId) -> bool {
-    catalog.nodes.keys().any(|node| *node != me && !catalog.is_up(*node))
+    !catalog.yet_to_report(me).is_empty()
 }
 
 /// Of the chunks that are on record, deletes only those whose other copies have been `checked`.
@@ -105,6 +105,12 @@ pub(super) fn collect(
             && !compared.contains(&id.job)
             && may_be_chunk(&store.path(folder, id))
     };
+    let is_unclaimed = |folder, id: FileId| {
+        catalog.lacks(&Event::Uploaded { job: id.job })
+            && !compared.contains(&id.job)
+            && !catalog.is_purged(id)
+            && may_be_chunk(&store.path(folder, id))
+    };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
@@ -121,6 +127,8 @@ pub(super) fn collect(
                 tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
             }
             condemned.insert(id, since);
+        } else if is_due && is_unclaimed(FILES, id) {
+            store.move_to(UNCLAIMED, FILES, id, "a chunk of a lost history that no node has claimed")?;
         } else if is_due {
             store.remove(id)?;
         } else {
@@ -137,7 +145,9 @@ pub(super) fn collect(
             || is_unreported(id)
             || store.is_unknown_chunk(catalog, DAMAGED, id)
             || may_be_reported(DAMAGED, id)
+            || is_unclaimed(DAMAGED, id)
     };
+    store.clear_unclaimed(|id| catalog.is_purged(id))?;
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     store.clear_damaged(|id| !is_needed(id), |id| catalog.is_purged(id))?;
@@ -159,6 +169,34 @@ impl FileStore {
             unknown.extend(ids.filter(|id| catalog.is_of_other_history(id.job) && is_ours(id)));
         }
         Ok(unknown)
+    }
+
+    /// The chunks of a lost history that are here, sound or not, although the last purge should have erased them.
+    pub(super) fn spared_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
+        let mut spared = Vec::new();
+        for folder in [FILES, DAMAGED] {
+            for id in self.list_folder(folder)? {
+                let is_lost = catalog.is_of_other_history(id.job) && catalog.is_purged(id);
+                if is_lost && may_be_chunk(&self.path(folder, id)) && !self.is_foreign(folder, id)? {
+                    spared.push(id);
+                }
+            }
+        }
+        spared.sort();
+        Ok(spared)
+    }
+
+    fn clear_unclaimed(&self, is_purged: impl Fn(FileId) -> bool) -> io::Result<()> {
+        if !self.folder(UNCLAIMED).is_dir() {
+            return Ok(());
+        }
+        for entry in fs::read_dir(self.folder(UNCLAIMED))? {
+            let path = entry?.path();
+            if path.file_stem().and_then(|name| name.to_str()?.parse().ok()).is_some_and(&is_purged) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
     }
 
     fn is_short_of_room(&self, garbage: &[FileId]) -> bool {

@@ -3,6 +3,7 @@
 //! Any restart may be an old disk, so every process of a cluster that has ever been purged does this before it is ready.
 //! Work from before the purge may still be on its way, such as a paused node's copy of a segment. The store refuses such files.
 //! The chunks of an upload are spared only if its node says that it is still under way.
+//! A chunk that may be the last of a lost batch is spared too, and then the node has not erased.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -10,14 +11,16 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, Holder, JobId};
+use tessera_catalog::{Catalog, Command, FileId, Holder, JobId};
 use tessera_failpoints::{failpoint, planted};
 use tessera_peer::Call;
 
-use super::collect::{GarbageSince, collect};
+use super::between_listings;
+use super::collect::{GarbageSince, collect, may_another_report};
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Is this process still at work on this job?
@@ -70,23 +73,25 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     };
     let version = catalog.last_purge.version;
     readers.stop_before(version);
+    let mut spared = Vec::new();
     // As if a disk that was away had nothing to erase.
     if catalog.is_up(holder.node) || !planted("unerased-old-disk") {
-        let compared = node.consensus.compared_jobs();
+        let (compared, known) = (node.consensus.compared_jobs(), catalog.clone());
         let files = node.files.on_disk(move |store| {
             store.wait_for_writes();
             collect(
                 store,
-                &catalog,
+                &known,
                 holder.node,
                 &compared,
                 &GarbageSince::new(),
                 &HashSet::new(),
                 Duration::MAX,
             )?;
-            Ok(store.clear_misnamed(&catalog)?)
+            Ok(store.clear_misnamed(&known)?)
         });
         files.await?;
+        spared = spared_chunks(node, &catalog).await?;
         failpoint("purge-while-erasing");
         node.consensus.erase_logs(version).await?;
     }
@@ -95,7 +100,26 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     while readers.release_dropped() || is_purged_file_in_use(node) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    node.propose(Command::Erased { holder, version }).await.map(drop)
+    if spared.is_empty() {
+        return node.propose(Command::Erased { holder, version }).await.map(drop);
+    }
+    let files = Vec::from_iter(spared.iter().map(FileId::to_string)).join(" ");
+    tracing::error!(files, "the purge waits for {}", catalog.why_unerased(holder.node));
+    node.propose(Command::Spared { holder, version }).await?;
+    let state = |catalog: &Catalog| (catalog.last_purge, may_another_report(catalog, holder.node));
+    loop {
+        tokio::time::sleep(between_listings(LOOK_EVERY, &catalog)).await;
+        let now = node.consensus.local();
+        let is_same = now.has_spared(holder.node) && state(&now) == state(&catalog);
+        if !is_same || spared_chunks(node, &now).await? != spared {
+            return Ok(());
+        }
+    }
+}
+
+async fn spared_chunks(node: &Node, catalog: &Arc<Catalog>) -> Result<Vec<FileId>, Error> {
+    let catalog = catalog.clone();
+    Ok(node.files.on_disk(move |store| Ok(store.spared_chunks(&catalog)?)).await?)
 }
 
 /// The catalog would close the jobs of a dead node only once it is gone. Closing one too many costs its client a retry.

@@ -30,17 +30,22 @@ impl FileStore {
 
     /// Moves such a chunk out of `folder`. Any other file stays.
     pub(super) fn make_way(&self, folder: &str, id: FileId) -> io::Result<()> {
-        if !self.is_foreign(folder, id)? {
-            return Ok(());
+        match self.is_foreign(folder, id)? {
+            true => self.move_to(FOREIGN, folder, id, "a chunk of another cluster"),
+            false => Ok(()),
         }
-        let mut to = self.path(FOREIGN, id);
+    }
+
+    /// Moves a file from `folder` to the folder `aside`, where it replaces none.
+    pub(super) fn move_to(&self, aside: &str, folder: &str, id: FileId, what: &str) -> io::Result<()> {
+        let mut to = self.path(aside, id);
         if to.exists() {
             to.set_extension(format!("{:x}", fastrand::u64(..)));
         }
-        fs::create_dir_all(self.folder(FOREIGN))?;
+        fs::create_dir_all(self.folder(aside))?;
         disk::sync_folder(&self.folder(""))?;
         fs::rename(self.path(folder, id), &to)?;
-        tracing::error!(to = %to.display(), "moved a chunk of another cluster out of the way");
-        disk::sync_folder(&self.folder(FOREIGN))
+        tracing::error!(to = %to.display(), "moved {what} out of the way");
+        disk::sync_folder(&self.folder(aside))
     }
 }

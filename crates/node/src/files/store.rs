@@ -29,8 +29,10 @@ const INCOMING: &str = "incoming";
 const STAGING: &str = "staging";
 /// Corrupt files wait here for a good copy: if there is none, they are all that an operator has.
 pub(super) const DAMAGED: &str = "damaged";
+/// Chunks of a lost history that no known node has a record of wait here for a purge.
+pub(super) const UNCLAIMED: &str = "unclaimed";
 /// Where a good copy of a chunk may lie.
-pub const FOLDERS_WITH_COPIES: [&str; 3] = [FILES, DAMAGED, FOREIGN];
+pub const FOLDERS_WITH_COPIES: [&str; 4] = [FILES, DAMAGED, FOREIGN, UNCLAIMED];
 
 /// Those that a store always has.
 pub(crate) const FOLDERS: [&str; 4] = [FILES, INCOMING, STAGING, DAMAGED];

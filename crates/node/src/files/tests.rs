@@ -181,6 +181,13 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
     assert!(node.store.path("damaged", id).exists());
     assert_eq!(node.store.unknown_chunks(&catalog).unwrap(), [id]);
 
+    // It holds up a purge even without its trailer.
+    let mut purged = catalog.clone();
+    purged.apply(&Command::SkipThrough { job: id.job }).unwrap();
+    purged.last_purge.next_job = JobId(8);
+    edit(&node.store.path("damaged", id), |stored| stored.truncate(content.len()));
+    assert_eq!(node.store.spared_chunks(&purged).unwrap(), [id]);
+
     // Not even root may read this. So nothing tells whether it is another cluster's.
     let denied = Path::new("/proc/sys/vm/drop_caches");
     if fs::File::open(denied).is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {

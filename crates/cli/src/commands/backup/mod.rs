@@ -150,8 +150,7 @@ fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
 
 /// Whether `history` has the rules of `last`, or has gone on from them.
 fn has_had_rules_of(last: &History, history: &History) -> bool {
-    let changes =
-        |of: &History| HashSet::<_>::from_iter(of.rule_changes.iter().map(|it| (it.number, it.hash)));
+    let changes = |of: &History| HashSet::<_>::from_iter(of.rule_changes.iter().map(|it| (it.id, it.hash)));
     let (earlier, now) = (changes(last), changes(history));
     // Release 0.2 kept no record of changes.
     let has_published = || history.versions.iter().any(|it| it.rules.as_ref() == Some(&last.rules));
