@@ -28,6 +28,13 @@ pub fn restart_a_member(site: &mut Site, setting: (&str, &str)) -> usize {
     member
 }
 
+/// Kills a node's child, and waits until the node can tell. Its memory goes well before all its threads have ended.
+pub fn kill_child(id: u32) {
+    kill_process(Pid::from_raw(id as i32).unwrap(), Signal::KILL).unwrap();
+    let is_zombie = |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    wait_until("it has died", || fs::read_to_string(format!("/proc/{id}/status")).map_or(true, is_zombie));
+}
+
 #[track_caller]
 pub fn assert_few_rounds_redone(report: &Run) {
     let are_close = |pair: &[tessera_api::Attempt]| pair[0].last_round < pair[1].from_round + 3;
@@ -372,12 +379,7 @@ fn a_process_that_was_started_ahead_does_the_run_or_is_replaced_at_no_cost() {
         site.save(&format!("large-{version}"), &text);
         wait_until("a process has taken memory", || ahead(&site).is_some());
         if is_killed {
-            let id = ahead(&site).unwrap().id;
-            kill_process(Pid::from_raw(id as i32).unwrap(), Signal::KILL).unwrap();
-            // Its memory goes first. Its parent can tell only once all its threads have ended.
-            let is_zombie = |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-            let status = || std::fs::read_to_string(format!("/proc/{id}/status"));
-            wait_until("it has died", || status().map_or(true, is_zombie) && ahead(&site).is_none());
+            kill_child(ahead(&site).unwrap().id);
         }
         assert_eq!(site.run(false).attempts.len(), 1);
         wait_until("no process is left", || ahead(&site).is_none());

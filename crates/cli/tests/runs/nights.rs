@@ -6,6 +6,7 @@ use tessera_api::RunState;
 use tessera_generate::{Graph, Hard};
 use tessera_testkit::cluster::{Cluster, wait_until};
 
+use crate::failures::kill_child;
 use crate::{Site, TESSERA, TRIPLES, sorted_lines};
 
 /// Slows a run down enough for a test to act in the middle of it.
@@ -176,11 +177,13 @@ fn a_large_change_that_waits_has_its_memory_taken_ahead() {
     for (version, dies) in [(1, false), (2, true)] {
         let text: String = (0..50_000).map(|it| format!("<x:s{it}> <x:p> <x:o{version}> .\n")).collect();
         site.save(&format!("large-{version}"), text.as_bytes());
-        wait_until("a process has taken memory", || waiting().is_some());
+        let mut found = None;
+        wait_until("a process has taken memory", || {
+            found = waiting();
+            found.is_some()
+        });
         if dies {
-            let id = waiting().unwrap().id.to_string();
-            assert!(std::process::Command::new("kill").args(["-KILL", &id]).status().unwrap().success());
-            wait_until("it has died", || waiting().is_none());
+            kill_child(found.unwrap().id);
         }
         assert_eq!(site.run(false).attempts.len(), 1);
         site.assert_exact(version, version as usize);

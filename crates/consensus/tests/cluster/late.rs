@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 
 use crate::harness::{Cluster, retry};
 
+const PROPOSAL: &[u8] = b"catalog.propose";
+
 /// Is handed the next proposal on its way to the leader.
 type Trap = Arc<Mutex<Option<oneshot::Sender<Held>>>>;
 
@@ -36,7 +38,8 @@ async fn pass_on(mut sender: TcpStream, leader: SocketAddr, trap: Trap) -> std::
         tokio::select! {
             read = sender.read(&mut up) => {
                 let bytes = &up[..read?];
-                let is_proposal = bytes.get(5..).is_some_and(|it| it.starts_with(b"catalog.propose"));
+                // On a new connection it may come in one piece with the greeting.
+                let is_proposal = bytes.windows(PROPOSAL.len()).any(|it| it == PROPOSAL);
                 let waiting = trap.lock().take_if(|_| is_proposal);
                 if let Some(waiting) = waiting {
                     _ = waiting.send(Held { bytes: bytes.to_vec(), sender, leader });

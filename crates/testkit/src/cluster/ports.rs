@@ -1,7 +1,9 @@
 //! Ports for test clusters, which many processes start at once.
 
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::TcpStream;
+
+use super::wait_until;
 
 /// Below the ports that the system hands out to outgoing connections, which could otherwise take
 /// that of a node while it restarts.
@@ -18,11 +20,16 @@ pub struct Ports {
 }
 
 impl Ports {
-    /// Takes a block that is free.
+    /// Takes a block, once one is free.
     pub fn reserve() -> Self {
         let start = fastrand::u16(..BLOCKS);
-        let mut firsts = (0..BLOCKS).map(|block| FIRST + (start + block) % BLOCKS * BLOCK_PORTS);
-        firsts.find_map(Self::try_block).expect("a free block of ports")
+        let firsts = (0..BLOCKS).map(|block| FIRST + (start + block) % BLOCKS * BLOCK_PORTS);
+        let mut ports = None;
+        wait_until("a block of ports is free", || {
+            ports = firsts.clone().find_map(Self::try_block);
+            ports.is_some()
+        });
+        ports.expect("one was found")
     }
 
     /// The client port of a node. The nine after it are the node's too.
@@ -35,7 +42,8 @@ impl Ports {
     fn try_block(first: u16) -> Option<Self> {
         let lock = File::create(std::env::temp_dir().join(format!("tessera-ports-{first}.lock"))).ok()?;
         lock.try_lock().ok()?;
-        let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        // A listener of our own could live on for a moment in a child that another thread starts, and keep the node out.
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         (first..first + BLOCK_PORTS).all(is_free).then_some(Self { first, shift: 0, _lock: lock })
     }
 }
