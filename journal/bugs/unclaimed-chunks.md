@@ -23,3 +23,6 @@ since the catalog cannot tell whether that was before the fork. One more listing
 
 **Left.** `storage-purge-erases-unclaimed-chunk`: a purge erases the chunk before a node returns of which the cluster has never heard. No disk that is present need know of that node,
 so nothing tells this chunk from a failed upload's. The only other way is that after lost history no purge ends without an operator.
+
+And `storage-late-lost-chunk-outlasts-purge`: with no restore, a node that missed a purge keeps a lost chunk whose id is higher than the purge's. Counting every such chunk as older
+would keep nodes from being ready over a purge from long before the fork. The node's history file could tell which came first; that has not been tried.
