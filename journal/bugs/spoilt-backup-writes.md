@@ -5,8 +5,7 @@
 
 **Cause.** Writing did not look at what was there, `salvage` read nothing back, and a manifest that failed its check was left in place.
 
-**Fix.** All writes go through `Archive::write_unless_sound`. It leaves a sound file alone, reads back what it writes, and deletes what
-stays damaged. A chunk gets three tries. If a manifest is damaged all the same, `backup` passes over it and says so. `restore` fails and
+**Fix.** All writes go through `Archive::write_unless_sound`. It leaves a sound file alone, and reads back what it writes. A chunk gets three tries. If a manifest is damaged all the same, `backup` passes over it and says so. `restore` fails and
 names the last sound backup: the damaged one may once have been complete, so going back unasked could lose batches and undo a purge.
 `--keep` deletes nothing while a manifest is damaged.
 
@@ -15,10 +14,18 @@ names the last sound backup: the damaged one may once have been complete, so goi
 `a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked` in `cli/tests/backup/places.rs`.
 
 **A part that was missed.** `storage-unread-manifest-stays-last`: a manifest stayed if reading it back gave an error, and not wrong bytes.
-Now `add_manifest` deletes it after any lasting failure, and syncs that, unless a file of that name was there before: that one is another backup's.
 The test is `a_manifest_that_cannot_be_read_back_leaves_the_backup_before_it_the_last`. An older manifest that cannot be read still fails
 `backup` and `restore`, since the error may pass.
-At first an error that passed was enough, and that deleted a sound manifest which an overlapping backup had already reported as its own.
-Now the chunks must be listed, and the manifest must then fail a second reading (`a_backup_that_can_read_nothing_for_a_moment_leaves_…`).
 
-**Cost.** One more request for a manifest. Two more requests for each new chunk, one of which reads it.
+**A failed backup deleted what another relied on.** Found by reading. Two backups of an unchanged cluster have the same manifest. The one that wrote it deleted it if it could not
+read it back, although the other had reported success. Reading it twice only made that rarer. A chunk that read wrongly was deleted too, whichever backups had it.
+
+A reader cannot tell a bad file from a bad reading, so no rule for deleting is right. A file is now written under a name that only its writer knows, read back, renamed, and read again.
+A failure deletes only that draft. A chunk that could not be mended gets an empty draft beside it, so that the next backup reads it and does not go by its size.
+In a bucket, a chunk that is missing is written under its name at once, since a bucket may keep what is deleted.
+If a manifest is spoilt after its draft was read, the backup fails and it stays, like one that decays later.
+
+The tests are `a_backup_that_cannot_read_one_manifest_leaves_it_to_another_that_relies_on_it`, `a_chunk_that_cannot_be_mended_is_neither_deleted_nor_trusted`,
+`pruning_deletes_the_drafts_of_backups_that_broke_off` and `a_backup_that_can_read_nothing_for_a_moment_leaves_…`.
+
+**Cost.** In a bucket, four more requests for a manifest, one of them a copy, and two more for each new chunk, one of which reads it. In a directory a new chunk is read once more, and its folder synced once more.

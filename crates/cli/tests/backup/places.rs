@@ -5,11 +5,11 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, kill_process, prlimit, waitpid};
 use tessera_testkit::cluster::{Cluster, retried};
 
 use crate::{
-    FACTS, MISTAKE, TESSERA, back_up, exported, files, refused, restored, resume, save, stopped_at,
+    FACTS, MISTAKE, TESSERA, back_up, crash_at, exported, files, refused, restored, resume, save, stopped_at,
     stopped_backup,
 };
 
@@ -88,6 +88,57 @@ fn a_backup_that_can_read_nothing_for_a_moment_leaves_the_manifest_that_another_
     prlimit(Some(Pid::from_child(&failing)), Resource::Nofile, no_files).unwrap();
     resume(failing);
     assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn a_backup_that_cannot_read_one_manifest_leaves_it_to_another_that_relies_on_it() {
+    for is_unreadable in [true, false] {
+        let (cluster, folder, place) = with_a_batch();
+        let other = stopped_at(&cluster, "backup-before-manifest=stop@1", &["backup", &place]);
+        let failing = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
+        assert!(resume(other).status.success());
+        // For as long as it runs, it gets an error or wrong bytes.
+        let manifests = files(folder.join("manifests"));
+        let text = fs::read(&manifests[0]).unwrap();
+        for path in &manifests {
+            fs::remove_file(path).unwrap();
+            if is_unreadable { symlink(path, path) } else { fs::write(path, "wrong") }.unwrap();
+        }
+        assert!(!resume(failing).status.success());
+        fs::remove_file(&manifests[0]).expect("the manifest is still there");
+        fs::write(&manifests[0], text).unwrap();
+        assert_eq!(exported(&restored(&place)).len(), 2);
+    }
+}
+
+#[test]
+fn a_chunk_that_cannot_be_mended_is_neither_deleted_nor_trusted() {
+    let (cluster, folder, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    let chunk = spoil_last(&folder.join("chunks"));
+    let failing = stopped_at(&cluster, "backup-after-write=stop", &["backup", &place, "--verify"]);
+    for _ in 0..2 {
+        spoil_last(&folder.join("chunks"));
+        kill_process(Pid::from_child(&failing), Signal::CONT).unwrap();
+        waitpid(Some(Pid::from_child(&failing)), WaitOptions::UNTRACED).unwrap();
+    }
+    spoil_last(&folder.join("chunks"));
+    assert!(!resume(failing).status.success());
+    // The fault may have been in the reading.
+    assert!(chunk.exists());
+    back_up(&cluster, &[&place]);
+    assert_eq!(exported(&restored(&place)).len(), 2);
+}
+
+#[test]
+fn pruning_deletes_the_drafts_of_backups_that_broke_off() {
+    let (cluster, folder, place) = with_a_batch();
+    crash_at(&cluster, "backup-after-write", &["backup", &place]);
+    back_up(&cluster, &[&place]);
+    crash_at(&cluster, "backup-after-write", &["backup", &place]);
+    save(&cluster, "more", MISTAKE);
+    back_up(&cluster, &[&place, "--keep", "1"]);
+    assert_eq!(["manifests", "chunks"].map(|name| files(folder.join(name)).len()), [1, 2]);
 }
 
 #[test]

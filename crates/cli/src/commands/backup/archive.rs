@@ -5,12 +5,16 @@
 //! write is whole or absent, so a backup exists exactly when it is complete. Pruning deletes in the other order.
 //! A file that is sound is never written again, and a file that is not a backup's is never deleted.
 //!
+//! A file is written as a *draft*, which only its writer knows of, and gets its name once that has been read back. Other backups
+//! may rely on it from then on, and a reader cannot tell a bad file from a bad reading. So only pruning deletes a file that has its name.
+//!
 //! A manifest's name begins with its [`Place`], which is settled before anything is copied. So of backups that overlap,
 //! the last has all that the others had to have, whichever of them ends first.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::fs::{DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,6 +43,9 @@ const FORMAT: u32 = 2;
 
 /// How often a chunk is written before the place is given up as faulty.
 const WRITES_MAX: usize = 3;
+
+/// A draft's name is this, 32 random digits, a dash, and the name that it is to get.
+const DRAFT: &str = "unchecked-";
 
 /// A file was read, and is not what its name says.
 #[derive(Debug)]
@@ -159,7 +166,7 @@ impl Archive {
         Ok(None)
     }
 
-    /// Completes a backup, and returns its name. A manifest that does not read back is deleted.
+    /// Completes a backup, and returns its name.
     pub fn add_manifest(
         &self,
         Place { number, revision }: Place,
@@ -167,17 +174,8 @@ impl Archive {
     ) -> anyhow::Result<String> {
         let bytes = serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?;
         let name = format!("{number:06}.{revision}-version-{}-{}", manifest.version(), checksum(&bytes));
-        let path = format!("manifests/{name}.json");
-        // One that is there already is that of another backup, which may have succeeded.
-        let found = self.runtime.block_on(self.store.head(&path.as_str().into()));
-        let written = self.write_unless_sound(&path, bytes.into(), 1);
-        // One that overlaps this may rely on it by now. So it stays if nothing can be read, or if the error has passed.
-        let is_spoilt = || self.chunk_sizes().is_ok() && self.manifest_text(&name).is_err();
-        if written.is_err() && matches!(found, Err(object_store::Error::NotFound { .. })) && is_spoilt() {
-            // It may be gone, or never have been written. The first error says more.
-            let _ = self.delete(&path).and_then(|()| self.sync("manifests"));
-        }
-        written.map(|()| name)
+        self.write_unless_sound("manifests", &format!("{name}.json"), bytes.into(), 1)?;
+        Ok(name)
     }
 
     /// Deletes all but the last `keep` backups, and then every chunk that none of those has. Returns how many backups and
@@ -206,7 +204,10 @@ impl Archive {
             }
         }
         old.iter().try_for_each(|name| self.delete(&format!("manifests/{name}.json")))?;
+        let is_overtaken = |name: &str| Place::of(name) < backups.last().and_then(|last| Place::of(last));
+        self.delete_drafts("manifests", is_overtaken)?;
         self.sync("manifests")?;
+        self.delete_drafts("chunks", |_| true)?;
         unused.keys().try_for_each(|checksum| self.delete(&format!("chunks/{checksum}")))?;
         self.sync("chunks")?;
         Ok((old.len(), unused.values().sum()))
@@ -217,6 +218,11 @@ impl Archive {
         Ok(self.list("chunks")?.into_iter().filter(|(name, _)| is_checksum(name)).collect())
     }
 
+    /// The checksums of the chunks that a backup has tried to write, and perhaps to mend, without success.
+    pub fn doubtful_chunks(&self) -> anyhow::Result<HashSet<String>> {
+        Ok(self.list("chunks")?.keys().filter_map(|file| Some(drafted_name(file)?.to_owned())).collect())
+    }
+
     pub fn chunk(&self, chunk: &StoredChunk) -> anyhow::Result<Bytes> {
         self.get(&format!("chunks/{}", chunk.checksum), &chunk.checksum)
     }
@@ -224,7 +230,7 @@ impl Archive {
     /// Returns once the chunk is here, and has been read back.
     pub fn add_chunk(&self, bytes: Bytes) -> anyhow::Result<StoredChunk> {
         let stored = StoredChunk { checksum: checksum(&bytes), bytes: bytes.len() as u64 };
-        self.write_unless_sound(&format!("chunks/{}", stored.checksum), bytes, WRITES_MAX)?;
+        self.write_unless_sound("chunks", &stored.checksum, bytes, WRITES_MAX)?;
         Ok(stored)
     }
 
@@ -232,22 +238,59 @@ impl Archive {
         self.get(&format!("manifests/{name}.json"), checksum_in(name))
     }
 
-    /// Other backups may need the file that is there. A damaged one is of no use to them, and is not left to pass for sound.
-    fn write_unless_sound(&self, path: &str, bytes: Bytes, writes_max: usize) -> anyhow::Result<()> {
-        let expected = checksum(&bytes);
-        let mut found = self.get(path, &expected);
+    fn write_unless_sound(
+        &self,
+        folder: &str,
+        name: &str,
+        bytes: Bytes,
+        writes_max: usize,
+    ) -> anyhow::Result<()> {
+        let (path, expected) = (format!("{folder}/{name}"), checksum(&bytes));
+        let draft =
+            format!("{folder}/{DRAFT}{}-{name}", checksum(&RandomState::new().hash_one(()).to_le_bytes()));
+        let (mut found, mut was_damaged) = (self.get(&path, &expected), false);
         for _ in 0..writes_max {
-            if found.is_err() {
-                self.put(path, bytes.clone())?;
-                tessera_failpoints::failpoint("backup-after-write");
-                found = self.get(path, &expected);
+            let Err(error) = &found else { break };
+            was_damaged |= error.is::<Damaged>();
+            // A bucket cannot rename, and may keep all that it is told to delete. A new chunk is in no manifest yet.
+            let target =
+                if is_missing(error) && self.folder.is_none() && folder == "chunks" { &path } else { &draft };
+            self.put(target, bytes.clone())?;
+            tessera_failpoints::failpoint("backup-after-write");
+            found = self.get(target, &expected);
+            if *target == draft {
+                found =
+                    found.and_then(|_| self.rename(&draft, &path)).and_then(|()| self.get(&path, &expected));
+                // It may be gone. If it stays, pruning takes it.
+                let _ = self.delete(&draft);
             }
         }
-        if found.as_ref().is_err_and(anyhow::Error::is::<Damaged>) {
-            self.delete(path)?;
+        if found.is_err() && was_damaged && folder == "chunks" {
+            // The next backup would otherwise take the chunk for sound by its size. The first error says more than this one's.
+            let _ = self.put(&draft, Bytes::new());
         }
         ensure!(found? == bytes, "{path} of the backup has other content with the same checksum");
-        Ok(())
+        // Another backup may have just named it, and not yet synced that.
+        self.sync(folder)
+    }
+
+    /// In a bucket the draft stays.
+    fn rename(&self, draft: &str, path: &str) -> anyhow::Result<()> {
+        let renamed = match &self.folder {
+            Some(root) => std::fs::rename(root.join(draft), root.join(path)).map_err(anyhow::Error::from),
+            None => self.runtime.block_on(self.store.copy(&draft.into(), &path.into())).map_err(Into::into),
+        };
+        renamed.with_context(|| format!("cannot write {path} of the backup"))
+    }
+
+    /// Deletes the drafts of the files whose names are `chosen`.
+    fn delete_drafts(&self, folder: &str, chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+        let mut drafts =
+            self.list(folder)?.into_keys().filter(|file| drafted_name(file).is_some_and(&chosen));
+        drafts.try_for_each(|file| match self.delete(&format!("{folder}/{file}")) {
+            Err(error) if is_missing(&error) => Ok(()),
+            deleted => deleted,
+        })
     }
 
     /// Whether a file in `chunks/` begins as a chunk does.
@@ -280,7 +323,7 @@ impl Archive {
         deleted.with_context(|| format!("cannot delete {path} of the backup"))
     }
 
-    /// Makes the deletions in a folder durable. Those in a bucket are so at once.
+    /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.
     fn sync(&self, folder: &str) -> anyhow::Result<()> {
         let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
         let synced = path.map_or(Ok(()), |path| disk::sync_folder(&path));
@@ -342,6 +385,16 @@ fn checksum(bytes: &[u8]) -> String {
 
 fn checksum_in(backup: &str) -> &str {
     backup.rsplit('-').next().unwrap_or(backup)
+}
+
+/// The name that this file was to get, if it is a draft.
+fn drafted_name(file: &str) -> Option<&str> {
+    let (random, name) = file.strip_prefix(DRAFT)?.split_once('-')?;
+    (is_checksum(random) && is_checksum(checksum_in(name.trim_end_matches(".json")))).then_some(name)
+}
+
+fn is_missing(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
 }
 
 fn is_checksum(text: &str) -> bool {

@@ -174,7 +174,7 @@ fn unchanged_batches(last: &Manifest, history: &History) -> HashSet<String> {
     known.filter(|it| backed_up.get(&it.batch) == Some(&&it.checksums)).map(|it| it.batch.clone()).collect()
 }
 
-/// Drops each batch with a chunk that is missing or of the wrong size or, if they are to be `read`, corrupt.
+/// Drops each batch with a chunk that is missing or of the wrong size or, if they are to be `read` or it is in doubt, corrupt.
 fn forget_damaged(
     chunks: &mut Chunks,
     archive: &Archive,
@@ -183,7 +183,9 @@ fn forget_damaged(
 ) -> anyhow::Result<()> {
     let all: Vec<_> = chunks.values().flatten().collect();
     let (sizes, damaged) = (archive.chunk_sizes()?, Mutex::new(HashSet::new()));
+    let doubtful = archive.doubtful_chunks()?;
     in_parallel(&all, TRANSFERS_AT_ONCE, |chunk| {
+        let read = read || doubtful.contains(&chunk.checksum);
         progress.show("checking the last backup", None);
         if sizes.get(&chunk.checksum) != Some(&chunk.bytes) || (read && archive.chunk(chunk).is_err()) {
             progress.line(format!("chunk {} is missing or damaged; copying it again", chunk.checksum));
