@@ -7,7 +7,7 @@ write, and several places took equal hashes for equal texts.
 |---|---|
 | a rule's blank node, those of a replacement, the triples of a `CONSTRUCT`, `rdf:nodeID`, a purge's removals, the change log, the id that `ingest` derives | 128 bits of SHA-256 |
 | a repeated upload | a batch's record also has a sum of its rows' SipHashes, under a key drawn for it that only backups show (`ingest/comparison`). Its graph is compared too |
-| the same for a batch of 0.2, or of two first tries at once | the rows are compared with the saved chunks under a secret key. After a purge, what is left must be among those sent |
+| the same for a batch of 0.2, or of two first tries at once | the rows are compared with the saved chunks under a secret key. After a purge, what is left must be among those sent. Each blank node of a replacement must have a match with the same rows |
 | a file with an id of 0.2 | `ingest` sends it under that id, to have it compared. If it differs it is refused, or with `--replace` is a new batch |
 | the blank nodes in `DATA` of two rule files | the later file's get a suffix |
 | the id of a rule set | rules are refused if other rules on record have it |
@@ -28,8 +28,16 @@ and a run no longer than before. `ingest` takes 0.5 s for a file's id, and took 
 A record grows by 24 bytes, which 0.2 cannot read. A repeat of a batch of 0.2 reads the saved chunks, and gets 503 if it cannot. `ingest` sends a file of 0.2
 each time, and refuses it if this release reads it otherwise. Of two first tries at once of a replacement with blank nodes, the later gets a 503, and its retry 200.
 
-**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that a purge has erased, or in the labels of a replacement.
-Of those, only the XXH3 hash was kept, so nothing can tell the forgery from a retry. What a purge has left of such a batch is compared only if 8 bytes for each row fit in the memory for blank nodes.
+**Three gaps were closed later.** What a purge had left of a batch of 0.2 was not compared if 8 bytes a row did not fit in memory, or if the purge came during the upload.
+And all blank nodes of its replacements counted as one. Now the rows go to a scratch file (`ingest/sums`), which takes 32 bytes a row. If that has no room, or the batch has changed meanwhile, the answer is 503.
+The tests are `what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory` and `a_replacement_of_0_2_is_compared_in_what_it_says_of_each_blank_node`.
+
+**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that a purge has erased, or in which of a replacement's blank nodes
+are linked to each other. Of the erased rows and of the labels only the XXH3 hash was kept. For the rows, nothing can tell the forgery from a retry. For the links, that is to decide whether
+two graphs are isomorphic, in bounded memory and for input that an adversary chooses.
+
+The only way left is to refuse the true retry as well, and that is worse. A client that gets 409 saves its file under a new id, as `ingest --replace` does unasked, and so brings back
+what the purge erased. That would befall honest users, while the forger only keeps out content of their own making.
 
 **XXH3 is still trusted** here, and does no harm:
 - The scope of a batch's blank nodes. Two ids with one hash share their blank nodes, which a writer can have anyway by `again` or by naming stored nodes in a patch,

@@ -3,8 +3,11 @@
 //! That hash has no key, so other content can be made to have it. So a batch's record also has a hash under a key that no
 //! sender knows. Where it lacks one with the upload's key, the saved chunks are read: for a batch of 0.2, and one that was
 //! saved while the upload came. If a purge has rewritten those, the rows that are left must be among those that were sent.
+//! A replacement was saved with other labels than it was sent with, so each of its blank nodes must have a match with the same rows.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -13,12 +16,12 @@ use tessera_api::{BatchKind, KeyedHash};
 use tessera_catalog::{Batch, FileId, Refusal};
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, Kind};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Uploads;
 use crate::content_hash::ContentHash;
+use crate::sums::{PARTS, Sums};
 
 const PRIME: u64 = (1 << 61) - 1;
 /// Set in the hash of a row that clears a graph, and in no other.
@@ -30,6 +33,31 @@ const CHUNKS_AT_ONCE: usize = 4;
 enum Labels {
     AsSent,
     AsSaved,
+}
+
+/// What is compared one by one in a repeat of a batch of 0.2, since the sum of its rows cannot tell.
+#[derive(Clone, Copy, PartialEq)]
+enum Detail {
+    /// A purge has cut it down.
+    Rows,
+    /// It is a whole replacement.
+    BlankNodes,
+}
+
+impl Detail {
+    fn needed_for(saved: &Batch) -> Option<Self> {
+        match (saved.source.traces.keyed_hash, has_all_rows(saved)) {
+            (Some(_), _) => None,
+            (None, false) => Some(Self::Rows),
+            (None, true) => (saved.source.kind == BatchKind::Replace).then_some(Self::BlankNodes),
+        }
+    }
+}
+
+/// Whether the chunks of a batch hold all that it was sent with.
+fn has_all_rows(saved: &Batch) -> bool {
+    saved.chunks.iter().map(|chunk| chunk.triples).sum::<u64>() == ContentHash::triples_in(saved.content_hash)
+        && (saved.purged_in().is_none() || saved.source.kind != BatchKind::Patch)
 }
 
 /// Records depend on its hashes, so they must never change.
@@ -69,6 +97,41 @@ impl RowHasher {
         rows
     }
 
+    /// The keys and values for the [`Sums`] of a chunk whose `rows` are these, with the labels as saved.
+    fn entries(self, detail: Detail, chunk: &Chunk, rows: &[u64]) -> Vec<[u64; 2]> {
+        let triples = rows.iter().copied().filter(|row| row & CLEARS == 0);
+        if detail == Detail::Rows {
+            return triples.map(|row| [row, 0]).collect();
+        }
+        let node = |term| (Kind::of(term) == Kind::Blank).then(|| self.hash(term));
+        let (nodes, mut entries) = (Vec::from_iter(chunk.terms.iter().map(node)), Vec::new());
+        for (row, triple) in triples.zip(chunk.changes().flat_map(|(.., triples)| triples)) {
+            for (place, term) in (0..).zip(triple) {
+                let value = || self.hash([row, place].map(u64::to_le_bytes).as_flattened());
+                entries.extend(nodes[*term as usize].map(|node| [node, value()]));
+            }
+        }
+        entries
+    }
+
+    fn agree(self, detail: Detail, sent: &Sums, saved: &Sums) -> io::Result<bool> {
+        if detail == Detail::BlankNodes {
+            let add = |total: u64, sum: u64| total.wrapping_add(self.hash(&sum.to_le_bytes()));
+            let total = |sums: &Sums| {
+                (0..PARTS)
+                    .try_fold(0, |total, part| sums.part(part).map(|it| it.into_values().fold(total, add)))
+            };
+            return Ok(total(sent)? == total(saved)?);
+        }
+        for part in 0..PARTS {
+            let sent = sent.part(part)?;
+            if !saved.part(part)?.keys().all(|row| sent.contains_key(row)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn sum(self, rows: &[u64]) -> KeyedSum {
         let weight = if self.kind == BatchKind::Patch { self.hash(b"place") } else { 1 };
         rows.iter().fold(KeyedSum::EMPTY, |before, &sum| before.followed_by(KeyedSum { sum, weight }))
@@ -96,8 +159,7 @@ impl KeyedSum {
 /// What is noted of the rows of an upload, for its record, and in case that it turns out to be a repeat.
 pub(crate) struct SentRows {
     hasher: RowHasher,
-    /// Each row's hash, if the saved batch is from 0.2 and from before a purge, and there is room for them.
-    each: Option<(Mutex<Vec<u64>>, OwnedSemaphorePermit)>,
+    detail: Option<(Detail, Arc<Mutex<Sums>>)>,
     /// Of a replacement, with the labels as saved.
     relabelled: Mutex<KeyedSum>,
     /// Set once all have come.
@@ -105,25 +167,21 @@ pub(crate) struct SentRows {
 }
 
 impl SentRows {
-    /// `memory` is in KiB.
-    pub fn new(kind: BatchKind, saved: Option<&Batch>, memory: &Arc<Semaphore>) -> Self {
+    /// What does not fit in memory goes to `scratch`.
+    pub fn new(kind: BatchKind, saved: Option<&Batch>, scratch: &Path) -> Self {
         let recorded = saved.and_then(|saved| saved.source.traces.keyed_hash);
         let random = || u128::from(RandomState::new().hash_one(()));
         let key = recorded.map_or_else(|| random() << 64 | random(), |it| u128::from_le_bytes(it.key));
-        let each = saved.filter(|saved| saved.purged.is_some() && recorded.is_none()).and_then(|saved| {
-            let count = ContentHash::triples_in(saved.content_hash);
-            let room = memory.clone().try_acquire_many_owned(count.div_ceil(128).try_into().ok()?).ok()?;
-            Some((Mutex::new(Vec::with_capacity(count as usize)), room))
-        });
+        let detail = saved.and_then(Detail::needed_for).map(|it| (it, Arc::new(Sums::new(scratch).into())));
         Self {
             hasher: RowHasher { key, kind },
-            each,
+            detail,
             relabelled: KeyedSum::EMPTY.into(),
             whole: Mutex::default(),
         }
     }
 
-    pub fn note(&self, chunk: &Chunk) -> KeyedSum {
+    pub fn note(&self, chunk: &Chunk) -> Result<KeyedSum, Error> {
         let (hasher, mut rows) = (self.hasher, self.hasher.rows(chunk, Labels::AsSent));
         let sum = hasher.sum(&rows);
         if hasher.kind == BatchKind::Replace {
@@ -133,13 +191,11 @@ impl SentRows {
             let (sum, mut relabelled) = (hasher.sum(&rows), self.relabelled.lock());
             *relabelled = relabelled.followed_by(sum);
         }
-        if let Some((each, _)) = &self.each {
-            let mut each = each.lock();
-            // An upload with more triples has another recorded hash too.
-            let room = each.capacity() - each.len();
-            each.extend(rows.into_iter().filter(|row| row & CLEARS == 0).take(room));
+        if let Some((detail, sums)) = &self.detail {
+            let entries = hasher.entries(*detail, chunk, &rows);
+            sums.lock().add(entries).map_err(cannot_compare)?;
         }
-        sum
+        Ok(sum)
     }
 
     /// For the record of an upload whose rows have the hash `whole`.
@@ -162,9 +218,7 @@ impl Uploads {
         let (hasher, ours) = (sent.hasher, sent.keyed_hash(whole));
         let sum =
             if hasher.kind == BatchKind::Replace { sent.relabelled.lock().sum } else { whole.keyed.sum };
-        let has_all_triples = saved.chunks.iter().map(|chunk| chunk.triples).sum::<u64>() == whole.triples();
-        let has_all_rows =
-            has_all_triples && (saved.purged_in().is_none() || hasher.kind != BatchKind::Patch);
+        let has_all_rows = has_all_rows(saved);
         match saved.source.traces.keyed_hash {
             Some(theirs) if theirs.key == ours.key => return Ok(theirs == ours),
             // The chunks do not tell all, and the next try has the right key.
@@ -175,26 +229,35 @@ impl Uploads {
             }
             _ => {}
         }
-        let saved_rows = futures::stream::iter(Vec::from_iter(saved.chunks.iter().map(|chunk| chunk.file)))
-            .map(|file| self.saved_rows(file, hasher))
-            .buffered(CHUNKS_AT_ONCE);
-        if has_all_rows {
-            let add =
-                async |sum: KeyedSum, rows: Vec<u64>| Ok::<_, Error>(sum.followed_by(hasher.sum(&rows)));
-            return Ok(saved_rows.try_fold(KeyedSum::EMPTY, add).await?.sum == sum);
+        if sent.detail.as_ref().map(|(detail, _)| *detail) != Detail::needed_for(saved) {
+            return Err(Error::unavailable("the batch has just been purged or restored: send it again"));
         }
-        let Some((each, _)) = &sent.each else { return Ok(true) };
-        let mut each = std::mem::take(&mut *each.lock());
-        let sort = move || {
-            each.sort_unstable();
-            each
+        let scratch = &self.node.config.data;
+        let detail =
+            sent.detail.as_ref().map(|(detail, _)| (*detail, Arc::new(Mutex::new(Sums::new(scratch)))));
+        let saved_sum = futures::stream::iter(Vec::from_iter(saved.chunks.iter().map(|chunk| chunk.file)))
+            .map(|file| self.note_saved(file, hasher, detail.clone()))
+            .buffered(CHUNKS_AT_ONCE)
+            .try_fold(KeyedSum::EMPTY, async |sum, later| Ok(sum.followed_by(later)))
+            .await?;
+        if has_all_rows && saved_sum.sum != sum {
+            return Ok(false);
+        }
+        let Some(((detail, sent), (_, saved))) = sent.detail.clone().zip(detail) else { return Ok(true) };
+        let core = self.cores.clone().acquire_owned().await.map_err(Error::internal)?;
+        let agree = move || {
+            let _core = core;
+            hasher.agree(detail, &sent.lock(), &saved.lock()).map_err(cannot_compare)
         };
-        let each = spawn_blocking(sort).await.map_err(Error::internal)?;
-        let was_sent = |row: &u64| row & CLEARS != 0 || each.binary_search(row).is_ok();
-        saved_rows.try_all(|rows| std::future::ready(rows.iter().all(was_sent))).await
+        spawn_blocking(agree).await.map_err(Error::internal)?
     }
 
-    async fn saved_rows(&self, file: FileId, hasher: RowHasher) -> Result<Vec<u64>, Error> {
+    async fn note_saved(
+        &self,
+        file: FileId,
+        hasher: RowHasher,
+        detail: Option<(Detail, Arc<Mutex<Sums>>)>,
+    ) -> Result<KeyedSum, Error> {
         // A task of its own, so that it never holds its turns while it waits to be polled.
         let (node, pieces, cores) = (self.node.clone(), self.pieces.clone(), self.cores.clone());
         let read = async move {
@@ -203,12 +266,22 @@ impl Uploads {
             let core = cores.acquire_owned().await.map_err(Error::internal)?;
             let hash = move || {
                 let _core = core;
-                Ok(hasher.rows(&Chunk::decode(&bytes).map_err(Error::internal)?, Labels::AsSaved))
+                let chunk = Chunk::decode(&bytes).map_err(Error::internal)?;
+                let rows = hasher.rows(&chunk, Labels::AsSaved);
+                if let Some((detail, sums)) = detail {
+                    let entries = hasher.entries(detail, &chunk, &rows);
+                    sums.lock().add(entries).map_err(cannot_compare)?;
+                }
+                Ok(hasher.sum(&rows))
             };
             spawn_blocking(hash).await.map_err(Error::internal)?
         };
         AbortOnDropHandle::new(tokio::spawn(read)).await.map_err(Error::internal)?
     }
+}
+
+fn cannot_compare(error: io::Error) -> Error {
+    Error::unavailable(format!("cannot compare the upload with the batch that was saved: {error}"))
 }
 
 #[test]

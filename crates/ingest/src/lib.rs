@@ -18,6 +18,7 @@ mod purge;
 mod record;
 pub mod salvage;
 mod shared;
+mod sums;
 mod turns;
 mod upload;
 

@@ -263,7 +263,7 @@ impl Uploads {
             Some(self.node.consensus.open(purpose).await?)
         };
         let saved = catalog.batches.get(id);
-        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.blank_memory);
+        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let state =
             UploadState { content, sent, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
         Ok((turn, job, Arc::new(state)))
@@ -299,7 +299,7 @@ impl Uploads {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let _place = place;
                     let admit = move |chunk| {
-                        let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk));
+                        let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
                         Ok((hash, admit(&state.content, chunk)?))
                     };
                     uploads.digest(piece?, core.map_err(Error::internal)?, admit, file).await

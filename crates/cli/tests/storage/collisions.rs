@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tessera_testkit::cluster::{Cluster, retried};
 use tessera_testkit::collisions::colliding_iris;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
@@ -60,10 +60,18 @@ fn in_url(iri: &str) -> String {
 
 /// A new cluster with the batches of this one, whose records are as 0.2 made them.
 fn as_of_0_2(cluster: Cluster) -> Cluster {
+    as_of_0_2_with(cluster, |_| {})
+}
+
+/// The same, after a `change` to the records.
+fn as_of_0_2_with(cluster: Cluster, change: impl Fn(&mut Value)) -> Cluster {
     let place = cluster.directory().join("backup");
     cluster.tessera(&["backup", place.to_str().unwrap()]);
     let path = fs::read_dir(place.join("manifests")).unwrap().next().unwrap().unwrap().path();
     let text = fs::read_to_string(&path).unwrap().replace("\"traces\"", "\"unknown\"");
+    let mut manifest: Value = serde_json::from_str(&text).unwrap();
+    change(&mut manifest["history"]["batches"]);
+    let text = manifest.to_string();
     let name = format!("000002-version-0-{:032x}.json", xxh3_128(text.as_bytes()));
     fs::write(path.with_file_name(name), text).unwrap();
     let restored = Cluster::start(TESSERA, 1);
@@ -90,6 +98,38 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
         erase(&cluster, "<x:gone>");
         assert_eq!(repeats(), [[409; 3], [200; 3]]);
     }
+}
+
+#[test]
+fn what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory() {
+    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    let many = String::from_iter((0..200_000).map(|n| format!("<x:{}> <x:p> <x:{}> .\n", n / 500, n % 500)));
+    let text = |which: usize| format!("{many}{} <x:p> <x:o> .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
+    let status = |cluster: &Cluster, which| put(cluster, "large", "application/n-triples", &text(which));
+    assert_eq!(status(&cluster, 0), 201);
+    let mut cluster = as_of_0_2(cluster);
+    erase(&cluster, "<x:gone>");
+    cluster.kill(0);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
+    assert_eq!([1, 0].map(|which| status(&cluster, which)), [409, 200]);
+}
+
+#[test]
+fn a_replacement_of_0_2_is_compared_in_what_it_says_of_each_blank_node() {
+    let texts =
+        ["_:a <x:p> 1; <x:q> 1. _:b <x:p> 2; <x:q> 2.", "_:a <x:p> 1; <x:q> 2. _:b <x:p> 2; <x:q> 1."];
+    let status = |cluster: &Cluster, which: usize| {
+        put(cluster, "new?replace=true&graph=x:g", "text/turtle", texts[which])
+    };
+    let clusters = [0, 1].map(|which| {
+        let cluster = Cluster::start(TESSERA, 1);
+        assert_eq!(status(&cluster, which), 201);
+        cluster
+    });
+    let hash = retried(|| clusters[1].get(0, "/admin/backup")).json()["batches"][0]["content_hash"].clone();
+    // Both get the recorded hash of the second, as if they had been made to collide.
+    let forge = |batches: &mut Value| batches[0]["content_hash"] = hash.clone();
+    assert_eq!(clusters.map(|cluster| status(&as_of_0_2_with(cluster, forge), 1)), [409, 200]);
 }
 
 #[test]
