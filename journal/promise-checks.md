@@ -30,7 +30,7 @@ on 32 cores throughout, and no time limit was missed for that. No answer was wro
 - **P81**, once, at 4c9c3d2. A spoilt manifest stayed the last backup, so a plain `restore` failed. That happens if reading it back gives an error and not wrong bytes,
   as `storage-unread-manifest-stays-last` shows every time. New, and [fixed](bugs/spoilt-backup-writes.md) after c78b474.
 - **P37**, once, at ed5b709. One disk was full for five seconds, and a step of 20,653 rows got 410 from then on. The judge names P36, as the closures were small.
-  `promise-full-disk-drops-large-changes` shows it every time. It was still there at c78b474, but did not strike.
+  `promise-full-disk-drops-large-changes` showed it every time. It was still there at c78b474, but did not strike, and has been [fixed](bugs/full-disk-drops-large-changes.md) since.
 - **P53**, only where a checkpoint's holders stayed away for 50 s, or two disks were emptied at once. Two nodes that were killed, paused or cut off for 20 s cost at most three rounds. Known.
 - **P63**, only where all copies of a file were rolled back or lost: earlier versions and changes get 410, a run begins again, and without a batch's copies no version is published. Known.
 

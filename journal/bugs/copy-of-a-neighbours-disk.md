@@ -9,4 +9,15 @@
 
 **Test.** `a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place` (storage).
 
-**Cost.** One more call before each joining. If the neighbour is down when the copy starts, that looks exactly like the neighbour having moved, and is taken so. The original is then turned away until the copy is stopped: `consensus-copy-starts-before-its-original` is still open.
+**Cost.** One more call before each joining. If the neighbour is down when the copy starts, that looks exactly like the neighbour having moved, and is taken so.
+
+## If the copy starts first
+**Showed as** `consensus-copy-starts-before-its-original`: the original was turned away until the copy was stopped, since nothing undid the supposed move.
+
+**Fix.** A process that is refused because its disk is in use proposes `Reclaim`. The catalog grants that if the process is at an address that a member has left, and its disk
+is on record at the address of another member. It has the effect of the copy's falling silent, followed by the original's joining. The copy then finds the original running, as above.
+A disk that is left behind after a move to a free address is still refused. This is a new command, so that a `Join` in a log of 0.2 keeps its effect.
+
+**Tests.** `a_member_gets_its_place_back_from_a_copy_of_its_disk_that_started_first` (storage), and two rows of `what_would_break_a_promise_is_refused_and_changes_nothing`.
+
+**Cost.** A new command, and one more refused proposal for each try of a true clone. What the copy was sent meanwhile is copied again.

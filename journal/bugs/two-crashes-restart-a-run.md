@@ -14,3 +14,11 @@ A third copy only moves that to three machines, for half as much disk again. `te
 **Tests.** `the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took` and `a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended`.
 
 **Cost.** Availability: if both holders never return, the run begins again up to 10 minutes later than it did. To cancel it and start another ends the wait. No format has changed.
+
+## A change of leader began the wait anew
+Found by reading. The wait was in the memory of one term's coordinator. So a run waited for ever under leaders that each lasted less than the wait, which may be 10 minutes.
+
+Now every node keeps count (`catalog/coordinator/wait`), and a new leader goes on from its own. It waits at least 10 s all the same, since after a time without a leader the holders may
+be about to report in. A process that has just started counts from then, as it should after a restart of the whole cluster. No format has changed.
+
+**Test.** `a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint`.

@@ -195,10 +195,23 @@ impl Catalog {
     /// Gives up the closures that only readers and steps keep.
     pub(crate) fn free_old_versions(&mut self) {
         let oldest = self.oldest_kept();
-        let is_of_old = |purpose: &Purpose| matches!(purpose, Purpose::Read(version) if *version < oldest);
-        self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_old(&job.purpose)).collect();
+        self.close_reads(|_, version| version < oldest);
         self.change_log.head = self.change_log.head.max(oldest);
         self.free_large_steps(oldest);
+    }
+
+    /// Gives up the closures that only readers keep.
+    pub(crate) fn free_read_versions(&mut self) {
+        self.close_reads(|catalog, version| {
+            version < catalog.oldest_kept() && !catalog.is_kept_for_changes(version)
+        });
+        self.drop_old_versions();
+    }
+
+    fn close_reads(&mut self, is_given_up: impl Fn(&Self, u64) -> bool) {
+        let goes =
+            |purpose: &Purpose| matches!(purpose, Purpose::Read(version) if is_given_up(self, *version));
+        self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !goes(&job.purpose)).collect();
     }
 
     /// Whether some large step keeps the closure of an old version.
@@ -223,6 +236,13 @@ impl Catalog {
             trial.old_version_bytes(node) <= room_bytes
         });
         Some(enough.map_or(Command::FreeOldVersions, |before| Command::FreeLargeSteps { before }))
+    }
+
+    /// Whether the versions that only readers keep take more of a node's disk than the `room_bytes` that are left there.
+    pub fn are_readers_in_the_way(&self, node: NodeId, room_bytes: u64) -> bool {
+        let mut trial = self.clone();
+        trial.free_read_versions();
+        self.old_version_bytes(node) - trial.old_version_bytes(node) > room_bytes
     }
 
     /// The size of the segments on a node that only readers and steps keep.

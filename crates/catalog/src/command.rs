@@ -146,6 +146,11 @@ pub enum Command {
     Spared { holder: Holder, version: u64 },
     /// [`SetRules`](Self::SetRules), with the time that logs of 0.2 lack.
     SetRulesAt { rules: Rules, at_ms: u64 },
+    /// A disk needs the room of the old versions that only readers keep.
+    FreeReadVersions,
+    /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,
+    /// if the copy is at another member's address. Yields [`Outcome::Node`].
+    Reclaim { profile: Profile },
 }
 
 impl Command {

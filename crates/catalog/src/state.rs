@@ -125,6 +125,7 @@ impl Catalog {
             C::SkipThrough { job } => self.skip_through(*job),
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
+            C::Reclaim { profile } => return self.reclaim(profile).map(Outcome::Node),
             C::Ready { holder, missing } => self.ready(*holder, missing)?,
             C::Overridden => self.overridden()?,
             C::Silent { holder, health } => self.silent(*holder, *health)?,
@@ -141,6 +142,7 @@ impl Catalog {
             C::FreeOldVersions => self.free_old_versions(),
             C::SetRules { rules } => return self.set_rules(rules, 0).map(Outcome::Version),
             C::SetRulesAt { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
+            C::FreeReadVersions => self.free_read_versions(),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {
                 let history = self.whole_history(history, *parts)?;
                 self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::Command::{self, *};
-use tessera_catalog::coordinator::{Coordinator, Observation, Step};
+use tessera_catalog::coordinator::{Coordinator, Observation, Step, WaitForHolders};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
     NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Upload, Version,
@@ -86,6 +86,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
         || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]) };
     let restart = |node| Join { profile: profile(node, 1) };
     let silence = |node| Silent { holder: holder(node), health: Health::Down };
+    let moved = || Profile { disk: 0, ..profile(4, 0) };
     let lose = Lost { holder: holder(1), files: vec![file(ATTEMPT.0)] };
     // (case, commands of which only the last is refused, why)
     let cases = [
@@ -109,6 +110,21 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
         ("publishing half way", vec![checkpoint(false, &[0, 1]), publish()], Unfinished),
         ("publishing one copy", vec![done(), lose, publish()], PartitionShortOfCopies(0)),
         ("removing a needed copy", vec![Remove { node: NodeId(2) }], NotDrained(NodeId(2))),
+        (
+            "a clone that claims to be the original",
+            vec![Reclaim { profile: Profile { disk: 0, ..profile(4, 0) } }],
+            DiskInUse(NodeId(0)),
+        ),
+        (
+            "a disk that was left behind in a move",
+            vec![
+                silence(0),
+                Join { profile: moved() },
+                Ready { holder: holder(0), missing: Vec::new() },
+                Reclaim { profile: profile(0, 1) },
+            ],
+            DiskInUse(NodeId(0)),
+        ),
         ("a cloned disk", vec![Join { profile: Profile { disk: 0, ..profile(4, 0) } }], DiskInUse(NodeId(0))),
         ("a removed disk", vec![Remove { node: NodeId(3) }, restart(3)], Removed),
         ("too few machines", vec![Remove { node: NodeId(0) }], TooFewMachines { machines: 2, copies: 3 }),
@@ -327,6 +343,35 @@ fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
             matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
         };
         assert_eq!((0..1000).find(starts_afresh), Some(patience));
+    }
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
+    // (seconds that each leader lasts, seconds after which the checkpoint is given up)
+    for (lasts, expected) in [(1000, 30), (15, 40), (20, 30), (29, 39)] {
+        let (mut catalog, start) = (running(), Instant::now());
+        let silence = |node| Silent { holder: holder(node), health: Health::Down };
+        let third = Join { profile: Profile { machine: "third".into(), ..profile(4, 0) } };
+        let ready = Ready { holder: holder(4), missing: Vec::new() };
+        for command in [checkpoint(false, &[0, 1]), third, ready, silence(0), silence(1)] {
+            catalog.apply(&command).unwrap();
+        }
+        let (mut wait, mut coordinator) = (WaitForHolders::default(), None);
+        let starts_afresh = |seconds: &u64| {
+            let now = start + Duration::from_secs(*seconds);
+            wait.look(&catalog, now);
+            if seconds.is_multiple_of(lasts) {
+                catalog.apply(&Elected { term: seconds + 1 }).unwrap();
+                coordinator = Some(Coordinator::new(seconds + 1, None, &catalog, now).after(wait));
+            }
+            let coordinator = coordinator.as_mut().unwrap();
+            coordinator.answering([2, 3, 4].map(NodeId).into());
+            let step =
+                coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None });
+            matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
+        };
+        assert_eq!((0..1000).find(starts_afresh), Some(expected), "{lasts}");
     }
 }
 
@@ -581,6 +626,16 @@ fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
         assert_eq!(Vec::from_iter(catalog.closures.keys().copied()), kept, "{room_bytes}");
         assert_eq!(catalog.is_readable(2), room_bytes > 0);
     }
+}
+
+#[test]
+fn readers_give_way_to_a_short_disk_without_any_large_step() {
+    let mut catalog = with_large_steps();
+    assert!(!catalog.are_readers_in_the_way(NodeId(0), 0));
+    catalog.apply(&FreeLargeSteps { before: 5 }).unwrap();
+    assert_eq!([0, 1].map(|room_bytes| catalog.are_readers_in_the_way(NodeId(0), room_bytes)), [true, false]);
+    catalog.apply(&FreeReadVersions).unwrap();
+    assert!(catalog.closures.keys().copied().eq(5..=10));
 }
 
 #[test]

@@ -172,7 +172,7 @@ impl Consensus {
 
     pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
         let proposal = Proposal::new(after.index, command);
-        let is_join = matches!(*proposal.command, Command::Join { .. });
+        let is_join = matches!(*proposal.command, Command::Join { .. } | Command::Reclaim { .. });
         let (position, verdict) = self.ask_leader(|leader| self.propose_to(leader, &proposal)).await?;
         let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;
         // Nothing is pushed to a node that was turned away.

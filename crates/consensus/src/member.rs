@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Command, Holder, NodeId, policy};
+use tessera_catalog::{Command, Holder, NodeId, Refusal, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
@@ -140,7 +140,11 @@ impl Consensus {
         }
         // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
         let after = self.committed().await?.position;
-        let joined = self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await;
+        let mut joined = self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await;
+        // A copy of this disk may have been started while this node was down.
+        if matches!(joined, Err(Error::Refused(Refusal::DiskInUse(_)))) {
+            joined = self.propose_after(after, Command::Reclaim { profile: self.0.profile.clone() }).await;
+        }
         // Its disk may have history that the cluster lacks all the same.
         if matches!(joined, Err(Error::Refused(_))) {
             let leader = self.0.leader.borrow().clone();

@@ -98,7 +98,7 @@ impl Ordering {
             | C::Remove { .. } => (Line::Clients, false),
             C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),
             C::Release { node, .. } | C::ReleaseChecked { node, .. } => (Line::Copies(*node), false),
-            C::Join { profile } => (Line::Joins(profile.address.clone()), false),
+            C::Join { profile } | C::Reclaim { profile } => (Line::Joins(profile.address.clone()), false),
             // These are written by a founder or by the leader itself, and never sent.
             C::Create { .. }
             | C::Elected { .. }
@@ -133,6 +133,7 @@ impl Ordering {
             | C::NoteSpeeds { .. }
             | C::Place { .. }
             | C::FreeLargeSteps { .. }
+            | C::FreeReadVersions
             | C::FreeOldVersions => return None,
         };
         Some(Self { line, only_adds })

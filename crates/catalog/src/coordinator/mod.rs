@@ -2,8 +2,8 @@
 //! until the run is published. A node drives this with its sockets and its clock, and the simulation with its own.
 //!
 //! Each [`Step`] follows from the catalog as it is, so a proposal whose outcome is unknown needs no care: it is
-//! simply made again if it is still due. A new leader starts with no memory, and loses only what the last one had
-//! learnt about troubled nodes, and how long a run has been guarded.
+//! simply made again if it is still due. A new leader knows only how long the run has waited for the holders of its
+//! checkpoint. It loses what the last one had learnt about troubled nodes, and how long a run has been guarded.
 
 mod avoided;
 mod reports;
@@ -11,6 +11,7 @@ mod runaway;
 mod shares;
 mod step;
 mod tracker;
+mod wait;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ pub use self::runaway::DiskUse;
 use self::step::LOOK_EVERY;
 pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
+pub use self::wait::WaitForHolders;
 use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
 
 /// How long to wait for the only holders of a segment, as while a whole cluster starts, before
@@ -61,6 +63,8 @@ pub struct Coordinator {
     /// No run or attempt is started, and no partition moved, before this.
     not_before: Instant,
     tries: RetryState,
+    wait: WaitForHolders,
+    elected_at: Instant,
     /// The run's guard, and since when this coordinator has seen it.
     guard: Option<(Guard, Instant)>,
     tracker: Option<AttemptTracker>,
@@ -76,7 +80,6 @@ struct RetryState {
     unexplained: Option<(u32, Instant)>,
     /// Why the run should be given up.
     failure: Option<String>,
-    unreachable_since: Option<Instant>,
 }
 
 impl Coordinator {
@@ -91,9 +94,17 @@ impl Coordinator {
             idle_since: now,
             not_before: now,
             tries: RetryState::default(),
+            wait: WaitForHolders::default(),
+            elected_at: now,
             guard: None,
             tracker: None,
         }
+    }
+
+    /// Goes on with the wait that this node has seen under earlier leaders.
+    #[must_use]
+    pub fn after(self, wait: WaitForHolders) -> Self {
+        Self { wait, ..self }
     }
 
     /// The attempt being tracked, which takes its members' reports.
@@ -195,12 +206,12 @@ impl Coordinator {
         let present = if has_machines(&quick) { quick } else { present };
         let nodes = self.avoided.choose(present, has_machines, observed.now);
 
-        if !run.closure.as_ref().is_some_and(|closure| catalog.is_unreachable(closure)) {
-            self.tries.unreachable_since = None;
-        } else if observed.now - *self.tries.unreachable_since.get_or_insert(observed.now)
-            < patience(catalog, run)
-        {
-            return None;
+        if let Some(waited) = self.wait.look(catalog, observed.now) {
+            // After a time without a leader, the holders may be just about to report in.
+            let (patience, led) = (patience(catalog, run), observed.now - self.elected_at);
+            if waited < patience || led < patience.min(PATIENCE) {
+                return None;
+            }
         }
         policy::next_attempt(catalog, &nodes, observed.at_ms)
             .filter(|_| catalog.term == self.term && has_its_input(catalog, run))

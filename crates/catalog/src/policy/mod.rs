@@ -6,12 +6,14 @@ mod partners;
 mod placement;
 mod primaries;
 mod repair;
+mod room;
 mod shares;
 mod speeds;
 mod voters;
 
 pub use placement::{chunk_holders, next_attempt, place, rebalance};
 pub use repair::{Repair, Watch, spare_on_leaving};
+pub use room::{Room, Shortage};
 pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_speeds};
 pub use voters::{keeps_quorum_without, voters};

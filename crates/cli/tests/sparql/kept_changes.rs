@@ -131,3 +131,43 @@ fn the_latest_version_is_never_gone() {
         answer.text.contains("is not kept")
     });
 }
+
+/// Of five versions. The first two are kept only for the large step between them.
+fn with_an_old_large_step(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(BINARY, nodes);
+    publish(&cluster, "first", "<e:s> <e:p> <e:o> .");
+    publish(&cluster, "night", &String::from_iter((0..21_000).map(|n| format!("<e:{n}> <e:p> <e:o> . "))));
+    (0..3).for_each(|_| drop(cluster.tessera(&["run", "--rebuild"])));
+    cluster
+}
+
+fn status_of_old_step(cluster: &Cluster) -> u16 {
+    retried(|| cluster.get(0, "/versions/2/changes?since=1")).status
+}
+
+fn fill_disk(cluster: &mut Cluster, node: usize) {
+    cluster.kill(node);
+    cluster.start_node(node, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+}
+
+#[test]
+fn large_changes_outlast_a_full_disk_that_the_others_can_do_without() {
+    let mut cluster = with_an_old_large_step(4);
+    // Any of them may have been left out of the runs, and then has no old version.
+    let holder = (0..4).max_by_key(|&node| cluster.files(node).len()).unwrap();
+    fill_disk(&mut cluster, holder);
+    let has_decided =
+        |log: String| log.contains("large changes stay") || log.contains("as the disk is nearly full");
+    wait_until("it has decided", || has_decided(cluster.log(holder)));
+    publish(&cluster, "later", "<e:s> <e:p> <e:later> .");
+    assert_eq!(status_of_old_step(&cluster), 200);
+    assert_eq!(lines(&cluster, "/versions/2/changes?since=1").len(), 21_000);
+}
+
+#[test]
+fn large_changes_give_way_if_every_disk_stays_full() {
+    let mut cluster = with_an_old_large_step(1);
+    assert_eq!(status_of_old_step(&cluster), 200);
+    fill_disk(&mut cluster, 0);
+    wait_until("they are gone", || status_of_old_step(&cluster) == 410);
+}

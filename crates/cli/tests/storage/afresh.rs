@@ -91,15 +91,17 @@ fn nodes_whose_joining_an_override_has_lost_join_again_in_any_order() {
     tessera_on(&cluster, 2, &["run"]);
 }
 
+/// The id and the address of each.
+fn members(cluster: &Cluster) -> Vec<String> {
+    let nodes = cluster.status(0)["nodes"].as_array().unwrap().clone();
+    nodes.iter().map(|node| format!("{} {}", node["id"], node["address"])).collect()
+}
+
 #[test]
 fn a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place() {
     for is_whole_restart in [false, true] {
         let mut cluster = Cluster::start(TESSERA, 3);
         save_batches(&cluster, "early", 1);
-        let members = |cluster: &Cluster| {
-            let nodes = cluster.status(0)["nodes"].as_array().unwrap().clone();
-            Vec::from_iter(nodes.iter().map(|node| (node["id"].clone(), node["address"].clone())))
-        };
         let before = members(&cluster);
         cluster.kill(2);
         cluster.kill(1);
@@ -115,4 +117,23 @@ fn a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place() {
         await_three_copies(&cluster, 2);
         assert_eq!(members(&cluster), before);
     }
+}
+
+#[test]
+fn a_member_gets_its_place_back_from_a_copy_of_its_disk_that_started_first() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    save_batches(&cluster, "early", 1);
+    let before = members(&cluster);
+    cluster.kill(3);
+    cluster.kill(4);
+    copy_folder(&cluster.data(3), &cluster.data(4));
+    cluster.start_node(4, &[]);
+    cluster.wait_ready();
+    save_batches(&cluster, "between", 1);
+    cluster.start_node(3, &[]);
+    wait_until("each is in its own place", || members(&cluster) == before);
+    cluster.wait_ready();
+    save_batches(&cluster, "late", 1);
+    await_three_copies(&cluster, 3);
+    assert_eq!(members(&cluster), before);
 }

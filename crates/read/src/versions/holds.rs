@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command, Purpose};
+use tessera_catalog::{Catalog, Purpose};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, Node};
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,6 @@ const WATCH_AFTER: Duration = Duration::from_millis(10);
 /// A node that is paused or cut off does not see later versions appear, so a long read does not wait for them.
 const HOLD_AFTER: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 
 /// Holds `version` from now on, for as long as the result lives.
 pub(super) async fn hold_now(node: &Node, version: &CachedVersion) -> Result<Arc<OpenJob>, Error> {
@@ -46,27 +45,6 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
             sleep(RETRY_AFTER).await;
         }
     }))
-}
-
-/// Has old versions dropped if they take more of this node's disk than is left. Those that are being read go last.
-pub(super) async fn keep_room(node: Arc<Node>) {
-    loop {
-        sleep(LOOK_AT_DISK_EVERY).await;
-        let (me, catalog) = (node.consensus.ready().await.node, node.consensus.local());
-        let held_bytes = catalog.old_version_bytes(me);
-        if held_bytes == 0 {
-            continue;
-        }
-        let room = node.files.on_disk(|store| Ok(store.room_bytes()?)).await;
-        if let Some(command) = room.ok().and_then(|room| catalog.way_to_keep_room(me, room)) {
-            let what = match command {
-                Command::FreeOldVersions => "old versions, their readers and their changes",
-                _ => "the oldest large changes",
-            };
-            tracing::warn!(held_bytes, "giving up {what}, as the disk is nearly full");
-            drop(node.propose(command).await);
-        }
-    }
 }
 
 pub(super) fn latest(catalog: &Catalog) -> u64 {

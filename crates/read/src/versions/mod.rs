@@ -5,6 +5,7 @@ mod holds;
 mod owner;
 mod reader;
 mod replicas;
+mod room;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +31,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
     let encode = |replies| postcard::to_stdvec(&replies).expect("replies are plain data").into();
     node.network.handle(move |ask| replicas::answer(owner.clone(), ask, encode));
     node.spawn("opening segments", owner::open_published(versions.clone()));
-    node.spawn("keeping room", holds::keep_room(node.clone()));
+    room::start(node);
     node.spawn("warming versions", keep_warm(versions.clone()));
     versions
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tessera_catalog::coordinator::{Coordinator, Step};
+use tessera_catalog::coordinator::{Coordinator, Step, WaitForHolders};
 use tessera_catalog::{Command, NodeId, Outcome};
 use tessera_consensus::Error;
 use tessera_failpoints::failpoint;
@@ -22,6 +22,7 @@ use super::calls::Ping;
 /// A node that takes longer than this to answer is left out of the attempt that is about to start.
 const PING_TIME_MAX: Duration = Duration::from_millis(1_500);
 
+const FOLLOW_WAIT_EVERY: Duration = Duration::from_secs(1);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Answers members from now on. The future coordinates whenever this node leads.
@@ -29,16 +30,35 @@ pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
     let (node, handle) = (node.clone(), CoordinatorHandle::new(node));
     causes::answer_calls(&node);
     async move {
-        let mut leadership = node.consensus.leadership();
-        while let Ok(Some(term)) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
+        let (mut leadership, mut wait) = (node.consensus.leadership(), WaitForHolders::default());
+        loop {
+            let term = tokio::select! {
+                term = async { leadership.wait_for(Option::is_some).await.ok().and_then(|term| *term) } => term,
+                () = follow_wait(&node, &mut wait) => None,
+            };
+            let Some(term) = term else { return };
             let catalog = node.consensus.local();
-            handle.set(Some(Coordinator::new(term, node.config.run_every, &catalog, Instant::now())));
+            handle.set(Some(
+                Coordinator::new(term, node.config.run_every, &catalog, Instant::now()).after(wait),
+            ));
             tokio::select! {
                 () = coordinate(&node, &handle) => {}
+                () = follow_wait(&node, &mut wait) => {}
                 () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
             }
             handle.set(None);
         }
+    }
+}
+
+/// Never returns.
+async fn follow_wait(node: &Node, wait: &mut WaitForHolders) {
+    loop {
+        let catalog = node.consensus.local();
+        if catalog.attempt().is_none() {
+            wait.look(&catalog, Instant::now());
+        }
+        sleep(FOLLOW_WAIT_EVERY).await;
     }
 }
 
