@@ -82,6 +82,20 @@ fn a_symmetric_and_transitive_property_is_closed_in_portions() {
 }
 
 #[test]
+fn the_literals_of_one_component_are_taken_in_portions() {
+    const LITERALS: u64 = 1_500_000;
+    let rules = "{ ?a <e:p> ?b } => { ?b <e:p> ?a } . { ?a <e:p> ?b . ?b <e:p> ?c } => { ?a <e:p> ?c } .";
+    let literals = || text(LITERALS, |n| format!("<e:a> <e:p> \"{n}\" ."));
+    let link = |other: &str| format!("<e:a> <e:p> <e:{other}> .");
+    keeps_to_its_share(
+        ("match.n3", rules),
+        "1",
+        &[&|| literals() + &link("b"), &|| link("c")],
+        3 * LITERALS + 9,
+    );
+}
+
+#[test]
 fn long_texts_are_compared_a_few_at_a_time() {
     let long = "ACGT".repeat(15_000);
     let genes = || text(2500, |n| format!("<e:g{n}> <e:p> \"{n}{long}\" .\n<e:g{n}> <e:q> \"{n}{long}A\" ."));

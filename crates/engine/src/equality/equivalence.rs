@@ -7,7 +7,8 @@
 //! Those pairs are wasted if the links also make the members equal. So if they would be far more than the predicate has triples, it
 //! is *postponed*: the other rules go on with its links, and it is closed when they have nothing more to add.
 //!
-//! No list is held whole. Links are taken in portions, and the objects of components in buckets, which keep each component together.
+//! No list is held whole. Links are taken in portions, and the objects of components in buckets, which keep each component's members together.
+//! Its literals may be any number, and are spread over buckets of their own.
 //!
 //! Invariant: between rounds, each predicate in [`Header::equivalences`](crate::Header::equivalences) has all its pairs,
 //! also after the triples of a replaced term are retired. So the stored objects of any term are its whole component,
@@ -92,19 +93,32 @@ pub(crate) fn close(
 ) -> (Candidates, Vec<Id>) {
     let objects = objects_of_components(equivalences, store, exchange, work);
     *work += objects.len() as u64;
-    let buckets = objects.len().div_ceil(2 * room(exchange));
-    let mut counts = BTreeMap::<Id, u64>::new();
+    let portion = 2 * room(exchange);
+    let (buckets, mut counts) = (objects.len().div_ceil(portion), BTreeMap::<Id, u64>::new());
+    let mut count = |members: &[Object], objects: &[Object]| {
+        for (equivalence, members, objects) in pairs_max.iter().flat_map(|_| all_new_pairs(members, objects))
+        {
+            *counts.entry(equivalences[equivalence].predicate).or_default() +=
+                members.len() as u64 * objects.len() as u64;
+        }
+    };
     let mut sorted = Vec::new();
     for bucket in objects.into_buckets(buckets, |it| it.component.bucket_hash(), exchange) {
-        let mut objects = Vec::from_iter(bucket.into_items());
-        objects.sort_unstable();
-        for component in objects.chunk_by(|a, b| a.component == b.component).filter(|_| pairs_max.is_some()) {
-            let pairs =
-                new_pairs(component).map(|(members, objects)| members.len() as u64 * objects.len() as u64);
-            *counts.entry(equivalences[component[0].component.equivalence].predicate).or_default() +=
-                pairs[0] + pairs[1];
+        let (mut members, mut literals) = (Vec::new(), Pile::default());
+        for it in bucket.into_items() {
+            if it.object.is_resource() { members.push(it) } else { literals.push(exchange, it) }
         }
-        sorted.push(exchange.keep(objects));
+        members.sort_unstable();
+        count(&members, &members);
+        let (buckets, mut kept) = (literals.len().div_ceil(portion), Vec::new());
+        let hash = |it: &Object| hash_words(2, [it.component.bucket_hash(), it.object.bits()]);
+        for bucket in literals.into_buckets(buckets, hash, exchange).into_iter().filter(|it| it.len() > 0) {
+            let mut literals = Vec::from_iter(bucket.into_items());
+            literals.sort_unstable();
+            count(&members, &literals);
+            kept.push(exchange.keep(literals));
+        }
+        sorted.push((exchange.keep(members), kept));
     }
     let mut postponed = Vec::new();
     if let Some(pairs_max) = pairs_max {
@@ -114,16 +128,19 @@ pub(crate) fn close(
         }
         postponed.extend(counts.into_iter().filter(|it| it.1 > pairs_max(it.0)).map(|it| it.0));
     }
-    for objects in sorted {
-        for component in objects.open().chunk_by(|a, b| a.component == b.component) {
-            let Equivalence { predicate, rule, .. } = equivalences[component[0].component.equivalence];
-            if !postponed.contains(&predicate) {
-                let like = Entry::new(predicate, Id::MIN, Id::MIN).with(DIRECT);
-                for (members, objects) in new_pairs(component) {
+    for (members, literals) in sorted {
+        let members = members.open();
+        let mut derive = |objects: &[Object]| {
+            for (equivalence, members, objects) in all_new_pairs(&members, objects) {
+                let Equivalence { predicate, rule, .. } = equivalences[equivalence];
+                if !postponed.contains(&predicate) {
+                    let like = Entry::new(predicate, Id::MIN, Id::MIN).with(DIRECT);
                     derivations.derive_all(exchange, rule, like, &members, &objects);
                 }
             }
-        }
+        };
+        derive(&members);
+        literals.into_iter().for_each(|literals| derive(&literals.open()));
     }
     let pairs = derivations.flush(exchange);
     (exchange.complete(pairs), postponed)
@@ -265,24 +282,36 @@ fn link_new_triples(
     links
 }
 
-/// Members of one component, with the objects that each of them gets. Every member is to have all `objects`, but the largest old
-/// component keeps what it has.
-fn new_pairs(objects: &[Object]) -> [(Vec<Id>, Vec<Id>); 2] {
+/// The [`new_pairs`] of each component among `objects`, with the position of its equivalence. Both lists are sorted.
+fn all_new_pairs<'a>(
+    members: &'a [Object],
+    objects: &'a [Object],
+) -> impl Iterator<Item = (usize, Vec<Id>, Vec<Id>)> + 'a {
+    objects.chunk_by(|a, b| a.component == b.component).flat_map(|objects| {
+        let component = objects[0].component;
+        let members = &members[members.partition_point(|it| it.component < component)..];
+        let members = &members[..members.partition_point(|it| it.component == component)];
+        new_pairs(members, objects).map(|(members, objects)| (component.equivalence, members, objects))
+    })
+}
+
+/// The `members` of one component, with those of some of its `objects` that each of them gets. Every member is to have all, but the
+/// largest old component keeps what it has. A term that is linked to none is no member, and has its literals already.
+fn new_pairs(members: &[Object], objects: &[Object]) -> [(Vec<Id>, Vec<Id>); 2] {
     let sorted = |terms: &mut dyn Iterator<Item = Id>| Vec::from_iter(BTreeSet::from_iter(terms));
-    let objects_of = |objects: &[Object]| sorted(&mut objects.iter().map(|it| it.object));
-    let members_of = |objects: &[Object]| {
-        let terms = objects.iter().flat_map(|it| [Some(it.object), it.old_component]).flatten();
-        sorted(&mut terms.filter(|term| term.is_resource()))
+    let members_of = |members: &[Object]| {
+        sorted(&mut members.iter().flat_map(|it| [Some(it.object), it.old_component]).flatten())
     };
-    let old = objects.chunk_by(|a, b| a.old_component == b.old_component);
+    let old = members.chunk_by(|a, b| a.old_component == b.old_component);
     let largest =
         old.filter(|old| old[0].old_component.is_some()).max_by_key(|old| old.len()).unwrap_or_default();
+    let is_had = |it: &&Object| largest.first().is_some_and(|first| first.old_component == it.old_component);
     let without = |all: &[Id], some: &[Id]| {
         Vec::from_iter(all.iter().copied().filter(|term| some.binary_search(term).is_err()))
     };
 
-    let (all_objects, staying) = (objects_of(objects), members_of(largest));
-    let (joining, gained) =
-        (without(&members_of(objects), &staying), without(&all_objects, &objects_of(largest)));
+    let (all_objects, staying) = (sorted(&mut objects.iter().map(|it| it.object)), members_of(largest));
+    let had = sorted(&mut objects.iter().filter(is_had).map(|it| it.object));
+    let (joining, gained) = (without(&members_of(members), &staying), without(&all_objects, &had));
     [(joining, all_objects), (staying, gained)]
 }
