@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWrite;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use crate::addressee::Declined;
@@ -60,7 +61,8 @@ enum Limit {
     Stall(Duration),
 }
 
-type ReplyFrame = BoxFuture<'static, io::Result<Vec<u8>>>;
+/// With the room that it takes until it has been sent.
+type ReplyFrame = BoxFuture<'static, io::Result<(Vec<u8>, Option<OwnedSemaphorePermit>)>>;
 type NameCheck = Box<dyn Fn(ProcessName) -> bool + Send + Sync>;
 
 /// One process's connections to the other nodes. Clones share them.
@@ -155,19 +157,31 @@ impl Network {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
+        self.handle_with_room(move |call| handler(call).map(|reply| (reply, None)));
+    }
+
+    /// The same for replies that take up room. The permit is dropped once the reply has been sent.
+    pub fn handle_with_room<C, F>(&self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = (C::Reply, Option<OwnedSemaphorePermit>)> + Send + 'static,
+    {
         #[cfg(feature = "fuzzing")]
         crate::fuzzing::register::<C>();
         let erased = Handler::Call(Arc::new(move |message, start| {
             let reply = postcard::from_bytes(&message[start..]).map(&handler);
-            async { wire::encode_frame(&Ok::<_, Declined>(reply.map_err(io::Error::other)?.await)) }.boxed()
+            Box::pin(async {
+                let (reply, room) = reply.map_err(io::Error::other)?.await;
+                Ok((wire::encode_frame(&Ok::<_, Declined>(reply))?, room))
+            })
         }));
         self.handlers.write().insert(C::NAME, erased);
     }
 
     /// Makes large calls of type `C` wait while `bytes` of them are being answered. Their handler must not wait for
-    /// other such calls.
-    pub fn set_quota<C: Call>(&self, bytes: u64) {
-        self.quotas.write().insert(C::NAME, Arc::new(Quota::new(bytes)));
+    /// other such calls. If too many are slow to arrive, they do so in files in `scratch`.
+    pub fn set_quota<C: Call>(&self, bytes: u64, scratch: PathBuf) {
+        self.quotas.write().insert(C::NAME, Arc::new(Quota::new(bytes, scratch)));
     }
 
     /// Opens a channel to the service `name` of a process.
@@ -287,12 +301,11 @@ impl Network {
                 _ => self.handlers.read().get(name).cloned().ok_or(Declined::NotServing),
             };
             let quota = (bytes > FREE_BYTES).then(|| self.quotas.read().get(name).cloned()).flatten();
-            let arrival = wire::read_rest(&mut connection, &mut message, bytes);
             let room = match &quota {
-                Some(quota) => Some(quota.admit(bytes, arrival).await?),
-                None => arrival.await.map(|()| None)?,
+                Some(quota) => Some(quota.admit(&mut connection, &mut message, bytes).await?),
+                None => wire::read_rest(&mut connection, &mut message, bytes).await.map(|()| None)?,
             };
-            let reply = match handler {
+            let (reply, _reply_room) = match handler {
                 Ok(Handler::Call(handler)) => handler(message, start).await?,
                 Ok(Handler::Channel(handler)) => {
                     let mut channel = Channel::new(connection);
@@ -300,7 +313,7 @@ impl Network {
                     handler(channel).await;
                     return Ok(());
                 }
-                Err(declined) => wire::encode_frame(&Err::<(), _>(declined))?,
+                Err(declined) => (wire::encode_frame(&Err::<(), _>(declined))?, None),
             };
             drop(room);
             self.write_frame(&mut connection, &reply).await?;

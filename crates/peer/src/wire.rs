@@ -123,16 +123,20 @@ pub(crate) async fn read_start(
     Ok((message, bytes))
 }
 
-/// Reads on until `message` has all its `bytes`.
+/// Reads on until `message` has all its `bytes`. If this is given up, `message` has all that was read.
 pub(crate) async fn read_rest(
     connection: &mut (impl AsyncRead + Unpin),
     message: &mut Vec<u8>,
     bytes: usize,
 ) -> io::Result<()> {
     while message.len() < bytes {
-        let start = message.len();
-        message.resize(bytes.min(start + STEP_BYTES), 0);
-        connection.read_exact(&mut message[start..]).await?;
+        let missing = bytes - message.len();
+        if message.len() == message.capacity() {
+            message.reserve(missing.min(STEP_BYTES));
+        }
+        if connection.take(missing as u64).read_buf(message).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
     }
     Ok(())
 }

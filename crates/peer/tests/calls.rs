@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_peer::{Addressee, Call, Network, PeerError, ProcessName, Secret};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -161,19 +161,56 @@ async fn large_calls_keep_to_their_quota_and_a_stalled_one_keeps_nobody_out() {
             turn.map(|_| bytes).unwrap_or_default()
         }
     });
-    server.set_quota::<Echo>(1 << 20);
+    server.set_quota::<Echo>(1 << 20, std::env::temp_dir());
 
     let mut stalled = tokio::net::TcpStream::connect(tessera_peer::offset_port(&address.address, 1).unwrap())
         .await
         .unwrap();
     let mut greeting = [0; 9];
-    tokio::io::AsyncReadExt::read_exact(&mut stalled, &mut greeting).await.unwrap();
+    stalled.read_exact(&mut greeting).await.unwrap();
     let half_a_call = [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\x04echo\0", &[0; 1 << 19]].concat();
     stalled.write_all(&half_a_call).await.unwrap();
 
     let request = Echo(vec![7; 1 << 20].into());
     let replies = futures::future::join_all((0..8).map(|_| client.call(&address, &request, PATIENCE))).await;
     assert!(replies.into_iter().all(|reply| reply.unwrap() == request.0), "two were answered at once");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn slow_calls_beyond_their_quota_arrive_in_files() {
+    let (server, scratch) = (network(None), tempfile::tempdir().unwrap());
+    let address = tessera_peer::offset_port(&echoing(&server).await.address, 1).unwrap();
+    server.set_quota::<Echo>(1 << 20, scratch.path().into());
+    let files = || {
+        let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let scratch = scratch.path().canonicalize().unwrap();
+        open.filter(|it| it.path().read_link().is_ok_and(|path| path.starts_with(&scratch))).count()
+    };
+    let content = Vec::from_iter((0..1 << 20).map(|n: u32| (n % 251) as u8));
+    let message = postcard::to_stdvec(&(Echo::NAME, Some(NAME), Echo(content.clone().into()))).unwrap();
+    let (first_half, second_half) = message.split_at(1 << 19);
+    let (go_on, going_on) = tokio::sync::watch::channel(false);
+    let call = async || {
+        let (mut socket, mut greeting) = (tokio::net::TcpStream::connect(&address).await.unwrap(), [0; 9]);
+        socket.read_exact(&mut greeting).await.unwrap();
+        let length = (message.len() as u32).to_be_bytes();
+        socket.write_all(&[&greeting[..], &length, first_half].concat()).await.unwrap();
+        going_on.clone().wait_for(|it| *it).await.unwrap();
+        socket.write_all(second_half).await.unwrap();
+        let mut reply = vec![0; socket.read_u32().await.unwrap() as usize];
+        socket.read_exact(&mut reply).await.unwrap();
+        assert!(reply.ends_with(&content));
+    };
+    let two_in_files = async {
+        while files() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        go_on.send_replace(true);
+    };
+    tokio::time::timeout(PATIENCE, async { tokio::join!(call(), call(), call(), two_in_files) })
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tessera_catalog::{Catalog, FileId};
 use tessera_peer::Network;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 pub(crate) use self::damage::is_damage;
 pub use self::erase::Readers;
@@ -46,6 +46,8 @@ pub struct Files {
     catalog: watch::Receiver<Arc<Catalog>>,
     /// Held by the collector from looking at the catalog until it has deleted what it found.
     collecting: Arc<tokio::sync::Mutex<()>>,
+    /// In bytes, for the large parts that are being sent.
+    sending: Arc<Semaphore>,
 }
 
 /// How many segments a node may keep open for reads to come. That is half its limit of open files, since a node without a free
@@ -62,7 +64,7 @@ fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
 
 impl Files {
     /// The files of this node, served to its peers from now on.
-    /// Parts that arrive wait while `copies_bytes` of them are not on the disk.
+    /// Parts that arrive wait while `copies_bytes` of them are not on the disk. Those that are sent have as much.
     pub(crate) fn new(
         store: FileStore,
         network: Network,
@@ -70,7 +72,8 @@ impl Files {
         copies_bytes: u64,
     ) -> Self {
         store.refuse_purged(catalog.clone());
-        let files = Self { store, network, catalog, collecting: Arc::default() };
+        let sending = Arc::new(Semaphore::new(copies_bytes.max(stored::PART_BYTES_MAX) as usize));
+        let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);
         files
     }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 use super::FileError;
 use super::foreign::FOREIGN;
-use super::stored::{Labelling, PART_BYTES_MAX, Part, has_content, label_of, read_label, write_trailer};
+use super::stored::{Labelling, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
 /// Transfers under way.
@@ -46,7 +46,7 @@ type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
 /// The files in a data directory. Every method blocks.
 #[derive(Clone, Debug)]
 pub struct FileStore {
-    root: PathBuf,
+    pub(super) root: PathBuf,
     reserve_bytes: u64,
     /// Says which files have been purged.
     catalog: Arc<OnceLock<watch::Receiver<Arc<Catalog>>>>,
@@ -233,16 +233,28 @@ impl FileStore {
         Ok(paths)
     }
 
-    /// The part of a file that starts at `offset`, unchecked.
-    pub(super) fn read_part(&self, id: FileId, offset: u64, transfer: u64) -> Result<Part, FileError> {
+    /// The part of a file that starts at `offset`, unchecked. `bytes_max` is told how much is left.
+    pub(super) fn read_part(
+        &self,
+        id: FileId,
+        offset: u64,
+        transfer: u64,
+        bytes_max: impl FnOnce(u64) -> u64,
+    ) -> Result<Part, FileError> {
         let (file, label) = self.open_by_name(id)?;
-        self.part_of(&file, label, offset, transfer)
+        self.part_of(&file, label, offset, transfer, bytes_max(label.bytes.saturating_sub(offset)))
     }
 
     /// The same of a file that this node has made, and may not have adopted yet.
-    pub(super) fn read_own_part(&self, label: Label, offset: u64, transfer: u64) -> Result<Part, FileError> {
+    pub(super) fn read_own_part(
+        &self,
+        label: Label,
+        offset: u64,
+        transfer: u64,
+        bytes_max: u64,
+    ) -> Result<Part, FileError> {
         let file = disk::open(&self.path(STAGING, label.id)).or_else(|_| self.open_file(label))?;
-        self.part_of(&file, label, offset, transfer)
+        self.part_of(&file, label, offset, transfer, bytes_max)
     }
 
     /// Checks a whole file that this node has made, and may not have adopted yet.
@@ -251,8 +263,15 @@ impl FileStore {
         has_content(&staged, label)?.then_some(()).ok_or(FileError::Corrupt(label.id))
     }
 
-    fn part_of(&self, file: &File, label: Label, offset: u64, transfer: u64) -> Result<Part, FileError> {
-        let length = label.bytes.saturating_sub(offset).min(PART_BYTES_MAX);
+    fn part_of(
+        &self,
+        file: &File,
+        label: Label,
+        offset: u64,
+        transfer: u64,
+        bytes_max: u64,
+    ) -> Result<Part, FileError> {
+        let length = label.bytes.saturating_sub(offset).min(bytes_max);
         let bytes = disk::read(file, offset, length as usize).map_err(|it| self.unreadable(label.id, it))?;
         Ok(Part { label, transfer, offset, bytes: bytes.into() })
     }

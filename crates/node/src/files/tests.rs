@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tempfile::TempDir;
 use tessera_catalog::{Catalog, Command, Content, File, FileId, Health, JobId, Label, NodeId, Profile};
-use tessera_peer::{Addressee, Network, ProcessName};
+use tessera_peer::{Addressee, Call, Network, ProcessName};
 use tessera_store::{Entry, Id, Segment};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::collect::{collect, may_another_report};
 use super::stored::PART_BYTES_MAX;
-use super::transfer::Write;
+use super::transfer::{Read, Write};
 use super::{FileError, FileStore, Files, label_of};
 
 /// A node's files, and how others call it.
@@ -93,18 +94,47 @@ fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
 
 #[tokio::test]
 async fn files_of_any_size_arrive_whole_by_every_way() {
-    let ((a, _a), (b, _b), (c, _c), (d, _d)) = (node(0).await, node(0).await, node(0).await, node(0).await);
-    let files = [0, 1, PART_BYTES_MAX, 2 * PART_BYTES_MAX + 1, 1000].map(file);
-    let labels = stage(&a.store, &files);
-    a.store.adopt(&labels).unwrap();
-    a.copy(&b.address, labels).await.unwrap();
-    for (label, content) in files {
-        assert!(c.get(&b.address, label).await.unwrap() == content);
-        assert!(!c.store.has(label.id));
-        c.fetch(&b.address, label).await.unwrap();
-        c.put(&d.address, label, content.clone()).await.unwrap();
-        assert!([&a, &b, &c, &d].iter().all(|node| node.store.read(label).unwrap() == content));
+    for has_room in [true, false] {
+        let ((a, _a), (b, _b), (c, _c), (d, _d)) =
+            (node(0).await, node(0).await, node(0).await, node(0).await);
+        if !has_room {
+            [&a, &b, &c].iter().for_each(|node| _ = node.sending.forget_permits(usize::MAX));
+        }
+        let files = [0, 1, PART_BYTES_MAX, 2 * PART_BYTES_MAX + 1, 1000].map(file);
+        let labels = stage(&a.store, &files);
+        a.store.adopt(&labels).unwrap();
+        a.copy(&b.address, labels).await.unwrap();
+        for (label, content) in files {
+            assert!(c.get(&b.address, label).await.unwrap() == content);
+            assert!(!c.store.has(label.id));
+            c.fetch(&b.address, label).await.unwrap();
+            c.put(&d.address, label, content.clone()).await.unwrap();
+            assert!([&a, &b, &c, &d].iter().all(|node| node.store.read(label).unwrap() == content));
+        }
     }
+}
+
+#[tokio::test]
+async fn readers_that_take_nothing_hold_little_memory_and_keep_nobody_out() {
+    let ((holder, _holder), (other, _other)) = (node(0).await, node(0).await);
+    let (label, content) = file(PART_BYTES_MAX);
+    holder.put(&holder.address, label, content.clone()).await.unwrap();
+    let read = Read { id: label.id, offset: 0, transfer: 0 };
+    let message = postcard::to_stdvec(&(Read::NAME, Some(holder.address.name), read)).unwrap();
+    let (mut readers, mut unread_bytes) = (Vec::new(), 0);
+    for _ in 0..12 {
+        let (socket, mut greeting) = (tokio::net::TcpSocket::new_v4().unwrap(), [0; 9]);
+        socket.set_recv_buffer_size(4096).unwrap();
+        let address = tessera_peer::offset_port(&holder.address.address, 1).unwrap();
+        let mut reader = socket.connect(address.parse().unwrap()).await.unwrap();
+        reader.read_exact(&mut greeting).await.unwrap();
+        let length = (message.len() as u32).to_be_bytes();
+        reader.write_all(&[&greeting[..], &length, &message].concat()).await.unwrap();
+        unread_bytes += u64::from(reader.read_u32().await.unwrap());
+        readers.push(reader);
+    }
+    assert!(unread_bytes < 3 * PART_BYTES_MAX, "{unread_bytes}");
+    assert!(other.get(&holder.address, label).await.unwrap() == content);
 }
 
 /// Every way in which the holder of a file, or another node, comes to read it.

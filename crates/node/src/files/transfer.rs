@@ -2,13 +2,17 @@
 //!
 //! What lands is checked against the label of the file that was asked for, so neither the network nor
 //! a corrupt or foreign source can make a bad copy look good. A source that sent a bad copy checks its own.
+//!
+//! Large parts have some room together until they have been sent. While that is taken, parts are small, so no transfer waits for another.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
 use tessera_peer::{Addressee, Call};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
@@ -17,6 +21,9 @@ use super::{FileError, FileStore, Files};
 const CALL_TIME_MAX: Duration = Duration::from_secs(30);
 /// For reading a whole file of many gigabytes.
 const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
+/// The parts that need no room. A node writes to few others at once, but all may read from it.
+const SMALL_WRITE_BYTES: u64 = 1 << 20;
+const SMALL_READ_BYTES: u64 = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Write(Vec<Part>);
@@ -27,10 +34,10 @@ impl Call for Write {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Read {
-    id: FileId,
-    offset: u64,
-    transfer: u64,
+pub(super) struct Read {
+    pub id: FileId,
+    pub offset: u64,
+    pub transfer: u64,
 }
 
 impl Call for Read {
@@ -49,13 +56,29 @@ impl Call for Verify {
 impl Files {
     /// Answers other nodes' requests for this node's files.
     pub(super) fn serve(&self, copies_bytes: u64) {
-        self.network.set_quota::<Write>(copies_bytes);
-        self.answer(|store, Write(parts)| {
-            // Without the catalog a node cannot name the cluster in a file. Nor would its copy count.
-            store.cluster().ok_or_else(|| FileError::Peer("the node is starting".into()))?;
-            store.write(&parts)
+        self.network.set_quota::<Write>(copies_bytes, self.store.root.clone());
+        let files = self.clone();
+        self.network.handle(move |Write(parts)| {
+            files.on_disk(move |store| {
+                // Without the catalog a node cannot name the cluster in a file. Nor would its copy count.
+                store.cluster().ok_or_else(|| FileError::Peer("the node is starting".into()))?;
+                store.write(&parts)
+            })
         });
-        self.answer(|store, Read { id, offset, transfer }| store.read_part(id, offset, transfer));
+        let files = self.clone();
+        self.network.handle_with_room(move |Read { id, offset, transfer }| {
+            let sending = files.sending.clone();
+            let read = files.on_disk(move |store| {
+                let mut room = None;
+                let part = store.read_part(id, offset, transfer, |left_bytes| {
+                    let bytes_max;
+                    (bytes_max, room) = room_for_part(&sending, left_bytes, SMALL_READ_BYTES);
+                    bytes_max
+                })?;
+                Ok((part, room))
+            });
+            async { read.await.map_or_else(|error| (Err(error), None), |(part, room)| (Ok(part), room)) }
+        });
         let files = self.clone();
         self.network.handle(move |Verify(id)| files.verify_local(id));
     }
@@ -63,12 +86,17 @@ impl Files {
     /// Makes a new file durable on `node`, which may be this one.
     pub async fn put(&self, node: &Addressee, label: Label, content: Bytes) -> Result<(), FileError> {
         let whole = Part::whole(label, content);
-        for offset in (0..whole.label.bytes.max(1)).step_by(PART_BYTES_MAX as usize) {
-            let end = whole.label.bytes.min(offset + PART_BYTES_MAX);
+        let mut offset = 0;
+        loop {
+            let (bytes_max, _room) = room_for_part(&self.sending, label.bytes - offset, SMALL_WRITE_BYTES);
+            let end = label.bytes.min(offset + bytes_max);
             let bytes = whole.bytes.slice(offset as usize..end as usize);
             self.write(node, vec![Part { offset, bytes, ..whole }]).await?;
+            if end == label.bytes {
+                return Ok(());
+            }
+            offset = end;
         }
-        Ok(())
     }
 
     /// Makes local or staged files durable on `node`. Small ones share a call, and so a wait for its disk.
@@ -76,8 +104,10 @@ impl Files {
         let transfer = fastrand::u64(..);
         let mut left: Vec<_> = labels.iter().map(|&label| (label, 0)).collect();
         while !left.is_empty() {
+            let left_bytes = left.iter().map(|(label, offset)| label.bytes - offset).sum();
+            let (bytes_max, _room) = room_for_part(&self.sending, left_bytes, SMALL_WRITE_BYTES);
             let parts;
-            (parts, left) = self.on_disk(move |store| next_call(store, left, transfer)).await?;
+            (parts, left) = self.on_disk(move |store| next_call(store, left, transfer, bytes_max)).await?;
             let written = self.write(node, parts).await;
             if let Err(FileError::Corrupt(id)) = written
                 && let Some(&label) = labels.iter().find(|label| label.id == id)
@@ -160,27 +190,35 @@ impl Files {
         }
         self.network.call(node, &Write(parts), CALL_TIME_MAX).await?
     }
+}
 
-    fn answer<C, T>(&self, work: fn(&FileStore, C) -> Result<T, FileError>)
-    where
-        C: Call<Reply = Result<T, FileError>>,
-        T: Send + 'static,
-    {
-        let files = self.clone();
-        self.network.handle(move |call: C| files.on_disk(move |store| work(store, call)));
-    }
+/// How many of the `left_bytes` to send in one call, and the room for them if they are more than `small_bytes`.
+fn room_for_part(
+    sending: &Arc<Semaphore>,
+    left_bytes: u64,
+    small_bytes: u64,
+) -> (u64, Option<OwnedSemaphorePermit>) {
+    let wanted = left_bytes.min(PART_BYTES_MAX);
+    let room =
+        (wanted > small_bytes).then(|| sending.clone().try_acquire_many_owned(wanted as u32).ok()).flatten();
+    (if room.is_some() { wanted } else { small_bytes }, room)
 }
 
 /// Files that are still to be sent, each with the offset that it has reached.
 type Unsent = Vec<(Label, u64)>;
 
 /// Reads the parts for one call. Only a part that fills the call can be followed by more of its file.
-fn next_call(store: &FileStore, mut left: Unsent, transfer: u64) -> Result<(Vec<Part>, Unsent), FileError> {
+fn next_call(
+    store: &FileStore,
+    mut left: Unsent,
+    transfer: u64,
+    bytes_max: u64,
+) -> Result<(Vec<Part>, Unsent), FileError> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
-    while bytes < PART_BYTES_MAX
+    while bytes < bytes_max
         && let Some((label, offset)) = left.pop()
     {
-        let part = store.read_own_part(label, offset, transfer)?;
+        let part = store.read_own_part(label, offset, transfer, bytes_max - bytes)?;
         if !part.is_last() {
             left.push((label, part.end()));
         }
