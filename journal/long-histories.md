@@ -38,7 +38,7 @@ That run did not get to the end of its restore. Another did, at 94c1c16, with `-
 cluster had all 1,000,001 batches and the reference's closure, and its node's memory peaked at 3.2 GiB.
 
 ## What still grows
-- **Memory:** every node holds the whole catalog, and a voter twice. That is not counted against `--memory`.
+- **Memory:** every node holds the whole catalog, and a voter twice. That is [counted against `--memory`](bugs/catalog-memory.md), and a full catalog takes no more batches.
 - **A file for each update**, of about 260 bytes, in a block of usually 4 KiB: 4 GiB for each copy of a million, and as much in a backup. (The
   run above kept small files in their inodes.) Packing old chunks together would mend this, and make joins, backups and restores much quicker.
   It was not built, since purges, repair and salvage all take a chunk to be a file.

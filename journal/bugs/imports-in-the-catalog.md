@@ -13,4 +13,4 @@ prefixes too. None of that is part of a batch's content.
 At first a restore also dropped real imports, beyond some 4,500 short ones. It now keeps as many as 0.2 could record:
 `record::a_restore_keeps_all_the_imports_that_a_request_could_name`.
 
-**Cost.** Once long lists have 21 MiB (at 1 GiB; 64 MiB at 12 GiB), a batch with another gets 400 until the nodes have more memory. The number of records is still not bounded.
+**Cost.** Once long lists have 21 MiB (at 1 GiB; 64 MiB at 12 GiB), a batch with another gets 400 until the nodes have more memory. The number of records has [a bound of its own](catalog-memory.md).

@@ -32,6 +32,7 @@ mod simulation;
 mod state;
 mod unclaimed;
 mod versions;
+mod weight;
 
 #[cfg(test)]
 use simulation::planted;
@@ -58,3 +59,4 @@ pub use runs::{Attempt, Guard, Run};
 pub use sequences::Sequences;
 pub use state::{Catalog, read_map};
 pub use versions::{ClosureFiles, Placement, Version};
+pub use weight::{Scales, Weight, texts_bytes};

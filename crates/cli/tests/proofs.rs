@@ -277,6 +277,7 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
         address,
         machine: "machine-0".into(),
         workers: 2,
+        catalog_room_bytes: u64::MAX,
         gone_after: Duration::from_secs(60),
         holds: Arc::new(|_| true),
         unknown_chunks: Arc::new(|_| Ok(Vec::new())),

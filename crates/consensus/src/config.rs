@@ -21,6 +21,8 @@ pub struct Config {
     pub machine: String,
     /// How many reasoning threads it has.
     pub workers: u32,
+    /// How much memory it has for the catalog. All nodes hear of the [least](crate::Consensus::catalog_room_bytes).
+    pub catalog_room_bytes: u64,
     /// After how long a silence a node's copies and vote are given to others.
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.

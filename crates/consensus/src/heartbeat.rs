@@ -29,6 +29,8 @@ pub struct Heartbeat {
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,
+    /// The least of the nodes that answer.
+    pub catalog_room_bytes: u64,
 }
 
 /// Whom a node can call. The leader can call it in any case.
@@ -56,4 +58,5 @@ pub struct HeartbeatReply {
     /// It gets the log from another node.
     pub is_relayed: bool,
     pub fitness: Fitness,
+    pub catalog_room_bytes: u64,
 }

@@ -26,6 +26,7 @@ impl Request for Heartbeat {
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
+        *node.0.catalog_room_bytes.lock() = self.catalog_room_bytes;
         let instance = node.instance().filter(|instance| instance.epoch == epoch);
         // A founder has the whole catalog already, and the leader shows that it is committed.
         if let Some(instance) = instance.as_ref().filter(|_| node.position().epoch < epoch) {
@@ -42,6 +43,7 @@ impl Request for Heartbeat {
             disk_fails: node.disk_fails(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
+            catalog_room_bytes: node.0.config.catalog_room_bytes,
         })
     }
 }

@@ -90,6 +90,7 @@ pub(crate) struct Shared {
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
+    pub catalog_room_bytes: Mutex<u64>,
     pub working_relay: Mutex<Option<String>>,
     pub copy: watch::Sender<Applied>,
     /// The catalog of `copy`, and never older than it.
@@ -123,6 +124,11 @@ impl Consensus {
     /// The nodes that answer, but keep being stopped or have a very slow link, as the leader last said.
     pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
         self.0.slow.lock().clone()
+    }
+
+    /// The least memory that this node, or any that answers the leader, has for the catalog.
+    pub fn catalog_room_bytes(&self) -> u64 {
+        self.0.config.catalog_room_bytes.min(*self.0.catalog_room_bytes.lock())
     }
 
     pub(crate) fn is_slow(&self) -> bool {

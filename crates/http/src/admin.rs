@@ -48,7 +48,11 @@ pub(crate) async fn set_rules(
     Json(sets): Json<Vec<RuleSet>>,
 ) -> StatusAnswer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
-    change(&node, Command::SetRulesAt { rules: resolve(&node, sets).await?, at_ms: now_ms() }).await
+    let rules = resolve(&node, sets).await?;
+    if !node.consensus.local().rule_sets.values().any(|earlier| *earlier == rules) {
+        node.check_room_for_rules_or_rebuild()?;
+    }
+    change(&node, Command::SetRulesAt { rules, at_ms: now_ms() }).await
 }
 
 pub(crate) async fn set_copies(

@@ -136,8 +136,9 @@ pub async fn begin_restore(
 /// The memory that [`begin_restore`] takes.
 pub fn bytes_to_restore(history: &History, changes: &[Event], rules: Option<&Rules>) -> u64 {
     let sets = history.rule_sets.iter().chain([&history.rules]).chain(rules);
-    let files = sets.flat_map(|set| set.iter()).map(|file| record::texts_bytes([&file.name, &file.text]));
-    let batches = history.batches.iter().map(|(id, batch)| record::bytes(id, batch));
+    let files =
+        sets.flat_map(|set| set.iter()).map(|file| tessera_catalog::texts_bytes([&file.name, &file.text]));
+    let batches = history.batches.iter().map(|(id, batch)| batch.record_bytes(id));
     let fixed = size_of_val(changes) + size_of_val(&history.versions[..]);
     RECORD_COPIES * (fixed + files.chain(batches).sum::<usize>()) as u64
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tessera_api::Source;
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::{Catalog, texts_bytes};
 use tessera_node::Error;
 use tessera_rdf::Scope;
 
@@ -22,10 +22,6 @@ const PREFIX_BYTES_MAX: usize = 512;
 const IMPORTS_BYTES_MAX: usize = 128 << 10;
 /// So much of them takes no more than the rest of a record may, and is not counted against their share.
 const SHORT_IMPORTS_BYTES: usize = 2048;
-/// What a string takes beside its text.
-const STRING_BYTES: usize = 48;
-/// What a map of strings takes once it has an entry.
-const MAP_BYTES: usize = 512;
 
 pub(crate) fn check_graph(iri: &str) -> Result<(), Error> {
     if iri.len() > GRAPH_BYTES_MAX {
@@ -84,18 +80,6 @@ pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
 
 fn is_graph(iri: &str) -> bool {
     check_graph(iri).is_ok() && Scope::of_batch("").in_graph(Some(iri)).is_ok()
-}
-
-pub(crate) fn texts_bytes<'a>(texts: impl IntoIterator<Item = &'a String>) -> usize {
-    texts.into_iter().map(|text| STRING_BYTES + text.len()).sum()
-}
-
-/// The memory of a record without chunks.
-pub(crate) fn bytes(id: &String, Batch { source, .. }: &Batch) -> usize {
-    let Source { graph, sender, prefixes, imports, traces, .. } = source;
-    let names = prefixes.0.iter().flat_map(|(prefix, namespace)| [prefix, namespace]);
-    let texts = [id, sender].into_iter().chain(graph).chain(imports).chain(&traces.request).chain(names);
-    size_of::<Batch>() + texts_bytes(texts) + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
 }
 
 #[test]

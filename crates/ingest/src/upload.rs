@@ -260,6 +260,10 @@ impl Uploads {
         } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
             return Err(too_few_machines(&catalog, None));
         } else {
+            // A restore has room for its whole history, or has been refused.
+            if purpose == Purpose::Upload {
+                self.node.check_room_for_batch()?;
+            }
             Some(self.node.consensus.open(purpose).await?)
         };
         let saved = catalog.batches.get(id);

@@ -4,6 +4,7 @@
 //! The crates `ingest`, `run` and `read` each get the [`Node`], and know nothing of each other or of HTTP.
 
 mod allowed_service;
+mod catalog_room;
 mod clock;
 mod config;
 pub mod counters;

@@ -1,7 +1,7 @@
 //! Divides `--memory` among all that a node and its reasoning process do, so that the parts add up to it.
 //!
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
-//! what they leave. Audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
+//! what they leave. The catalog and audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
 use serde::{Deserialize, Serialize};
 use tessera_peer::Call;
@@ -11,6 +11,10 @@ const SHARE_BYTES_MIN: u64 = 256 << 20;
 /// A page of triples, and the lines that wait for the client.
 const EXPORT_PAGE_BYTES: u64 = 8 << 20;
 const AUDIT_CHECK_BYTES: u64 = 256 << 20;
+/// What reasoning keeps for itself before it shares the rest with the catalog.
+const WORKER_BYTES_MIN: u64 = 192 << 20;
+/// The least in which a cluster is of any use, whatever its nodes' memory.
+const CATALOG_BYTES_MIN: u64 = 32 << 20;
 
 /// How many audits a node takes part in at once.
 pub(crate) const AUDITS_MAX: usize = 2;
@@ -31,13 +35,14 @@ pub struct MemoryShares {
     pub uploads: u64,
     /// What the heavy queries hold together.
     pub queries: u64,
-    /// The catalog, connections, look-ups, exports, and copies on their way.
+    /// What the catalog gains during an attempt, connections, look-ups, exports, and copies on their way.
     upkeep: u64,
     reasoning: u64,
 }
 
 impl MemoryShares {
-    pub(crate) fn of(memory_bytes: u64) -> Self {
+    /// The shares of so much `--memory`.
+    pub fn of(memory_bytes: u64) -> Self {
         let share = |part: u64| (memory_bytes / part).max(SHARE_BYTES_MIN.min(memory_bytes / 6));
         let (uploads, queries, upkeep) = (share(12), share(8), share(24));
         Self { uploads, queries, upkeep, reasoning: memory_bytes - uploads - queries - upkeep }
@@ -73,6 +78,21 @@ impl MemoryShares {
         self.upkeep / 8
     }
 
+    /// The most that the catalog may weigh.
+    pub(crate) fn catalog(self) -> u64 {
+        (self.reasoning.saturating_sub(WORKER_BYTES_MIN) / 2).max(self.reasoning / 3).max(CATALOG_BYTES_MIN)
+    }
+
+    /// For what the catalog gains during an attempt, which lends it no more than it did at its start.
+    pub(crate) fn catalog_growth(self) -> u64 {
+        (self.upkeep / 4).max(CATALOG_BYTES_MIN)
+    }
+
+    /// Once reasoning has lent its room to a catalog of so many `bytes`. A small one makes no difference.
+    pub(crate) fn beside_catalog(self, bytes: u64) -> Self {
+        Self { reasoning: self.reasoning - (bytes >> 20 << 20).min(self.reasoning / 2), ..self }
+    }
+
     /// For the segment that a merge builds. A larger one is built in files.
     pub fn merge(self) -> u64 {
         self.upkeep / 16
@@ -83,7 +103,12 @@ impl MemoryShares {
         self.upkeep / 8
     }
 
-    /// For the parts of files that have arrived and are not on the disk yet.
+    /// For the sizes of cliques that owners remember, of all versions together.
+    pub fn alias_counts(self) -> u64 {
+        self.upkeep / 4
+    }
+
+    /// For the parts of files that have arrived and are not on the disk yet. Those that are slow to arrive have as much, and so have those being sent.
     pub fn copies(self) -> u64 {
         self.upkeep / 4
     }
@@ -111,6 +136,11 @@ impl MemoryShares {
     /// How many checks of one audit may be made at once.
     pub fn audit_checks(self) -> u64 {
         (self.audit_tables() / AUDIT_CHECK_BYTES).max(1)
+    }
+
+    /// The same for all audits together.
+    pub fn checks_of_all_audits(self) -> u64 {
+        (AUDITS_MAX as u64 * self.audit_tables() / AUDIT_CHECK_BYTES).max(1)
     }
 
     /// For the reasoning process, while this many `audits` are under way.
@@ -141,6 +171,8 @@ fn what_may_happen_at_once_fits() {
         let shares = MemoryShares::of(memory << 20);
         assert_eq!(shares.reasoning >> 20, reasoning);
         assert_eq!(shares.reasoning_beside(2) >> 19, reasoning);
+        let beside = shares.beside_catalog(shares.catalog()).reasoning;
+        assert!((beside + shares.catalog()) >> 20 == reasoning || memory < 1024, "{memory} MiB");
         let exports = shares.export_threads() * (EXPORT_PAGE_BYTES + 2 * shares.export_names());
         let upkeep = exports + shares.merge() + shares.cliques() + shares.copies() + shares.query_bodies();
         assert!(upkeep <= shares.upkeep || memory < 1024, "{memory} MiB");

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, NodeId, Outcome};
 use tessera_consensus::Consensus;
 use tessera_peer::Network;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::catalog_room::Weighings;
 use crate::counters::Counters;
 use crate::files::{FileError, FileStore, Files};
 use crate::memory::{AUDITS_MAX, RoomForHistories};
@@ -33,6 +35,7 @@ pub struct Node {
     pub counters: Counters,
     /// Cancelled when it stops.
     pub stopped: CancellationToken,
+    pub(crate) weighings: Mutex<Weighings>,
 }
 
 impl Node {
@@ -49,6 +52,7 @@ impl Node {
             seeds: config.seeds.clone(),
             machine: config.machine.clone(),
             workers: config.workers.try_into()?,
+            catalog_room_bytes: config.memory().catalog(),
             gone_after: config.gone_after,
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
@@ -66,12 +70,13 @@ impl Node {
             audits,
             counters,
             stopped: CancellationToken::new(),
+            weighings: Mutex::default(),
         }))
     }
 
-    /// The memory for reasoning, less what the audits under way have borrowed.
+    /// The memory for reasoning, less what the catalog and the audits under way have borrowed.
     pub fn reasoning_bytes(&self) -> u64 {
-        self.config.memory().reasoning_beside(AUDITS_MAX - self.audits.available_permits())
+        self.memory().reasoning_beside(AUDITS_MAX - self.audits.available_permits())
     }
 
     /// Runs a task until it ends or the node stops. If it panics, the process ends: a node that

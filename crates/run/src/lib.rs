@@ -42,6 +42,9 @@ pub fn start(node: &Arc<Node>) {
 
 /// Starts a run, or names the one in progress.
 pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
+    if rebuild {
+        node.check_room_for_rules_or_rebuild()?;
+    }
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
         Outcome::Run(run) => Ok(run),
         other => Err(Error::internal(format!("starting a run yielded {other:?}"))),

@@ -294,6 +294,18 @@ fn imports_cannot_fill_the_catalog() {
 }
 
 #[test]
+fn two_audits_fit_beside_a_run() {
+    withstands(|cluster| {
+        publish(cluster, "all", &cluster.tessera(&["generate", "--triples", "200k"]));
+        std::thread::scope(|scope| {
+            for arguments in [&["run", "--rebuild"][..], &["verify"], &["verify"]] {
+                scope.spawn(|| cluster.tessera(arguments));
+            }
+        });
+    });
+}
+
+#[test]
 fn a_long_list_of_batches_is_written_as_it_is_read() {
     const BATCHES: usize = 1100;
     withstands(|cluster| {

@@ -12,6 +12,7 @@ mod copies;
 mod costly;
 mod costly_variants;
 mod forks;
+mod full_catalog;
 mod hostile;
 mod imports;
 mod ingest;

@@ -147,6 +147,7 @@ impl Cluster {
             seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
             machine: self.machine.map_or(format!("machine-{index}"), String::from),
             workers: 1,
+            catalog_room_bytes: u64::MAX,
             gone_after: Duration::from_secs(3),
             holds: Arc::new(|_| true),
             unknown_chunks: Arc::new(|_| Ok(Vec::new())),

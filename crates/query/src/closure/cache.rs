@@ -5,15 +5,16 @@
 //! each partition on its way once.
 //!
 //! What is cached is true of the version, whichever query it came for. Whatever is missing is asked for as usual, so
-//! dropping something costs a round trip, and never changes an answer.
+//! dropping something costs a round trip, and never changes an answer. All versions have their entries in the same [`Caches`], so it
+//! makes no difference to the memory how many are kept.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{Equivalent, Weighter};
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Id, Layout};
 
@@ -30,62 +31,125 @@ const TEXTS_KEPT: usize = 1 << 14;
 
 pub(super) const TERMS_CACHED: usize = 1 << 15;
 
+/// What readers remember of any number of versions. Each key begins with the number of a `VersionCache`.
+#[derive(Clone)]
+pub struct Caches(Arc<Entries>);
+
+type TermKey = (u64, Vec<u8>);
+type PatternKey = (u64, View, Pattern);
+
+struct Entries {
+    /// The id and the representative of terms that were asked for.
+    ids: Cache<TermKey, Option<(Id, Id)>>,
+    estimates: Cache<(u64, Pattern), Estimate>,
+    matches: Cache<PatternKey, Arc<[[Id; 3]]>>,
+    /// Only of keys that stand for their own term and no other.
+    texts: Cache<(u64, View, Id), Arc<[u8]>>,
+    /// Large cliques, and those of hubs, whose members only all partitions together know.
+    cliques: Cache<CliqueKey, Arc<Clique>, ByBytes>,
+}
+
+impl Caches {
+    /// They take about 30 MiB at most, and `clique_bytes` more for cliques.
+    pub fn new(clique_bytes: u64) -> Self {
+        Self(Arc::new(Entries {
+            ids: Cache::new(TERMS_CACHED),
+            estimates: Cache::new(TERMS_CACHED),
+            matches: Cache::new(PATTERNS_KEPT),
+            texts: Cache::new(TEXTS_KEPT),
+            // Few expected items mean few shards, each of which must fit a giant clique.
+            cliques: Cache::with_weighter(256, clique_bytes, ByBytes),
+        }))
+    }
+}
+
 pub(super) struct VersionCache {
     pub layout: Layout,
-    /// The id and the representative of terms that were asked for.
-    pub ids: Cache<Vec<u8>, Option<(Id, Id)>>,
-    pub cliques: CliqueCache,
     /// The sizes of hubs' cliques, which only all partitions together know.
     pub hub_sizes: OnceLock<BTreeMap<Id, u64>>,
     pub aliases: OnceLock<Aliases>,
     pub named_graphs: OnceLock<Vec<Id>>,
-    pub estimates: Cache<Pattern, Estimate>,
-    matches: Cache<(View, Pattern), Arc<[[Id; 3]]>>,
-    /// Only of keys that stand for their own term and no other.
-    texts: Cache<(View, Id), Arc<[u8]>>,
+    number: u64,
+    all: Arc<Entries>,
 }
 
 impl VersionCache {
-    pub fn new(layout: Layout, cliques: &CliqueCache) -> Self {
+    pub fn new(layout: Layout, caches: &Caches) -> Self {
         static VERSIONS: AtomicU64 = AtomicU64::new(1);
-        Self {
-            layout,
-            ids: Cache::new(TERMS_CACHED),
-            cliques: CliqueCache {
-                cliques: cliques.cliques.clone(),
-                version: VERSIONS.fetch_add(1, Relaxed),
-            },
-            hub_sizes: OnceLock::new(),
-            aliases: OnceLock::new(),
-            named_graphs: OnceLock::new(),
-            estimates: Cache::new(TERMS_CACHED),
-            matches: Cache::new(PATTERNS_KEPT),
-            texts: Cache::new(TEXTS_KEPT),
+        let (hub_sizes, aliases, named_graphs) = Default::default();
+        let (number, all) = (VERSIONS.fetch_add(1, Relaxed), caches.0.clone());
+        Self { layout, hub_sizes, aliases, named_graphs, number, all }
+    }
+
+    pub fn note_ids(&self, term: &[u8], ids: Option<(Id, Id)>) {
+        if term.len() <= TERM_BYTES_MAX {
+            self.all.ids.insert((self.number, term.to_vec()), ids);
         }
     }
 
+    /// The id and the representative of `term`, or that it has none, if that is known.
+    pub fn ids(&self, term: &[u8]) -> Option<Option<(Id, Id)>> {
+        self.all.ids.get(&BorrowedTerm(self.number, term))
+    }
+
+    pub fn note_estimate(&self, pattern: Pattern, estimate: Estimate) {
+        self.all.estimates.insert((self.number, pattern), estimate);
+    }
+
+    pub fn estimate(&self, pattern: Pattern) -> Option<Estimate> {
+        self.all.estimates.get(&(self.number, pattern))
+    }
+
     pub fn note_matches(&self, view: View, Prefetched { pattern, triples }: Prefetched) {
-        self.matches.insert((view, pattern), triples.into());
+        self.all.matches.insert((self.number, view, pattern), triples.into());
     }
 
     /// All the matches of `pattern`, if they are known.
     pub fn matches(&self, view: View, pattern: Pattern) -> Option<Vec<[Id; 3]>> {
         let [subject, predicate, object] = pattern;
-        let by_subject = subject.and_then(|_| self.matches.get(&(view, [subject, predicate, None])));
-        let known =
-            by_subject.or_else(|| object.and(self.matches.get(&(view, [None, predicate, object]))))?;
+        let of = |pattern: Pattern| self.all.matches.get(&(self.number, view, pattern));
+        let by_subject = subject.and_then(|_| of([subject, predicate, None]));
+        let known = by_subject.or_else(|| object.and(of([None, predicate, object])))?;
         Some(known.iter().copied().filter(|&triple| is_match(pattern, triple)).collect())
     }
 
     pub fn note_text(&self, view: View, key: Id, text: &[u8]) {
         if text.len() <= TERM_BYTES_MAX {
-            self.texts.insert((view, key), text.into());
+            self.all.texts.insert((self.number, view, key), text.into());
         }
     }
 
     /// The text of the one term that `key` stands for, if that is known.
     pub fn text(&self, view: View, key: Id) -> Option<Arc<[u8]>> {
-        self.texts.get(&(view, key))
+        self.all.texts.get(&(self.number, view, key))
+    }
+
+    pub fn note_clique(&self, is_whole: bool, clique: Arc<Clique>) {
+        self.all.cliques.insert((self.number, clique.ids[0], is_whole), clique);
+    }
+
+    pub fn clique(&self, representative: Id, is_whole: bool) -> Option<Arc<Clique>> {
+        self.all.cliques.get(&(self.number, representative, is_whole))
+    }
+}
+
+impl Drop for VersionCache {
+    fn drop(&mut self) {
+        self.all.ids.retain(|key, _| key.0 != self.number);
+        self.all.estimates.retain(|key, _| key.0 != self.number);
+        self.all.matches.retain(|key, _| key.0 != self.number);
+        self.all.texts.retain(|key, _| key.0 != self.number);
+        self.all.cliques.retain(|key, _| key.0 != self.number);
+    }
+}
+
+/// It has the hash of the key that it stands for.
+#[derive(Hash)]
+struct BorrowedTerm<'a>(u64, &'a [u8]);
+
+impl Equivalent<TermKey> for BorrowedTerm<'_> {
+    fn equivalent(&self, (number, term): &TermKey) -> bool {
+        self.0 == *number && self.1 == term
     }
 }
 
@@ -122,36 +186,34 @@ impl Clique {
     }
 }
 
-/// Large cliques, and those of hubs, whose members only all partitions together know.
-pub struct CliqueCache {
-    cliques: Arc<Cache<Key, Arc<Clique>, ByBytes>>,
-    version: u64,
-}
-
 /// A version, a representative, and whether the clique is whole.
-type Key = (u64, Id, bool);
-
-impl CliqueCache {
-    /// A cache of at most `bytes`.
-    pub fn new(bytes: u64) -> Self {
-        // Few expected items mean few shards, each of which must fit a giant clique.
-        Self { cliques: Arc::new(Cache::with_weighter(256, bytes, ByBytes)), version: 0 }
-    }
-
-    pub(super) fn get(&self, representative: Id, is_whole: bool) -> Option<Arc<Clique>> {
-        self.cliques.get(&(self.version, representative, is_whole))
-    }
-
-    pub(super) fn insert(&self, is_whole: bool, clique: Arc<Clique>) {
-        self.cliques.insert((self.version, clique.ids[0], is_whole), clique);
-    }
-}
+type CliqueKey = (u64, Id, bool);
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Arc<Clique>> for ByBytes {
-    fn weight(&self, _: &Key, clique: &Arc<Clique>) -> u64 {
+impl Weighter<CliqueKey, Arc<Clique>> for ByBytes {
+    fn weight(&self, _: &CliqueKey, clique: &Arc<Clique>) -> u64 {
         (clique.texts.text_bytes() + clique.ids.len() * 16 + 256) as u64
     }
+}
+
+#[test]
+fn versions_share_their_room_and_none_of_their_entries() {
+    let caches = Caches::new(1 << 20);
+    let versions =
+        [0, 1, 2].map(|number| (Id::from_bits(number), VersionCache::new(Layout::new(1), &caches)));
+    let terms = Vec::from_iter((0..TERMS_CACHED).map(|n| n.to_string().into_bytes()));
+    for (id, version) in &versions {
+        assert_eq!(version.ids(&terms[0]), None);
+        terms.iter().for_each(|term| version.note_ids(term, Some((*id, *id))));
+    }
+    let mut known = 0;
+    for (id, version) in &versions {
+        let ids = terms.iter().filter_map(|term| version.ids(term));
+        known += ids.inspect(|ids| assert_eq!(*ids, Some((*id, *id)))).count();
+    }
+    assert!((TERMS_CACHED / 2..TERMS_CACHED * 3 / 2).contains(&known), "{known}");
+    drop(versions);
+    assert!(caches.0.ids.is_empty());
 }

@@ -36,11 +36,11 @@ impl Closure {
         mut representatives: Vec<Id>,
         bytes_max: usize,
     ) -> Result<HashMap<Id, Arc<Clique>>> {
-        let (cache, whole) = (&self.cache.cliques, view == View::Expanded);
+        let (cache, whole) = (&self.cache, view == View::Expanded);
         let mut cliques = HashMap::new();
         representatives.sort_unstable();
         representatives.dedup();
-        representatives.retain(|&id| cache.get(id, whole).map(|it| cliques.insert(id, it)).is_none());
+        representatives.retain(|&id| cache.clique(id, whole).map(|it| cliques.insert(id, it)).is_none());
         if representatives.is_empty() {
             return Ok(cliques);
         }
@@ -53,7 +53,7 @@ impl Closure {
         for (representative, (clique, members)) in representatives.into_iter().zip(fetched) {
             let clique = Arc::new(clique);
             if few || members >= CACHED_MEMBERS_MIN || self.layout().is_hub(representative) {
-                cache.insert(whole, clique.clone());
+                cache.note_clique(whole, clique.clone());
             }
             cliques.insert(representative, clique);
         }

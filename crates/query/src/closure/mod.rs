@@ -23,9 +23,9 @@ use tessera_store::{Id, Layout, Order, Partition};
 use self::cache::{TERMS_CACHED, VersionCache};
 use crate::error::Result;
 use crate::request::expect_reply;
-use crate::request::search::{Prefetch, TERM_BYTES_MAX};
+use crate::request::search::Prefetch;
 use crate::shards::LowerShards;
-use crate::{CliqueCache, Error, LocalShards, Reply, Request, Shards, View};
+use crate::{Caches, Error, LocalShards, Reply, Request, Shards, View};
 
 const CLIQUE_CACHE_BYTES: u64 = 64 << 20;
 const NAMES_BYTES_MAX: usize = 32 << 20;
@@ -49,12 +49,12 @@ pub struct Closure {
 impl Closure {
     /// Reads the partitions behind `shards`.
     pub fn new(layout: Layout, shards: Arc<dyn Shards>) -> Self {
-        Self::sharing(layout, shards, &CliqueCache::new(CLIQUE_CACHE_BYTES))
+        Self::sharing(layout, shards, &Caches::new(CLIQUE_CACHE_BYTES))
     }
 
-    /// The same, remembering cliques in a cache that other versions use too.
-    pub fn sharing(layout: Layout, shards: Arc<dyn Shards>, cliques: &CliqueCache) -> Self {
-        let cache = Arc::new(VersionCache::new(layout, cliques));
+    /// The same, with caches that other versions use too.
+    pub fn sharing(layout: Layout, shards: Arc<dyn Shards>, caches: &Caches) -> Self {
+        let cache = Arc::new(VersionCache::new(layout, caches));
         Self {
             shards,
             cache,
@@ -188,7 +188,7 @@ impl Closure {
         let (mut found, caches) = (vec![None; terms.len()], terms.len() < TERMS_CACHED / 8);
         let mut wanted = BTreeMap::<usize, (Terms, Vec<usize>)>::new();
         for (position, &term) in terms.iter().enumerate() {
-            if let Some(known) = caches.then(|| self.cache.ids.get(term)).flatten() {
+            if let Some(known) = caches.then(|| self.cache.ids(term)).flatten() {
                 found[position] = known;
             } else {
                 let (terms, positions) = wanted.entry(self.layout().partition_of(term)).or_default();
@@ -220,8 +220,8 @@ impl Closure {
             prefetched.into_iter().for_each(|matches| self.cache.note_matches(view, matches));
             for (position, ids) in positions.into_iter().zip(ids) {
                 found[position] = ids;
-                if caches && terms[position].len() <= TERM_BYTES_MAX {
-                    self.cache.ids.insert(terms[position].to_vec(), ids);
+                if caches {
+                    self.cache.note_ids(terms[position], ids);
                 }
             }
         }

@@ -28,14 +28,14 @@ impl Closure {
         let exact = self.cache.matches(view, pattern).map(|triples| Estimate::distinct(triples.len() as f64));
         exact
             .or_else(|| self.guess(pattern))
-            .or_else(|| self.cache.estimates.get(&pattern))
+            .or_else(|| self.cache.estimate(pattern))
             .or_else(|| self.typical(pattern))
     }
 
     /// A key that is no hub is taken to be like the others of its predicate, if those have few matches.
     fn typical(&self, pattern @ [subject, predicate, _]: Pattern) -> Option<Estimate> {
         route(self.layout(), pattern).0?;
-        let general = self.cache.estimates.get(&[None, predicate, None])?;
+        let general = self.cache.estimate([None, predicate, None])?;
         let triples = if subject.is_some() { general.per_subject() } else { general.per_object() };
         (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate::distinct(triples))
     }
@@ -47,7 +47,7 @@ impl Closure {
             let unknown = Vec::from_iter((0..patterns.len()).filter(|&at| estimates[at].is_none()));
             let measured = upstream.fetch_estimates(view, unknown.iter().map(|&at| patterns[at]).collect());
             for (position, estimate) in unknown.into_iter().zip(measured) {
-                self.cache.estimates.insert(patterns[position], *estimates[position].insert(estimate));
+                self.cache.note_estimate(patterns[position], *estimates[position].insert(estimate));
             }
         }
         let partitions = self.layout().partitions;
@@ -71,7 +71,7 @@ impl Closure {
         }
         let estimates: Vec<Estimate> = estimates.into_iter().flatten().collect();
         for (position, _) in askers {
-            self.cache.estimates.insert(patterns[position], estimates[position]);
+            self.cache.note_estimate(patterns[position], estimates[position]);
         }
         Ok(estimates)
     }

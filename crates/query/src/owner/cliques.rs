@@ -1,11 +1,16 @@
 //! What one partition knows of the cliques of its terms.
 
-use std::sync::OnceLock;
+use std::borrow::Cow;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use tessera_rdf::Terms;
 use tessera_store::{Id, Layout, Order, Partition, Reader, Span};
 
 use crate::{Texts, View};
+
+/// One of the [`AliasCounts`], with its part of their filter.
+const COUNT_BYTES: u64 = 20;
 
 /// The texts of `ids` that fit `bytes_max`.
 pub(super) fn texts(
@@ -58,14 +63,22 @@ impl<'a> CliqueCounter<'a> {
 /// and an owner may keep it or not.
 #[derive(Debug, Default)]
 pub struct AliasCounts {
-    counts: OnceLock<Vec<(Id, u64)>>,
+    /// `None` if there was no room for them.
+    counts: OnceLock<Option<Vec<(Id, u64)>>>,
     /// Bits, by sequence number modulo their length. That of each representative is set, which spares most other terms a search.
     filter: OnceLock<Vec<u8>>,
+    room_bytes: Option<Arc<AtomicU64>>,
 }
 
 impl AliasCounts {
-    pub(super) fn clique_size(&self, partition: &Partition, id: Id) -> u64 {
-        let counts = self.of(partition);
+    /// They are kept only if they fit into `room_bytes`, and take those until they are dropped.
+    pub fn within(room_bytes: Arc<AtomicU64>) -> Self {
+        Self { counts: OnceLock::new(), filter: OnceLock::new(), room_bytes: Some(room_bytes) }
+    }
+
+    /// `None` if they are not kept.
+    pub(super) fn clique_size(&self, partition: &Partition, id: Id) -> Option<u64> {
+        let counts = self.kept(partition)?;
         let place =
             |id: Id, bytes: usize| ((id.sequence() as usize / 8) & (bytes - 1), 1 << (id.sequence() % 8));
         let filter = self.filter.get_or_init(|| {
@@ -78,14 +91,30 @@ impl AliasCounts {
         });
         let (byte, bit) = place(id, filter.len());
         if filter[byte] & bit == 0 {
-            return 1;
+            return Some(1);
         }
-        counts.binary_search_by_key(&id, |it| it.0).map_or(1, |at| 1 + counts[at].1)
+        Some(counts.binary_search_by_key(&id, |it| it.0).map_or(1, |at| 1 + counts[at].1))
     }
 
     /// In order.
-    pub(super) fn of(&self, partition: &Partition) -> &[(Id, u64)] {
-        self.counts.get_or_init(|| count_aliases(partition))
+    pub(super) fn of(&self, partition: &Partition) -> Cow<'_, [(Id, u64)]> {
+        self.kept(partition).map_or_else(|| count_aliases(partition).into(), Cow::Borrowed)
+    }
+
+    fn kept(&self, partition: &Partition) -> Option<&[(Id, u64)]> {
+        let fits = |counts: &Vec<_>| {
+            let take = |room: u64| room.checked_sub(counts.len() as u64 * COUNT_BYTES);
+            self.room_bytes.as_ref().is_none_or(|room| room.try_update(Relaxed, Relaxed, take).is_ok())
+        };
+        self.counts.get_or_init(|| Some(count_aliases(partition)).filter(fits)).as_deref()
+    }
+}
+
+impl Drop for AliasCounts {
+    fn drop(&mut self) {
+        if let (Some(room), Some(Some(counts))) = (&self.room_bytes, self.counts.get()) {
+            room.fetch_add(counts.len() as u64 * COUNT_BYTES, Relaxed);
+        }
     }
 }
 

@@ -49,12 +49,10 @@ pub fn answer(
             Reply::Ids(ids, prefetched)
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
-        Request::Sizes(ids) if ids.len() > SIZES_LOOKED_UP_MAX => {
-            Reply::Sizes(ids.iter().map(|&id| aliases.clique_size(partition, id)).collect())
-        }
         Request::Sizes(ids) => {
             let mut cliques = CliqueCounter::new(partition);
-            Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
+            let kept = |id| (ids.len() > SIZES_LOOKED_UP_MAX).then(|| aliases.clique_size(partition, id))?;
+            Reply::Sizes(ids.iter().map(|&id| kept(id).unwrap_or_else(|| cliques.of(id))).collect())
         }
         Request::HubAliases => {
             let mut cliques = CliqueCounter::new(partition);

@@ -1,5 +1,6 @@
 //! Reads closures that the engine has built, all in one process.
 
+mod alias_counts;
 mod base;
 mod changes;
 mod cost;

@@ -6,18 +6,20 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::FileId;
-use tessera_node::Node;
 use tessera_node::priority::spawn_in_background;
+use tessera_node::{MemoryShares, Node};
 use tessera_peer::{Addressee, Call, Channel, PeerError};
 use tessera_proof::audit::{AllTables, Audit, AuditTables, Findings, TableQuestion};
 use tessera_query::Error;
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Weight;
 use crate::batches::{chunks, with_chunk};
@@ -60,6 +62,26 @@ impl Call for Consult {
 struct Audits {
     versions: Arc<Versions>,
     by_id: Mutex<HashMap<u64, Weak<Auditor>>>,
+    checks: CheckTurns,
+}
+
+/// The checks that all audits together may make at once. Each takes much memory, however little the node has.
+#[derive(Clone)]
+struct CheckTurns {
+    free: Arc<Semaphore>,
+    all: u32,
+}
+
+impl CheckTurns {
+    fn new(memory: MemoryShares) -> Self {
+        let all = memory.checks_of_all_audits() as u32;
+        Self { free: Arc::new(Semaphore::new(all as usize)), all }
+    }
+
+    /// Beside an attempt, which may have lent nothing, a check goes alone.
+    async fn take(self, is_reasoning: bool) -> OwnedSemaphorePermit {
+        self.free.acquire_many_owned(if is_reasoning { self.all } else { 1 }).await.expect("nobody closes it")
+    }
 }
 
 struct Auditor {
@@ -73,11 +95,12 @@ struct Auditor {
     /// The chunks that may delete or clear, with their positions.
     removing: Vec<(usize, FileId)>,
     runtime: Handle,
-    _permit: tokio::sync::OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 pub(crate) fn start(versions: &Arc<Versions>) {
-    let audits = Arc::new(Audits { versions: versions.clone(), by_id: Mutex::default() });
+    let checks = CheckTurns::new(versions.node.config.memory());
+    let audits = Arc::new(Audits { versions: versions.clone(), by_id: Mutex::default(), checks });
     let (node, consulted) = (&versions.node, audits.clone());
     node.network.handle_channel(SERVICE, move |channel| {
         let audits = audits.clone();
@@ -94,11 +117,14 @@ async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -
     loop {
         let work = async {
             let check = |check| {
-                let auditor = auditor.clone();
-                async move { auditor?.check(check).await.map_err(|error| error.to_string()) }
+                let (auditor, turn) = (auditor.clone(), audits.checks.clone().take(is_reasoning(node)));
+                let checked =
+                    async { auditor?.check(check, turn.await).await.map_err(|error| error.to_string()) };
+                // In a task of its own, so that it keeps no turn while the coordinator is slow to take findings.
+                AbortOnDropHandle::new(tokio::spawn(checked))
+                    .map(|done| done.map_err(|error| error.to_string())?)
             };
-            let affordable =
-                if is_reasoning(node) { 1 } else { node.config.memory().audit_checks() as usize };
+            let affordable = if is_reasoning(node) { 1 } else { node.memory().audit_checks() as usize };
             let mut outcomes =
                 stream::iter(checks).map(check).buffer_unordered(affordable.min(node.config.workers));
             while let Some(outcome) = outcomes.next().await {
@@ -129,7 +155,7 @@ async fn consult(audits: Arc<Audits>, Consult { audit, questions }: Consult) -> 
 
 impl Auditor {
     async fn new(
-        Audits { versions, by_id }: &Audits,
+        Audits { versions, by_id, .. }: &Audits,
         spec: AuditSpec,
     ) -> Result<Arc<Self>, tessera_node::Error> {
         let (node, _permit) = (&versions.node, versions.admission.audit().await?);
@@ -138,7 +164,7 @@ impl Auditor {
         let catalog = node.consensus.local();
         let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
             .map_err(tessera_node::Error::internal)?;
-        let table_bytes = if is_reasoning(node) { 0 } else { node.config.memory().audit_tables() };
+        let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let catalog = node.consensus.local();
         let chunks = chunks(&catalog, spec.version);
@@ -168,8 +194,13 @@ impl Auditor {
         self.runtime.block_on(read).map_err(|error| error.to_string())?.map_err(|error| error.to_string())
     }
 
-    async fn check(self: Arc<Self>, check: Check) -> Result<Findings, tessera_node::Error> {
+    async fn check(
+        self: Arc<Self>,
+        check: Check,
+        turn: OwnedSemaphorePermit,
+    ) -> Result<Findings, tessera_node::Error> {
         let work = move || {
+            let _turn = turn;
             let Self { reader, rules, tables, spec, .. } = &*self;
             let audit = Audit { closure: &reader.closure, rules, sample: spec.sample, tables, peers: &*self };
             Ok(match check {
@@ -198,5 +229,15 @@ impl AllTables for Auditor {
         let answers = scatter(questions.into_iter().map(|it| (&self.spec.owners[it.0], it)), call);
         let answers = self.runtime.block_on(self.reader.replicas.cancelled.run_until_cancelled(answers));
         Ok(answers.ok_or(Error::Cancelled)??.into_iter().map(Vec::from).collect())
+    }
+}
+
+#[test]
+fn checks_go_one_at_a_time_on_a_small_node_and_beside_an_attempt() {
+    // (--memory in GiB, whether an attempt is under way, checks at once)
+    for (memory, is_reasoning, expected) in [(1, false, 1), (2, false, 1), (12, false, 9), (12, true, 1)] {
+        let turns = CheckTurns::new(MemoryShares::of(memory << 30));
+        let taken = Vec::from_iter((0..20).map_while(|_| turns.clone().take(is_reasoning).now_or_never()));
+        assert_eq!(taken.len(), expected, "{memory} GiB");
     }
 }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_query::sparql::Limits;
 use tessera_query::{
-    CliqueCache, Closure, Cluster, Error, Estimate, Pattern, Reply, Request, ServiceCall, Shards,
-    SpillExtent, Stage, Thresholds, Upstream, View,
+    Caches, Closure, Cluster, Error, Estimate, Pattern, Reply, Request, ServiceCall, Shards, SpillExtent,
+    Stage, Thresholds, Upstream, View,
 };
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
@@ -104,15 +104,15 @@ impl ReadGrant {
     }
 
     fn closure(self, parent: Parent) -> Closure {
-        static CLIQUES: OnceLock<CliqueCache> = OnceLock::new();
+        static CACHES: OnceLock<Caches> = OnceLock::new();
         thread_local!(static KEPT: RefCell<VecDeque<(u64, Closure)>> = RefCell::default());
         KEPT.with_borrow_mut(|kept| {
             if let Some((_, closure)) = kept.iter().find(|(version, _)| *version == self.version) {
                 return closure.clone();
             }
-            let cliques = CLIQUES.get_or_init(|| CliqueCache::new(self.memory_bytes as u64 / 4));
+            let caches = CACHES.get_or_init(|| Caches::new(self.memory_bytes as u64 / 4));
             let (layout, reads_named_nodes) = parent.call(&<SandboxCall>::Layout);
-            let closure = Closure::sharing(layout, Arc::new(ParentNode(parent)), cliques)
+            let closure = Closure::sharing(layout, Arc::new(ParentNode(parent)), caches)
                 .reading_named_nodes(reads_named_nodes);
             kept.truncate(VERSIONS_KEPT - 1);
             kept.push_front((self.version, closure.clone()));

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
 use tessera_consensus::OpenJob;
 use tessera_node::Node;
-use tessera_query::{AliasCounts, CliqueCache, Closure, LocalShards, Reply, Shards};
+use tessera_query::{AliasCounts, Caches, Closure, LocalShards, Reply, Shards};
 use tessera_store::{Layout, Partition, Segment};
 use tokio::time::Instant;
 
@@ -20,7 +20,9 @@ pub struct Versions {
     pub(crate) node: Arc<Node>,
     pub(crate) admission: Admission,
     known: Mutex<BTreeMap<u64, Arc<CachedVersion>>>,
-    cliques: CliqueCache,
+    caches: Caches,
+    /// What is left for the [`AliasCounts`] of all versions.
+    alias_room_bytes: Arc<AtomicU64>,
     /// Those that are open. If they are too many, those of the oldest jobs are closed.
     pub(super) segments: RwLock<BTreeMap<FileId, Arc<Segment>>>,
     /// The nodes that have lately failed or been slow, and until when to avoid them.
@@ -32,20 +34,35 @@ pub struct Versions {
 impl Versions {
     pub(super) fn new(node: &Arc<Node>) -> Self {
         let (known, segments, avoided, pending_calls) = Default::default();
-        let (admission, cliques) = (Admission::new(node), CliqueCache::new(node.config.memory().cliques()));
-        Self { node: node.clone(), admission, known, cliques, segments, avoided, pending_calls }
+        let (admission, caches) = (Admission::new(node), Caches::new(node.config.memory().cliques()));
+        let alias_room_bytes = Arc::new(node.config.memory().alias_counts().into());
+        Self {
+            node: node.clone(),
+            admission,
+            known,
+            caches,
+            alias_room_bytes,
+            segments,
+            avoided,
+            pending_calls,
+        }
     }
 
     /// `None` unless `catalog` still keeps it.
     pub(super) fn get(&self, catalog: &Catalog, number: u64) -> Option<Arc<CachedVersion>> {
         let files = catalog.closure(number)?;
-        Some(
-            self.known
-                .lock()
-                .entry(number)
-                .or_insert_with(|| CachedVersion::new(number, &files, &self.cliques))
-                .clone(),
-        )
+        let mut known = self.known.lock();
+        if known.last_key_value().is_some_and(|(newest, _)| *newest < number) {
+            // The room is for the version that most reads are for.
+            known.values().for_each(|older| older.alias_counts.iter().for_each(|it| *it.lock() = None));
+        }
+        Some(known.entry(number).or_insert_with(|| CachedVersion::new(number, &files, &self.caches)).clone())
+    }
+
+    /// Those of one partition of a version.
+    pub(super) fn alias_counts(&self, version: &CachedVersion, partition: usize) -> Arc<AliasCounts> {
+        let new = || Arc::new(AliasCounts::within(self.alias_room_bytes.clone()));
+        version.alias_counts[partition].lock().get_or_insert_with(new).clone()
     }
 
     /// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
@@ -74,11 +91,11 @@ pub(crate) struct CachedVersion {
     pub job: tokio::sync::Mutex<Weak<OpenJob>>,
     /// For each partition, what every node asks it at once when the version appears.
     pub hub_aliases: Vec<Mutex<Option<Reply>>>,
-    pub alias_counts: Vec<AliasCounts>,
+    alias_counts: Vec<Mutex<Option<Arc<AliasCounts>>>>,
 }
 
 impl CachedVersion {
-    fn new(number: u64, files: &ClosureFiles, cliques: &CliqueCache) -> Arc<Self> {
+    fn new(number: u64, files: &ClosureFiles, caches: &Caches) -> Arc<Self> {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
         let header = (number > 0)
             .then(|| postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header"));
@@ -86,14 +103,14 @@ impl CachedVersion {
         let layout = header.map_or_else(|| Layout::new(1), |header| header.layout);
         let empty = (0..layout.partitions).map(|index| Partition::new(index, Vec::new())).collect();
         let hub_aliases = (0..layout.partitions).map(|_| Mutex::default()).collect();
-        let alias_counts = (0..layout.partitions).map(|_| AliasCounts::default()).collect();
+        let alias_counts = (0..layout.partitions).map(|_| Mutex::default()).collect();
         Arc::new(Self {
             number,
             serial: SERIAL.fetch_add(1, Relaxed),
             closure: Closure::sharing(
                 layout.clone(),
                 Arc::new(LocalShards { layout, partitions: empty }),
-                cliques,
+                caches,
             )
             .reading_named_nodes(reads_named_nodes),
             routes: Mutex::default(),

@@ -59,7 +59,7 @@ fn work_out(
     let own = files_of(version.number)?;
     let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };
     let (here, there) = (partition(own)?, other.map(partition).transpose()?);
-    let aliases = &version.alias_counts[*index];
+    let aliases = &versions.alias_counts(version, *index);
     tessera_query::answer(version.closure.layout(), &here, there.as_ref(), aliases, request).map_err(
         |error| {
             let files = Vec::from_iter(own.iter().chain(other.into_iter().flatten()));

@@ -1,0 +1,63 @@
+//! So many batches that their records fill the catalog's part of the memory.
+
+use tessera_testkit::cluster::{Answer, Cluster, retried, wait_until};
+
+use crate::TESSERA;
+use crate::costly::numbered;
+
+/// At most so many of [`save`]'s batches fit into the room of a node with 256 MiB.
+const BATCHES_MAX: usize = 1000;
+
+fn is_full(answer: &Answer) -> bool {
+    answer.status == 503 && answer.text.contains("the catalog is full")
+}
+
+/// Whether an empty batch with a long record found room.
+fn save(cluster: &Cluster, node: usize, number: usize) -> bool {
+    let imports = numbered(60, |n| format!("x:{n}{}+", "i".repeat(100)));
+    let (id, mut is_saved) = (format!("{number}?graph=x:{}&imports={imports}", "g".repeat(2000)), false);
+    wait_until("a batch is saved or refused", || {
+        let answer = cluster.put_batch(node, &id, "");
+        assert!(matches!(answer.status, 0 | 200 | 201 | 503), "{answer:?}");
+        is_saved = matches!(answer.status, 200 | 201);
+        is_saved || is_full(&answer)
+    });
+    is_saved
+}
+
+#[test]
+fn a_full_catalog_refuses_new_batches_and_nothing_else() {
+    // Node 0 takes the batches, and only node 1 is short of room.
+    let mut cluster = Cluster::stopped(TESSERA, 2);
+    cluster.start_node(0, &[]);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.init();
+    assert!(retried(|| cluster.put_batch(0, "first", "<x:a> <x:b> <x:c> .")).status < 300);
+    let saved = (0..BATCHES_MAX).take_while(|&number| save(&cluster, 0, number)).count();
+    assert!((300..BATCHES_MAX).contains(&saved), "{saved}");
+    wait_until("the log has a warning", || cluster.log(1).contains("batches will be refused"));
+
+    cluster.kill(1);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.wait_ready();
+    wait_until("an update is refused", || {
+        is_full(&cluster.send(
+            1,
+            "POST",
+            "/sparql",
+            "application/sparql-update",
+            "INSERT DATA { <x:a> <x:b> 1 }",
+        ))
+    });
+    assert!(save(&cluster, 1, 0), "a retry");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["withdraw", "first"]);
+    cluster.tessera(&["admin", "rules", "rdfs"]);
+    cluster.tessera(&["run", "--rebuild"]);
+    assert!(retried(|| cluster.send(1, "POST", "/admin/purge", "text/plain", "")).status < 300);
+    assert!(!save(&cluster, 1, BATCHES_MAX));
+
+    cluster.kill(1);
+    cluster.start_node(1, &[]);
+    wait_until("there is room again", || save(&cluster, 0, BATCHES_MAX));
+}
