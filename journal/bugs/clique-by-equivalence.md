@@ -14,6 +14,6 @@ Looking for a path of subproperties to `owl:sameAs` would have missed derived sc
 deletions and resumed runs, with the limit at zero in some. `a_postponed_equivalence_gets_its_pairs_whoever_takes_over` in `conformance/tests/engine` resumes from every
 round of the wait, with and without tables, and renames the predicate meanwhile. It fails if the transitive rule is settled while it waits.
 
-Only equivalences wait. Other transitive properties are [mended in another way](clique-by-links-both-ways.md).
+Other transitive properties are [mended in another way](clique-by-links-both-ways.md).
 
 **Cost.** One more exchange in a round that closes such a predicate. If a large component is not merged after all, the run takes more rounds: those before its pairs, and those after.

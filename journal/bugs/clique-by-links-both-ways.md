@@ -7,8 +7,8 @@
 **Fix.** The rules that merely restate a triple under another predicate say which predicates lead to `owl:sameAs`, in any number of steps (`Program::equating`). If such a predicate has
 many new triples, they are links at once, as the values of a functional one are. No join sees them unmerged, whatever else is said of the predicate.
 
-**Left open.** Equality that takes a further condition, or comes through a schema that is derived in the same run or too large for a table, is still left to the rules:
-`engine-clique-quadratic-by-indirect-links`.
+Equality that takes a further condition, or comes through a schema that is derived in the same run or too large for a table, is left to the rules.
+For that, [the transitive rule waits](clique-by-indirect-links.md).
 
 **Tests.** `links_in_both_directions_are_merged_before_a_transitive_rule_joins_them` counts the work, with the schema before, with and after the links. `Case::random_cliques` checks the closures.
 

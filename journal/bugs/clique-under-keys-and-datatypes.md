@@ -7,8 +7,7 @@
 **Fix.** Keys of up to six properties have rules of their own, which the engine runs as shared keys. A rule that only asks for two different values gets that shape too
 (`Template::different_values`): one known value of each subject is compared with all the others.
 
-**Left open.** Keys of seven or more still list the pairs that agree on the last six: `engine-clique-slow-under-long-keys`. Naming each combination of values by a new term would be linear for any length,
-but would not end on a list that loops.
+**Left open.** Keys of seven or more still list the pairs that agree on the last six: `engine-clique-slow-under-long-keys`, [mended in part](clique-by-long-key.md).
 
 **Tests.** `things_that_agree_on_a_long_key_are_not_compared_in_pairs` and `the_values_of_a_clique_are_not_compared_in_pairs` count the work. `Case::random_different_values` checks closures and deletions.
 

@@ -11,6 +11,8 @@ mod limits;
 mod ontology;
 #[path = "graphs/upper.rs"]
 mod upper;
+#[path = "graphs/waiting.rs"]
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::fs::File;

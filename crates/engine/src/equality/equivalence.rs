@@ -211,7 +211,9 @@ fn objects_of_components(
     );
     drop(roots);
 
-    let to_holders = |pair: (Member, Member)| holders(pair.0.term, store).map(move |holder| (holder, pair));
+    let to_holders = |pair: (Member, Member)| {
+        holders(Order::BySubject, pair.0.term, store).map(move |holder| (holder, pair))
+    };
     let rooted = exchange.outbox_of(ROOTED, rooted.into_items().flat_map(to_holders));
     let mut rooted = exchange.complete(rooted);
     let mut objects =
@@ -231,10 +233,10 @@ fn objects_of_components(
     exchange.complete(objects).into_pile()
 }
 
-/// The partitions that may have triples with this subject.
-fn holders(subject: Id, store: &Store) -> std::ops::Range<usize> {
-    let owner = subject.partition();
-    if store.is_spread(Order::BySubject, subject) { 0..store.layout.partitions } else { owner..owner + 1 }
+/// The partitions that may have entries under this `key`.
+pub(super) fn holders(order: Order, key: Id, store: &Store) -> std::ops::Range<usize> {
+    let owner = key.partition();
+    if store.is_spread(order, key) { 0..store.layout.partitions } else { owner..owner + 1 }
 }
 
 /// Sends the `objects` that new triples bring, and the terms that they have `touched`. Returns links with the same components.
@@ -249,7 +251,8 @@ fn link_new_triples(
     let mut bring = |member: Member, object: Id, exchange: &mut Exchange| {
         objects.push(exchange, member.partition(), Object { component: member, old_component: None, object });
         if equivalences[member.equivalence].was_closed {
-            holders(member.term, store).for_each(|holder| touched.push(exchange, holder, member));
+            holders(Order::BySubject, member.term, store)
+                .for_each(|holder| touched.push(exchange, holder, member));
         }
     };
     let mut empty = |forest: &mut Forest<Member>,

@@ -8,6 +8,7 @@
 mod congruence;
 mod election;
 pub(crate) mod equivalence;
+mod paths;
 mod replacements;
 mod rewrite;
 
@@ -15,6 +16,7 @@ use tessera_store::{Id, Order, Span};
 
 pub(crate) use self::{
     congruence::{follow, for_each_value, link_values},
+    paths::count_paths,
     rewrite::for_each_live,
 };
 use self::{election::Election, replacements::Replacements};

@@ -30,7 +30,7 @@ pub struct Tuning {
     pub rounds_before_doubling: u64,
     /// How many triples a worker could derive in the time that an empty round takes. Doubling may waste as many.
     pub round_cost_triples: u64,
-    /// A symmetric and transitive predicate waits for the other rules if it lacks more pairs than this for each of its triples.
+    /// A rule that joins terms in pairs waits for the others, which may merge them, if it would make more pairs than this for each triple.
     pub pairs_per_triple_max: u64,
     /// After so many nearly empty rounds of one changeset, workers begin to run ahead.
     pub rounds_before_running_ahead: u64,
@@ -57,6 +57,18 @@ pub struct Tuning {
     pub few_groups_max: usize,
     /// Whether [`Statistics::plans`](super::Statistics::plans) describes each new plan.
     pub describe_plans: bool,
+}
+
+impl Tuning {
+    /// Whether the pairs of so many `triples` would take longer than an empty round.
+    pub(crate) fn are_many_in_pairs(&self, triples: u64) -> bool {
+        triples.saturating_mul(triples) > self.round_cost_triples
+    }
+
+    /// How many pairs a rule may make of so many `triples` without waiting. After a wait it reads them all, which must cost little beside the pairs.
+    pub(crate) fn pairs_max(&self, triples: u64) -> u64 {
+        triples.max(self.round_cost_triples).saturating_mul(self.pairs_per_triple_max)
+    }
 }
 
 impl Default for Tuning {

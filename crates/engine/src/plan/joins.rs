@@ -108,6 +108,16 @@ impl<'j> Task<'j> {
         })
     }
 
+    /// How many triples its atoms range over together.
+    pub fn triples(&self) -> u64 {
+        self.delta_rule.sizes.iter().sum()
+    }
+
+    /// How many of them it is for.
+    pub fn new_triples(&self) -> u64 {
+        self.delta_rule.delta.map_or_else(|| self.triples(), |atom| self.delta_rule.sizes[atom])
+    }
+
     pub(super) fn double_if_transitive(&mut self) {
         self.delta_rule.doubles =
             self.delta_rule.delta == Some(1) && self.instance.strategy == Strategy::Transitive;

@@ -10,6 +10,7 @@
 mod launch;
 mod solo;
 mod steps;
+mod waiting;
 
 use std::{mem, sync::Mutex, time::Instant};
 
@@ -249,6 +250,7 @@ impl<'a> Worker<'a> {
 
     fn load(&mut self, changeset: Option<Changeset>) -> Result<Loaded, Error> {
         (self.doubling, self.run_ahead) = Default::default();
+        self.program.begin_changeset();
         self.allowance = Allowance::new(InputSize::default(), &self.store, &self.replicated.cardinalities);
         let has_input = changeset.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };

@@ -35,7 +35,7 @@ impl Worker<'_> {
         let tuning = &self.execution.tuning;
         let (doubles, runs_ahead) =
             (self.doubling.is_due(tuning), self.run_ahead.advance(&self.replicated.cardinalities, tuning));
-        self.timed(UPKEEP, |worker| worker.program.update_joins());
+        self.choose_joins();
         let plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, it));
         self.timed(JOIN, |worker| worker.join(&plans, runs_ahead))
     }
@@ -107,7 +107,7 @@ impl Worker<'_> {
             }
             self.update_program();
         }
-        self.close_equivalences(changed && self.execution.rules.equality)
+        self.close_equivalences((changed || self.program.has_waiting_rows()) && self.execution.rules.equality)
     }
 
     /// The predicates whose new triples are merged at once, as if they were `sameAs`. The rules would get there a round later, and in
@@ -117,7 +117,7 @@ impl Worker<'_> {
         let are_many = |predicate: &&Id| {
             let count = self.replicated.cardinalities.get(**predicate);
             let new = if age == Age::Delta { count.delta } else { count.all() };
-            new.saturating_mul(new) > self.execution.tuning.round_cost_triples
+            self.execution.tuning.are_many_in_pairs(new)
         };
         predicates.iter().filter(are_many).map(|&predicate| (predicate, age)).collect()
     }
@@ -142,12 +142,8 @@ impl Worker<'_> {
         }
         let Self { execution, store, replicated, exchange, statistics, .. } = self;
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
-        // A postponed predicate is closed from all its triples, so that must cost little beside the pairs.
-        let pairs_max = may_merge.then_some(|predicate| {
-            let triples =
-                replicated.cardinalities.get(predicate).all().max(execution.tuning.round_cost_triples);
-            triples.saturating_mul(execution.tuning.pairs_per_triple_max)
-        });
+        let pairs_max =
+            may_merge.then_some(|it| execution.tuning.pairs_max(replicated.cardinalities.get(it).all()));
         let (pairs, postponed) = equivalence::close(
             &equivalences,
             pairs_max,

@@ -9,11 +9,16 @@ const THINGS: u64 = 1000;
 /// Checks that the `nights` merge all things and take little work. Returns the canonical form.
 #[track_caller]
 fn assert_linear(sets: &[&str], nights: &[String], setting: &Setting) -> Vec<String> {
-    let rules = RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap();
+    assert_work_under(&RuleFile::resolve_all(sets).unwrap(), nights, setting, 200 * THINGS)
+}
+
+#[track_caller]
+fn assert_work_under(files: &[RuleFile], nights: &[String], setting: &Setting, work_max: u64) -> Vec<String> {
+    let rules = RuleSet::parse(files).unwrap();
     let input = Vec::from_iter(nights.iter().map(|it| vec![turtle(it.trim())]));
     let rounds = setting.run(&rules, &Checkpoint::empty(4), &input).unwrap();
     let work: u64 = rounds.iter().map(|round| round.statistics.work).sum();
-    assert!(work < 200 * THINGS, "{:.200}: {work}", nights.last().unwrap());
+    assert!(work < work_max, "{:.200}: {work}", nights.last().unwrap());
     let lines = setting
         .finish(&rules, &Checkpoint::empty(4), &input)
         .unwrap()
@@ -47,6 +52,57 @@ fn links_in_both_directions_are_merged_before_a_transitive_rule_joins_them() {
             vec![links.clone(), schema],
         ] {
             assert_linear(&["owl-horst"], &nights, &setting);
+        }
+    }
+}
+
+#[test]
+fn a_transitive_rule_waits_for_equalities_that_follow_only_indirectly() {
+    let [inwards, outwards] = [":m# a :Donor ; :match :m0", ":m0 :match :m#"]
+        .map(|link| each(|it| link.replace('#', &it.to_string())));
+    let others = |statement: &str| String::from_iter((0..20).map(|it| format!(":p{it} {statement} . ")));
+    let derived = ":match owl:equivalentProperty owl:sameAs .";
+    let with_a_condition = "{ ?x <x:match> ?y . ?x a <x:Donor> } => { ?x = ?y } .";
+    let mut setting = Setting::usual(2);
+    setting.tuning.round_cost_triples = 2000;
+    for (schema, rule, schema_triples_min) in [
+        (derived.to_owned(), "", u64::MAX),
+        (String::new(), with_a_condition, u64::MAX),
+        (format!(":match rdfs:subPropertyOf owl:sameAs . {}", others("rdfs:subPropertyOf :q")), "", 0),
+    ] {
+        let mut files = RuleFile::resolve_all(&["owl-horst"]).unwrap();
+        files.push(RuleFile { name: "own.n3".into(), text: rule.into() });
+        let schema = format!(":match a owl:TransitiveProperty . {schema}");
+        setting.tuning.schema_triples_min = schema_triples_min;
+        // With hubs, the links of `:m0` lie in all partitions. Without memory, no rule has a table.
+        for (hub_entries_min, memory_bytes) in [(usize::MAX, None), (100, None), (usize::MAX, Some(1 << 12))]
+        {
+            let tuning = &mut setting.tuning;
+            (tuning.hub_entries_min, tuning.hub_subject_entries_min) = (hub_entries_min, hub_entries_min);
+            tuning.memory_bytes = memory_bytes;
+            for nights in [
+                vec![format!("{schema} {inwards} {outwards}")],
+                vec![schema.clone(), format!("{inwards} {outwards}")],
+                vec![inwards.clone(), format!("{schema} {outwards}")],
+                vec![format!("{inwards} {outwards}"), schema.clone()],
+            ] {
+                assert_work_under(&files, &nights, &setting, 200 * THINGS);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_clique_under_a_key_of_any_length_is_merged_before_its_pairs_are_listed() {
+    // After `owl-el`, the helper relation is made of tuples.
+    for (sets, length) in [(&["owl-rl"][..], 7), (&["owl-rl"], 12), (&["owl-el", "owl-rl"], 8)] {
+        let files = RuleFile::resolve_all(sets).unwrap();
+        let key = String::from_iter((0..length).map(|it| format!(":k{it} ")));
+        let values = String::from_iter((0..length).map(|it| format!("; :k{it} :v{it} ")));
+        let (schema, things) =
+            (format!(":Donor owl:hasKey ({key}) ."), each(|it| format!(":m{it} a :Donor {values}")));
+        for nights in [vec![format!("{schema} {things}")], vec![schema, things]] {
+            assert_work_under(&files, &nights, &Setting::usual(2), THINGS * THINGS);
         }
     }
 }

@@ -298,6 +298,9 @@ impl Sink for Join<'_, '_, '_> {
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]) {
         // In portions, in case the triples have to go one by one.
         for subjects in subjects.chunks((4 * self.quotas.candidates / objects.len().max(1)).max(1)) {
+            if self.is_exhausted() {
+                return;
+            }
             self.derivations.derive_all(self.exchange, rule, like, subjects, objects);
             self.pause_if_flooding();
         }

@@ -10,14 +10,15 @@
 //! A schema can be too large for a table on every worker. Its atoms are then joined like any others.
 
 mod shapes;
+mod waiting;
 
 use std::{collections::BTreeSet, mem, rc::Rc};
 
 use tessera_rules::RuleSet;
 use tessera_store::Id;
 
-use self::shapes::Shapes;
 pub(crate) use self::shapes::{Equivalence, Functional};
+use self::{shapes::Shapes, waiting::Waiting};
 use super::{
     constants::Constants,
     instance::Instance,
@@ -55,6 +56,7 @@ struct TemplateState {
     table: Table,
     /// The rows of `table` that are not settled.
     fresh: Table,
+    waiting: Waiting,
     /// How many rows have been made for the table so far.
     work: usize,
     /// For the settled rows, and for the fresh ones.
@@ -70,7 +72,10 @@ pub(crate) struct Program {
     with_schema: Vec<usize>,
     with_shape: Vec<usize>,
     with_ranges: Vec<usize>,
+    with_stars: Vec<usize>,
     with_copies: BTreeSet<usize>,
+    /// Or with rows that have waited in this changeset.
+    with_waiting_rows: BTreeSet<usize>,
     with_fresh_rows: BTreeSet<usize>,
     with_stale_instances: BTreeSet<usize>,
     shapes: Shapes,
@@ -88,6 +93,7 @@ impl Program {
             program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
             program.with_ranges.extend((!template.ranges.is_empty()).then_some(position));
             program.with_copies.extend((rules.equality && template.copy().is_some()).then_some(position));
+            program.with_stars.extend((rules.equality && template.star().is_some()).then_some(position));
             let written = Rc::new(template);
             program.states.push(TemplateState {
                 template: written.clone(),
@@ -173,14 +179,20 @@ impl Program {
 
     /// Marks the rows as settled that a round has just joined.
     pub fn settle_joined(&mut self) {
-        self.keep_fresh(Self::awaits_closing);
+        self.keep_fresh(Self::is_held_back);
+        self.settle_stars();
     }
 
-    fn keep_fresh(&mut self, stays: impl Fn(&Self, Shape, &[Id]) -> bool) {
+    /// Whether a fresh `row` of a template is not to be joined yet.
+    fn is_held_back(&self, state: &TemplateState, row: &[Id]) -> bool {
+        self.awaits_closing(state.template.shape, row) || state.waiting.rows.contains(row)
+    }
+
+    fn keep_fresh(&mut self, stays: impl Fn(&Self, &TemplateState, &[Id]) -> bool) {
         for position in mem::take(&mut self.with_fresh_rows) {
             let mut fresh = mem::take(&mut self.states[position].fresh);
             let before = fresh.len();
-            fresh.retain(|row| stays(self, self.states[position].template.shape, row));
+            fresh.retain(|row| stays(self, &self.states[position], row));
             self.with_stale_instances.extend((fresh.len() < before).then_some(position));
             self.with_fresh_rows.extend((!fresh.is_empty()).then_some(position));
             self.states[position].fresh = fresh;
@@ -220,8 +232,8 @@ impl Program {
             return;
         }
         for position in mem::take(&mut self.with_stale_instances) {
-            let TemplateState { template, table, fresh, .. } = &self.states[position];
-            let due = fresh.iter().filter(|row| !self.awaits_closing(template.shape, row));
+            let state @ TemplateState { template, table, fresh, .. } = &self.states[position];
+            let due = fresh.iter().filter(|row| !self.is_held_back(state, row));
             let rows = [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(due.cloned())];
             self.states[position].instances = rows.map(|mut rows| {
                 rows.retain(|row| !self.is_closed(template.shape, row));
@@ -230,6 +242,7 @@ impl Program {
                     .map(|(rows, strategy)| Rc::new(Instance::new(template.clone(), rows, strategy)))
                     .collect()
             });
+            self.states[position].add_star();
         }
         self.joins = Default::default();
         for (joins, instances) in self.joins.iter_mut().zip(0..) {
@@ -267,6 +280,7 @@ impl TemplateState {
         };
         self.schema_use = schema_use;
         self.table.clear();
+        self.waiting = Waiting::default();
     }
 
     /// Returns whether the table has changed.
@@ -293,6 +307,7 @@ impl TemplateState {
             .filter(|row| self.fresh.contains(*row) || !self.table.contains(*row))
             .cloned()
             .collect();
+        self.waiting.rows.retain(|row| table.contains(row));
         self.table = table;
         true
     }

@@ -40,13 +40,13 @@ pub(super) struct Shapes {
 }
 
 /// The predicate that `row` makes transitive, if it does.
-fn made_transitive(shape: Shape, row: &[Id]) -> Option<Id> {
+pub(super) fn made_transitive(shape: Shape, row: &[Id]) -> Option<Id> {
     let Shape::Chain { carried, along } = shape else { return None };
     (row[carried] == row[along]).then_some(row[carried])
 }
 
 impl Program {
-    fn shaped(&self) -> impl Iterator<Item = &TemplateState> {
+    pub(super) fn shaped(&self) -> impl Iterator<Item = &TemplateState> {
         self.with_shape.iter().map(|&position| &self.states[position])
     }
 
@@ -156,10 +156,14 @@ impl Program {
     /// So there is no fixpoint without it, and it meets all triples if its predicate ceases to be an equivalence.
     pub(super) fn awaits_closing(&self, shape: Shape, row: &[Id]) -> bool {
         made_transitive(shape, row).is_some_and(|predicate| {
-            self.shapes.symmetric_and_transitive.contains_key(&predicate)
+            self.is_equivalence(predicate)
                 && Some(predicate) != self.constants.same_as()
                 && !self.closed().contains(&predicate)
         })
+    }
+
+    pub(super) fn is_equivalence(&self, predicate: Id) -> bool {
+        self.shapes.symmetric_and_transitive.contains_key(&predicate)
     }
 
     /// Whether `row` only says that a closed predicate is symmetric, or transitive.

@@ -5,6 +5,7 @@ use tessera_rules::{BuiltIn, Slot, ValueTest};
 use tessera_store::Order;
 
 use super::{Atom, Comparison, Condition, Predicate, Register, Template};
+use crate::plan::steps::Operator;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::plan) enum Shape {
@@ -38,8 +39,8 @@ impl Template {
             // This puts a chain's atoms in order, and those about the second of two equated terms last.
             self.data.sort_by_key(|atom| atom.registers().contains(&head.object));
         }
-        let shape =
-            self.chain().or_else(|| self.symmetry()).or_else(|| self.shared_key().filter(|_| equates));
+        let shared_key = || self.shared_key([self.head[0].subject, self.head[0].object]);
+        let shape = self.chain().or_else(|| self.symmetry()).or_else(|| equates.then(shared_key)?);
         self.shape = shape.unwrap_or(Shape::Plain);
     }
 
@@ -77,8 +78,30 @@ impl Template {
             .then_some(Shape::Symmetry { predicate: atom.predicate })
     }
 
-    fn shared_key(&self) -> Option<Shape> {
-        let &[Atom { subject: first, object: second, .. }] = &self.head[..] else { return None };
+    /// If the rule lists in a helper relation the pairs of terms that share a key: a version that links just one of them to all the
+    /// others. That derives only some of the same facts. But if the terms are equal, it may be enough for other rules to find that out.
+    pub fn star(&self) -> Option<Self> {
+        let (&[head], Shape::Plain, []) = (&self.head[..], self.shape, &self.comparisons[..]) else {
+            return None;
+        };
+        let first = match self.tail.concat()[..] {
+            [] => head.subject,
+            [Operator::MakeTuple { ref columns, .. }] => columns[0].object,
+            _ => return None,
+        };
+        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
+        if head.kind == Predicate::Term || self.data.iter().any(is_ternary) {
+            return None;
+        }
+        let mut star = self.clone();
+        star.data.sort_by_key(|atom| atom.registers().contains(&head.object));
+        // It need not be complete, so any condition will do.
+        star.shape = Self { conditions: Vec::new(), ..star.clone() }.shared_key([first, head.object])?;
+        // An atom about both terms would leave none to start from.
+        star.data[..star.leading_atoms()].iter().any(|atom| atom.registers().contains(&first)).then_some(star)
+    }
+
+    fn shared_key(&self, [first, second]: [Register; 2]) -> Option<Shape> {
         // The atoms about a term, with a gap in its place.
         let about = |term: Register| {
             let atoms = self.data.iter().filter(|atom| atom.registers().contains(&term));

@@ -1,0 +1,134 @@
+//! Rules that would join the members of a clique in pairs can *wait*, so that the other rules merge those members first.
+//!
+//! A waiting row is fresh, and is neither joined nor settled. So there is no fixpoint while it waits, it meets all triples afterwards, and a
+//! checkpoint needs nothing more than its rule among the unsettled ones. Which rows wait, and for how long, cannot change the closure.
+//!
+//! Meeting all triples has its price. So a row waits at most once in a changeset.
+
+use std::{mem, rc::Rc};
+
+use tessera_store::Id;
+
+use super::{Program, SchemaUse, TemplateState, shapes::made_transitive};
+use crate::{
+    plan::{
+        instance::{Instance, Strategy},
+        joins::Task,
+        table::{Row, Table},
+        template::Shape,
+    },
+    state::{Age, Cardinalities},
+};
+
+/// The rows of one template that wait.
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// They are among the fresh ones.
+    pub rows: Table,
+    /// Those that have waited in this changeset, or still do.
+    so_far: Table,
+    /// Whether the template's [star](crate::plan::template::Template::star) has met all triples since the last row began to wait.
+    star_is_settled: bool,
+}
+
+impl Program {
+    /// The transitive predicates whose rules could wait, and which of their triples those rules have yet to see.
+    pub fn transitives_that_may_wait(&self) -> impl Iterator<Item = (Id, Age)> {
+        self.shaped().flat_map(move |state| {
+            state.rows_that_may_wait().filter_map(move |row| {
+                let predicate =
+                    made_transitive(state.template.shape, row).filter(|&it| !self.is_equivalence(it))?;
+                Some((predicate, if state.fresh.contains(row) { Age::All } else { Age::Delta }))
+            })
+        })
+    }
+
+    /// Has the rules wait that make these `predicates` transitive.
+    pub fn hold_transitives(&mut self, predicates: &[Id]) {
+        for position in self.with_shape.clone() {
+            self.hold(position, |shape, row| {
+                made_transitive(shape, row).is_some_and(|it| predicates.contains(&it))
+            });
+        }
+    }
+
+    /// The next round's joins of the other rules that could wait. No count of triples says how many pairs they would make.
+    pub fn tasks_on_trial(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
+        let templates = Vec::from_iter(self.on_trial().map(|it| Rc::as_ptr(&self.states[it].template)));
+        let mut tasks = if templates.is_empty() { Vec::new() } else { self.tasks(cardinalities, false) };
+        tasks.retain(|task| templates.contains(&Rc::as_ptr(&task.instance.template)));
+        tasks
+    }
+
+    /// Has those rules wait.
+    pub fn hold_those_on_trial(&mut self) {
+        for position in Vec::from_iter(self.on_trial()) {
+            self.hold(position, |_, _| true);
+        }
+    }
+
+    /// The templates that list pairs in a helper relation and have their tables, and the transitive ones that have lost theirs.
+    fn on_trial(&self) -> impl Iterator<Item = usize> {
+        let has_table = |position: &&usize| self.states[**position].schema_use == SchemaUse::Table;
+        let is_transitive = |position: &&usize| matches!(self.states[**position].written.shape, Shape::Chain { carried, along } if carried == along);
+        let transitive = self.with_schema.iter().filter(is_transitive).filter(move |it| !has_table(it));
+        let all = transitive.chain(self.with_stars.iter().filter(has_table)).copied();
+        all.filter(|&position| self.states[position].rows_that_may_wait().next().is_some())
+    }
+
+    fn hold(&mut self, position: usize, is_chosen: impl Fn(Shape, &[Id]) -> bool) {
+        let state = &mut self.states[position];
+        let chosen = state.rows_that_may_wait().filter(|row| is_chosen(state.template.shape, row));
+        for row in Vec::from_iter(chosen.cloned()) {
+            for table in [&mut state.fresh, &mut state.waiting.rows, &mut state.waiting.so_far] {
+                table.insert(row.clone());
+            }
+            state.waiting.star_is_settled = false;
+            self.with_waiting_rows.insert(position);
+            self.with_fresh_rows.insert(position);
+            self.with_stale_instances.insert(position);
+        }
+    }
+
+    pub fn has_waiting_rows(&self) -> bool {
+        self.with_waiting_rows.iter().any(|&position| !self.states[position].waiting.rows.is_empty())
+    }
+
+    /// Ends the wait of all rows.
+    pub fn release(&mut self) {
+        for &position in &self.with_waiting_rows {
+            let released = mem::take(&mut self.states[position].waiting.rows);
+            self.with_stale_instances.extend((!released.is_empty()).then_some(position));
+        }
+    }
+
+    /// Lets all rows wait again.
+    pub fn begin_changeset(&mut self) {
+        self.release();
+        for position in mem::take(&mut self.with_waiting_rows) {
+            self.states[position].waiting = Waiting::default();
+        }
+    }
+
+    /// From now on, the stars of the waiting rows are joined with each delta.
+    pub(super) fn settle_stars(&mut self) {
+        for &position in &self.with_waiting_rows {
+            let was_settled = mem::replace(&mut self.states[position].waiting.star_is_settled, true);
+            self.with_stale_instances.extend((!was_settled).then_some(position));
+        }
+    }
+}
+
+impl TemplateState {
+    fn rows_that_may_wait(&self) -> impl Iterator<Item = &Row> {
+        self.table.difference(&self.waiting.so_far)
+    }
+
+    /// Adds to the instances one that stands in for the waiting rows, if the template has a star.
+    pub(super) fn add_star(&mut self) {
+        let rows = Vec::from_iter(self.waiting.rows.iter().cloned());
+        let Some(star) = (!rows.is_empty()).then(|| self.written.star()).flatten() else { return };
+        let instance = Rc::new(Instance::new(Rc::new(star), rows, Strategy::Plain));
+        self.instances[usize::from(!self.waiting.star_is_settled)].push(instance);
+    }
+}
