@@ -21,3 +21,7 @@ Trying to break this found two other requests that took a node with 1 GiB past 1
 
 That test failed about one run in five on a busy machine. It counted the node's memory twice whenever it looked at a sandbox that had not yet started its program, and so
 still shared that memory. Such a child now counts as nothing. The limit is the same.
+
+The test still came near that limit, with 230 to 450 MiB of 512. Before a query became heavy, its owner unpacked each long term only to find that it did not
+fit the reply, for all look-ups at once. Now it adds up the lengths of the symbols first, and the peak is about half. It still reads the packed term.
+Test: `a_term_is_unpacked_only_if_it_may_fit`.

@@ -124,7 +124,7 @@ impl Dictionary {
     fn long_numbers(&self) -> SortedRun {
         let (mut sequences, mut entries) = (self.sequences().map(|sequence| (sequence, 0)), Vec::new());
         while let wanted @ [_, ..] = &Vec::from_iter(sequences.by_ref().take(TERMS_READ_AT_ONCE))[..] {
-            self.visit(wanted, &mut |(sequence, _), term| {
+            self.visit(wanted, usize::MAX, &mut |(sequence, _), term| {
                 if term.starts_with(b"\"") && matches!(Value::parse(term).interpreted(), Value::Long { .. }) {
                     entries.extend(ValueKey::of(term).map(|key| by_value(key, sequence)));
                 }
@@ -171,8 +171,14 @@ impl Dictionary {
     }
 
     /// Calls `take` with each of the `wanted` and its text. They must be sorted, and this dictionary's.
-    pub(crate) fn visit(&self, wanted: &[WantedTerm], take: &mut impl FnMut(WantedTerm, &[u8])) {
-        if self.try_to_visit(wanted, take).is_none() {
+    /// A term of more than `bytes_max` may be left out.
+    pub(crate) fn visit(
+        &self,
+        wanted: &[WantedTerm],
+        bytes_max: usize,
+        take: &mut impl FnMut(WantedTerm, &[u8]),
+    ) {
+        if self.try_to_visit(wanted, bytes_max, take).is_none() {
             self.text.refuse("a block of text does not unpack, or lacks a term");
         }
     }
@@ -180,6 +186,7 @@ impl Dictionary {
     fn try_to_visit(
         &self,
         mut wanted: &[WantedTerm],
+        bytes_max: usize,
         take: &mut impl FnMut(WantedTerm, &[u8]),
     ) -> Option<()> {
         let block_of = |wanted: &WantedTerm| self.firsts.partition_point(|&first| first <= wanted.0) - 1;
@@ -198,6 +205,7 @@ impl Dictionary {
                         sequence += 1;
                     }
                     match &unpacker {
+                        Some(unpacker) if unpacker.exceeds(stored, bytes_max) => {}
                         Some(unpacker) => take(term, unpacker.unpack(stored, &mut text).map(|()| &text)?),
                         None => take(term, stored),
                     }
@@ -230,6 +238,22 @@ mod tests {
     fn no_term_is_beyond_the_last_id() {
         assert!(Dictionary::new(TERMS_MAX - 1, &[ONE], false).is_consistent());
         assert!(!Dictionary::new(TERMS_MAX, &[ONE], false).is_consistent());
+    }
+
+    #[test]
+    fn a_term_is_unpacked_only_if_it_may_fit() {
+        let mixed =
+            Vec::from_iter((0..40_000_u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8 | 0x80));
+        for long in [vec![b'v'; 40_000], mixed] {
+            let dictionary = Dictionary::new(0, &[ONE, &long, b"<x:a>"], true);
+            for (bytes_max, expected) in [(40_000, vec![ONE, &long, b"<x:a>"]), (39_999, vec![ONE, b"<x:a>"])]
+            {
+                let mut texts = Vec::new();
+                dictionary
+                    .visit(&[(0, 0), (1, 1), (2, 2)], bytes_max, &mut |_, text| texts.push(text.to_vec()));
+                assert!(texts == expected, "{} terms within {bytes_max}", texts.len());
+            }
+        }
     }
 
     #[test]

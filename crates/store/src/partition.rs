@@ -125,7 +125,7 @@ impl Partition {
                 candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, number)));
             }
         }
-        self.visit_terms(candidates, |(sequence, number), text| {
+        self.visit_terms(candidates, usize::MAX, |(sequence, number), text| {
             let group = groups[number];
             let first = if group.len() == 1 { 0 } else { group.partition_point(|it| terms.get(it.1) < text) };
             for &(_, position) in group[first..].iter().take_while(|it| terms.get(it.1) == text) {
@@ -137,10 +137,15 @@ impl Partition {
 
     /// Calls `take` with the position and the text of each of `ids`, in the order that is cheapest to read.
     /// All of them must belong to this partition.
-    pub fn texts(&self, ids: &[Id], mut take: impl FnMut(usize, &[u8])) {
+    pub fn texts(&self, ids: &[Id], take: impl FnMut(usize, &[u8])) {
+        self.texts_within(ids, usize::MAX, take);
+    }
+
+    /// The same, but a term of more than `bytes_max` may be left out, to save the memory that unpacking it takes.
+    pub fn texts_within(&self, ids: &[Id], bytes_max: usize, mut take: impl FnMut(usize, &[u8])) {
         assert!(ids.iter().all(|id| id.partition() == self.index), "a term of another partition");
         let wanted = ids.iter().map(|id| id.sequence()).zip(0..).collect();
-        self.visit_terms(wanted, |(_, position), text| take(position, text));
+        self.visit_terms(wanted, bytes_max, |(_, position), text| take(position, text));
     }
 
     /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
@@ -164,7 +169,12 @@ impl Partition {
     }
 
     /// Reads each block of text once, however many of the `wanted` lie in it.
-    fn visit_terms(&self, mut wanted: Vec<WantedTerm>, mut take: impl FnMut(WantedTerm, &[u8])) {
+    fn visit_terms(
+        &self,
+        mut wanted: Vec<WantedTerm>,
+        bytes_max: usize,
+        mut take: impl FnMut(WantedTerm, &[u8]),
+    ) {
         wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
         let (dictionaries, mut wanted) =
             (self.segments.iter().map(|segment| &segment.dictionary), &wanted[..]);
@@ -175,7 +185,7 @@ impl Partition {
             };
             let own;
             (own, wanted) = wanted.split_at(wanted.partition_point(|it| it.0 < holder.sequences().end));
-            holder.visit(own, &mut take);
+            holder.visit(own, bytes_max, &mut take);
         }
     }
 }

@@ -86,6 +86,17 @@ impl<'a> Unpacker<'a> {
         })
     }
 
+    /// Whether the symbols of a `packed` term alone make more than so many `bytes`. To tell takes no memory.
+    #[inline]
+    pub fn exceeds(&self, packed: &[u8], bytes: usize) -> bool {
+        let mut codes = packed.iter().skip(1).map(|&code| usize::from(code));
+        let lengths = std::iter::from_fn(|| match self.symbols.get(codes.next()?) {
+            Some([length, ..]) => Some(usize::from(*length)),
+            None => codes.next().map(|_| 1),
+        });
+        packed.len() > bytes / 8 && lengths.sum::<usize>() > bytes
+    }
+
     /// Puts the text of a `packed` term in `text`. `None` if it makes no sense.
     pub fn unpack(&self, packed: &[u8], text: &mut Vec<u8>) -> Option<()> {
         let mut codes = packed.iter().map(|&code| usize::from(code));

@@ -30,7 +30,7 @@ pub(super) fn texts(
     };
     let cliques: Vec<_> = ids.iter().zip(representatives).map(clique).collect();
     let (mut texts, mut terms) = (Terms::default(), Vec::with_capacity(ids.len()));
-    partition.texts(ids, |position, text| {
+    partition.texts_within(ids, bytes_max, |position, text| {
         if texts.text_bytes() + text.len() <= bytes_max {
             texts.push(text);
             terms.push((ids[position], cliques[position]));
