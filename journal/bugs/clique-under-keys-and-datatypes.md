@@ -9,6 +9,8 @@
 
 **Left open.** Keys of seven or more still list the pairs that agree on the last six: `engine-clique-slow-under-long-keys`, [mended in part](clique-by-long-key.md).
 
+A key of two properties was also suspected. By itself it was linear already: 0.2 merges 50,000 things under it with 400,000 derivations, with `datatypes` too. The test of keys now starts at two.
+
 **Tests.** `things_that_agree_on_a_long_key_are_not_compared_in_pairs` and `the_values_of_a_clique_are_not_compared_in_pairs` count the work. `Case::random_different_values` checks closures and deletions.
 
 **Cost.** Each value that `dt-diff` looks at is shipped twice more. On a million subjects with one value each, that was within the noise of a busy machine.

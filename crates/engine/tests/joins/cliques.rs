@@ -109,7 +109,7 @@ fn a_clique_under_a_key_of_any_length_is_merged_before_its_pairs_are_listed() {
 
 #[test]
 fn things_that_agree_on_a_long_key_are_not_compared_in_pairs() {
-    for length in 4..=6 {
+    for length in 2..=6 {
         let key = String::from_iter((0..length).map(|it| format!(":k{it} ")));
         let values = String::from_iter((0..length).map(|it| format!("; :k{it} :v{it} ")));
         let things = each(|it| format!(":m{it} a :Donor {values}"));
