@@ -31,6 +31,14 @@ def _runs(pid, command):
     return False
 
 
+def _stats(pattern):
+    """Of processes or threads: the folder, the state and the process group."""
+    for folder in glob.glob(pattern):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            state, _, group, *_ = Path(folder, "stat").read_text().rsplit(")", 1)[1].split()
+            yield folder, state, int(group)
+
+
 def make_token(binary, secret, role="admin", expires_in="3650d"):
     command = [binary, "token", "--secret-file", secret, "--role", role, "--expires-in", expires_in]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
@@ -106,6 +114,14 @@ class Node:
             if self.process:
                 os.killpg(self.process.pid, number)
 
+    def wait_until_stopped(self):
+        """After SIGSTOP, threads write on until one of them has been scheduled to take it. One that is spawning a child never stops."""
+        process, deadline = self.process, time.monotonic() + 5
+        family = [folder for folder, _, group in _stats("/proc/[0-9]*") if process and group == process.pid]
+        for folder in family:
+            while any(state not in "TZX" for _, state, _ in _stats(f"{folder}/task/*")) and time.monotonic() < deadline:
+                time.sleep(0.001)
+
     def reasoners(self):
         return self.children(lambda pid: _runs(pid, b"attempt"))
 
@@ -163,6 +179,7 @@ class Node:
         copy = self.disk.with_suffix(".old")
         self.signal(signal.SIGSTOP)
         time.sleep(0.1)
+        self.wait_until_stopped()
         shutil.copytree(self.data, copy)
         self.signal(signal.SIGCONT)
 

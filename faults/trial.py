@@ -145,6 +145,8 @@ class Trial:
     def paused(self, *nodes):
         for node in nodes:
             node.signal(signal.SIGSTOP)
+        for node in nodes:
+            node.wait_until_stopped()
         yield
         for node in nodes:
             node.signal(signal.SIGCONT)
