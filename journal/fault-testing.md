@@ -331,3 +331,21 @@ That check has not been repeated since these changes.
 
 `guard` then failed on its own precondition: the run was over before the kill. Since workers run ahead, its 600 steps take only 69 rounds, and those a fifth of a second. Each round now
 sleeps for 30 ms, and the demands are as before. A second reader agreed that it is as strict about the guard. Checkpoints now keep up more easily, so it says less about the promise of three rounds, which other tests demand.
+
+## New seeds on a busy machine, for 0.3
+Six or seven scenarios ran at once on five cores, where CI gives each four, while the machine had a load of 150 to 670 on 32. None failed, and none was repeated.
+
+| binary | seeds | runs |
+|---|---|---|
+| 8b14f76, release | 38001 to 38129, 38201 to 38212, 38600 to 38611, and 1 | 166, of all 81 scenarios, and most often of those that have changed since 0.2 |
+| the same with the fix of [misnamed files](bugs/purge-missed-misnamed-files.md), dev | 38900 | 4, of purges |
+| c34bcc5, dev | 38701 to 38721 | 21, of disks, purges and lost history |
+
+Each of the twelve planted bugs was caught nine times of nine, with the seeds 1 and 38501 to 38508. Two changes to the suite came of reading it, and not of a failure:
+
+- **`fault_at` is stricter.** It had called `admin recover` whenever a second node had struck, which would have excused a quorum wrongly lost. Now it may do so only for a node that *stops* at
+  one of the three moments before there is a quorum. It also keeps waking its victim, which could have stopped itself after the one SIGCONT.
+- **A pause is awaited.** Just after SIGSTOP, a node still had threads that had not stopped 31 times of 200. Its disk was then wiped or copied under them, which could have broken a scenario off.
+
+The known issues `run-holders-stay-away` and `storage-all-copies-rolled-back` had left 1.5 s for a kill, and had slept a second for a record. The first now leaves ten, and the second waits for the record.
+Each showed its bug 32 times of 32, eight at once on five cores.
