@@ -28,4 +28,8 @@ If a manifest is spoilt after its draft was read, the backup fails and it stays,
 The tests are `a_backup_that_cannot_read_one_manifest_leaves_it_to_another_that_relies_on_it`, `a_chunk_that_cannot_be_mended_is_neither_deleted_nor_trusted`,
 `pruning_deletes_the_drafts_of_backups_that_broke_off` and `a_backup_that_can_read_nothing_for_a_moment_leaves_…`.
 
+**What pruning left.** Found in the review. `--keep` missed two kinds of file that may hold erased data: those that a killed backup had not finished, which the store's listing hides,
+and a chunk that could not be mended and was spoilt in its first bytes, which passed for somebody else's. It deletes both now
+(`pruning_deletes_what_was_half_written_or_spoilt_and_nobody_elses_files`).
+
 **Cost.** In a bucket, four more requests for a manifest, one of them a copy, and two more for each new chunk, one of which reads it. In a directory a new chunk is read once more, and its folder synced once more.

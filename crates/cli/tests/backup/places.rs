@@ -142,6 +142,33 @@ fn pruning_deletes_the_drafts_of_backups_that_broke_off() {
 }
 
 #[test]
+fn pruning_deletes_what_was_half_written_or_spoilt_and_nobody_elses_files() {
+    let (cluster, folder, place) = with_a_batch();
+    back_up(&cluster, &[&place]);
+    let listed = || [files(folder.join("chunks")), files(folder.join("manifests"))].concat();
+    let (name, draft) = ("a".repeat(32), format!("unchecked-{}", "b".repeat(32)));
+    for others in ["chunks/notes#1".into(), format!("chunks/{name}#old"), "manifests/notes.json#1".into()] {
+        fs::write(folder.join(others), FACTS).unwrap();
+    }
+    let before = listed();
+    let left = [
+        // By backups of this release and of 0.2 that were killed as they wrote.
+        format!("chunks/{draft}-{name}#1"),
+        format!("chunks/{name}#2"),
+        format!("manifests/{draft}-000001.0-version-0-{name}.json#1"),
+        // By one that could not mend a chunk whose first bytes are spoilt.
+        format!("chunks/{name}"),
+        format!("chunks/{draft}-{name}"),
+    ];
+    left.iter().for_each(|path| fs::write(folder.join(path), FACTS).unwrap());
+    back_up(&cluster, &[&place, "--keep", "2"]);
+    let mut after = listed();
+    after.pop_if(|path| path.ends_with("notes.json#1")).expect("it is not a backup's");
+    after.pop().expect("the new manifest");
+    assert_eq!(after, before[..before.len() - 1]);
+}
+
+#[test]
 fn a_damaged_manifest_stops_no_backup_and_is_not_passed_over_unasked() {
     let ((cluster, folder, place), empty) = (with_a_batch(), Cluster::start(TESSERA, 1));
     let first = cluster.tessera(&["backup", &place]);

@@ -198,6 +198,7 @@ impl Archive {
             }
         }
         // What no manifest names is left by a backup that broke off, or is somebody else's.
+        named.extend(self.doubtful_chunks()?);
         for (name, bytes) in unused.clone() {
             if !named.contains(&name) && !self.is_chunk(&name, bytes)? {
                 unused.remove(&name);
@@ -207,8 +208,8 @@ impl Archive {
         let is_overtaken = |name: &str| Place::of(name) < backups.last().and_then(|last| Place::of(last));
         self.delete_drafts("manifests", is_overtaken)?;
         self.sync("manifests")?;
-        self.delete_drafts("chunks", |_| true)?;
         unused.keys().try_for_each(|checksum| self.delete(&format!("chunks/{checksum}")))?;
+        self.delete_drafts("chunks", |_| true)?;
         self.sync("chunks")?;
         Ok((old.len(), unused.values().sum()))
     }
@@ -283,8 +284,15 @@ impl Archive {
         renamed.with_context(|| format!("cannot write {path} of the backup"))
     }
 
-    /// Deletes the drafts of the files whose names are `chosen`.
+    /// Deletes the drafts of the files whose names are `chosen`, whether they were written to their end or not.
     fn delete_drafts(&self, folder: &str, chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+        if let Some(path) = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists()) {
+            // Release 0.2 wrote no drafts.
+            let is_ours =
+                |file: &str| drafted_name(file).or(has_checksum(file).then_some(file)).is_some_and(&chosen);
+            delete_unfinished(&path, is_ours)
+                .with_context(|| format!("cannot prune the backup's {folder}"))?;
+        }
         let mut drafts =
             self.list(folder)?.into_keys().filter(|file| drafted_name(file).is_some_and(&chosen));
         drafts.try_for_each(|file| match self.delete(&format!("{folder}/{file}")) {
@@ -390,7 +398,28 @@ fn checksum_in(backup: &str) -> &str {
 /// The name that this file was to get, if it is a draft.
 fn drafted_name(file: &str) -> Option<&str> {
     let (random, name) = file.strip_prefix(DRAFT)?.split_once('-')?;
-    (is_checksum(random) && is_checksum(checksum_in(name.trim_end_matches(".json")))).then_some(name)
+    (is_checksum(random) && has_checksum(name)).then_some(name)
+}
+
+/// Whether this is named as a chunk or a manifest is.
+fn has_checksum(file: &str) -> bool {
+    let manifest = file.strip_suffix(".json").filter(|name| Place::of(name).is_some());
+    is_checksum(manifest.map_or(file, checksum_in))
+}
+
+/// While the store writes a file, that has `#` and a number after its name. The store neither lists nor deletes those.
+fn delete_unfinished(folder: &std::path::Path, chosen: impl Fn(&str) -> bool) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(folder)? {
+        let file = entry?.file_name();
+        let parts = file.to_str().and_then(|file| file.split_once('#'));
+        if parts.is_some_and(|(name, number)| number.parse::<u32>().is_ok() && chosen(name))
+            && let Err(error) = std::fs::remove_file(folder.join(&file))
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 fn is_missing(error: &anyhow::Error) -> bool {
