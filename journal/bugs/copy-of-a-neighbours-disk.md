@@ -20,4 +20,11 @@ A disk that is left behind after a move to a free address is still refused. This
 
 **Tests.** `a_member_gets_its_place_back_from_a_copy_of_its_disk_that_started_first` (storage), and two rows of `what_would_break_a_promise_is_refused_and_changes_nothing`.
 
+**They took turns.** Found in the review. While the copy could not call the original, it joined again before that was up, and the original reclaimed its place again every 4 s.
+Now a process at another member's address that has once had the place, and has lost it to one with its disk, draws a new name without asking
+(`a_copy_that_has_lost_its_neighbours_place_takes_its_own_even_if_it_cannot_reach_the_original`).
+
+Nothing tells this scene from a true move to a dead member's address, after which the old disk is started again. The end is the same, and as harmless: the old disk checks its files
+and catches up before it counts or votes, and the moved node goes on as that member, and offers the chunks that only it has.
+
 **Cost.** A new command, and one more refused proposal for each try of a true clone. What the copy was sent meanwhile is copied again.

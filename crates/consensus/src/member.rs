@@ -1,5 +1,6 @@
 //! What every node does: follow the leader's pushes, join, check its files, and say when it is ready.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tessera_catalog::{Command, Holder, NodeId, Refusal, policy};
@@ -72,6 +73,7 @@ impl Consensus {
         let (mut copy, mut was_ready) = (self.0.copy.subscribe(), false);
         loop {
             copy.mark_unchanged();
+            self.0.has_joined.fetch_or(self.holder().is_some(), SeqCst);
             let ready = self.holder().filter(|holder| {
                 self.local().is_up(holder.node)
                     && !self.disk_fails()
@@ -152,6 +154,7 @@ impl Consensus {
             let leader = self.0.leader.borrow().clone();
             self.0.other_leader.send_replace(leader);
         }
+        self.0.has_joined.fetch_or(joined.is_ok(), SeqCst);
         joined.map(drop)
     }
 
@@ -162,6 +165,10 @@ impl Consensus {
         let disks = self.members_known_to(&leader.address, leader.epoch.cluster).await.ok()?.disks;
         disks.get(&own.address).filter(|disk| **disk != own.disk)?;
         let (address, _) = disks.iter().find(|(_, disk)| **disk == own.disk)?;
+        // That one has then taken the place from this process. Were it taken back whenever the other is out of reach, they would take turns.
+        if self.0.has_joined.load(SeqCst) {
+            return Some(leader);
+        }
         let neighbour = self.identify(address).await.ok()?.profile;
         (neighbour.disk == own.disk && neighbour.incarnation != own.incarnation).then_some(leader)
     }

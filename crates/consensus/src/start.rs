@@ -58,6 +58,7 @@ impl Consensus {
             profile,
             network,
             is_confirmed: Default::default(),
+            has_joined: Default::default(),
             has_given_way: Default::default(),
             restart_for: Default::default(),
             other_leader: Default::default(),

@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub saving_identity: tokio::sync::Mutex<()>,
     /// Whether the seeds, or an operator, have confirmed to this process that its cluster is the one that was meant.
     pub is_confirmed: AtomicBool,
+    /// Whether a catalog has ever had this process as a member.
+    pub has_joined: AtomicBool,
     /// Whether this process has left its group for good, since the history has forked.
     pub has_given_way: AtomicBool,
     /// The leader whose group only a [new process](crate::afresh) can join.

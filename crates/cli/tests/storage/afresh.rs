@@ -137,3 +137,23 @@ fn a_member_gets_its_place_back_from_a_copy_of_its_disk_that_started_first() {
     await_three_copies(&cluster, 3);
     assert_eq!(members(&cluster), before);
 }
+
+#[test]
+fn a_copy_that_has_lost_its_neighbours_place_takes_its_own_even_if_it_cannot_reach_the_original() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    let before = members(&cluster);
+    cluster.kill(3);
+    cluster.kill(4);
+    copy_folder(&cluster.data(3), &cluster.data(4));
+    cluster.start_node(4, &[]);
+    cluster.wait_ready();
+    cluster.signal(4, Signal::STOP);
+    cluster.start_node(3, &[]);
+    wait_until("the original is ready", || cluster.get(3, "/readyz").status == 200);
+    cluster.kill(3);
+    cluster.signal(4, Signal::CONT);
+    // If it took the other's place again, the two could go on taking turns.
+    wait_until("the copy has a name of its own", || cluster.log(4).contains("a name of its own"));
+    cluster.wait_ready();
+    assert_eq!(members(&cluster), before);
+}
