@@ -32,8 +32,14 @@ each time, and refuses it if this release reads it otherwise. Of two first tries
 And all blank nodes of its replacements counted as one. Now the rows go to a scratch file (`ingest/sums`), which takes 32 bytes a row. If that has no room, or the batch has changed meanwhile, the answer is 503.
 The tests are `what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory` and `a_replacement_of_0_2_is_compared_in_what_it_says_of_each_blank_node`.
 
-**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that a purge has erased, or in which of a replacement's blank nodes
-are linked to each other. Of the erased rows and of the labels only the XXH3 hash was kept. For the rows, nothing can tell the forgery from a retry. For the links, that is to decide whether
+The 503 is tested by `a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again`.
+
+**A purge by this release** first reads each batch of 0.2 that is to lose rows, and records the keyed hash that its upload would have (`NoteKeyedHashes`). It does so only if the rows
+that it has read have the batch's old hash, so a true retry is not refused. A batch that cannot be read is passed over, since erasing must not wait for it.
+The test is `a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_release_has_erased`. It costs a new command, and the purge one more reading of those batches, withdrawn ones included.
+
+**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that 0.2 itself has erased, or that are lost. A replacement with blank nodes gets no keyed hash,
+so there it may differ in any erased rows, or in which blank nodes are linked to each other. Of the erased rows and of the labels only the XXH3 hash was kept. For the rows, nothing can tell the forgery from a retry. For the links, that is to decide whether
 two graphs are isomorphic, in bounded memory and for input that an adversary chooses.
 
 The only way left is to refuse the true retry as well, and that is worse. A client that gets 409 saves its file under a new id, as `ingest --replace` does unasked, and so brings back

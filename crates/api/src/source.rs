@@ -37,7 +37,7 @@ pub struct Traces {
     pub labelled_nodes: u64,
     /// The sequence of the last batch that it knew of, when it labelled those nodes or read them.
     pub last_known: Option<u64>,
-    /// Tells a retry from other content that was made to have its hash. Release 0.2 recorded none.
+    /// Tells a retry from other content that was made to have its hash. Release 0.2 recorded none, and a purge makes up for that.
     pub keyed_hash: Option<KeyedHash>,
 }
 

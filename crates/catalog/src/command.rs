@@ -151,6 +151,8 @@ pub enum Command {
     /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,
     /// if the copy is at another member's address. Yields [`Outcome::Node`].
     Reclaim { profile: Profile },
+    /// The purge of `run` is about to take rows from these batches of 0.2, whose records lack a keyed hash.
+    NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
 }
 
 impl Command {

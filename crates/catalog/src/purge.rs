@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::Purged;
+use tessera_api::{KeyedHash, Purged};
 
 use crate::change_log::ChangeLog;
 use crate::refusal::require;
@@ -160,6 +160,20 @@ impl Catalog {
         }
         self.purge = Some(Purge { run, through, rewritten: None });
         Ok(run)
+    }
+
+    pub(crate) fn note_keyed_hashes(
+        &mut self,
+        run: u64,
+        hashes: &[(String, KeyedHash)],
+    ) -> Result<(), Refusal> {
+        self.purge_to_rewrite().filter(|purge| purge.run == run).ok_or(Refusal::Superseded)?;
+        for (id, hash) in hashes {
+            let mut batch = Batch::clone(self.batch(id)?);
+            batch.source.traces.keyed_hash.get_or_insert(*hash);
+            self.batches.insert(id.clone(), Arc::new(batch));
+        }
+        Ok(())
     }
 
     pub(crate) fn rewrite_batches(

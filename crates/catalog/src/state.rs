@@ -161,6 +161,7 @@ impl Catalog {
             C::RewriteBatches { job, run, through, batches } => {
                 self.rewrite_batches(*job, *run, *through, batches)?
             }
+            C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,
             C::Erased { holder, version } => self.erased(*holder, *version)?,
             C::Spared { holder, version } => self.spared(*holder, *version)?,
             C::Fetched { job, files } => self.fetched(*job, files)?,

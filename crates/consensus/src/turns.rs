@@ -109,6 +109,7 @@ impl Ordering {
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
             | C::RestorePart { .. }
+            | C::NoteKeyedHashes { .. }
             | C::RewriteBatches { .. }
             | C::Fetched { .. }
             | C::Merge { .. }

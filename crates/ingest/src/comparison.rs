@@ -55,7 +55,7 @@ impl Detail {
 }
 
 /// Whether the chunks of a batch hold all that it was sent with.
-fn has_all_rows(saved: &Batch) -> bool {
+pub(crate) fn has_all_rows(saved: &Batch) -> bool {
     saved.chunks.iter().map(|chunk| chunk.triples).sum::<u64>() == ContentHash::triples_in(saved.content_hash)
         && (saved.purged_in().is_none() || saved.source.kind != BatchKind::Patch)
 }
@@ -224,7 +224,7 @@ impl Uploads {
             // The chunks do not tell all, and the next try has the right key.
             Some(_) if !has_all_rows || sum != whole.keyed.sum => {
                 return Err(Error::unavailable(
-                    "another upload has just been saved under this id: send it again",
+                    "a batch with this id has just been saved or purged: send it again",
                 ));
             }
             _ => {}

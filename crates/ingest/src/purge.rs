@@ -3,6 +3,8 @@
 //! A row stays if it adds a triple to a graph and no later row deletes it there or clears the graph. What stays is copied
 //! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
 //! or without any later batches. Chunks that lose nothing are not copied, and those after the last deletion are not even read.
+//!
+//! A batch of 0.2 that loses rows gets a keyed hash first, so that a repeat can still be [compared](crate::comparison) in those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge, Purpose, Remaining};
+use tessera_api::{BatchKind, KeyedHash};
+use tessera_catalog::{Batch, Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge, Purpose, Remaining};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::files::label_of;
@@ -19,9 +22,12 @@ use tessera_node::priority::spawn_in_background;
 use tessera_rdf::{Chunk, Removals};
 
 use crate::Uploads;
+use crate::comparison::{SentRows, has_all_rows};
+use crate::content_hash::ContentHash;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
+const HASHES_PER_COMMAND_MAX: usize = 1000;
 
 /// What is due is read off the catalog, so a new leader simply starts again.
 pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
@@ -79,6 +85,21 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
     parts.into_iter().for_each(|part| batches.entry(part.batch).or_default().extend(part.chunk));
     batches
         .retain(|id, left| !catalog.batches[id].chunks.iter().copied().map(Remaining::Kept).eq(left.clone()));
+    // A patch's rows are not counted once a purge may have taken those that clear a graph.
+    let is_cut = |id: &str, batch: &Batch| {
+        batches.contains_key(id) || batch.withdrawn.is_some() || batch.source.kind == BatchKind::Patch
+    };
+    let old = catalog.batches.iter().filter(|(id, batch)| {
+        let is_unkeyed = batch.source.traces.keyed_hash.is_none();
+        is_unkeyed && batch.sequence <= purge.through && is_cut(id, batch) && has_all_rows(batch)
+    });
+    for some in Vec::from_iter(old).chunks(HASHES_PER_COMMAND_MAX) {
+        let mut hashes = Vec::new();
+        for &(id, batch) in some {
+            hashes.extend(rewriter.keyed_hash_of(batch).await.map(|hash| (id.clone(), hash)));
+        }
+        uploads.node.propose(Command::NoteKeyedHashes { run: purge.run, hashes }).await?;
+    }
     let new = batches.values_mut().flatten().filter_map(|chunk| match chunk {
         Remaining::Kept(_) => None,
         Remaining::New(new) => Some(&mut new.file),
@@ -143,6 +164,24 @@ impl Rewriter<'_> {
             }
         }
         Ok(())
+    }
+
+    /// What an upload of this batch would have recorded. `None` if its chunks do not have the rows as they were sent, as with a
+    /// replacement's blank nodes, or cannot be read: a batch may have been withdrawn for just that reason.
+    async fn keyed_hash_of(&self, batch: &Batch) -> Option<KeyedHash> {
+        let (kind, config) = (batch.source.kind, &self.uploads.node.config);
+        let rows = Arc::new(SentRows::new(kind, None, &config.data));
+        // A replacement is saved after a chunk that clears its graph.
+        let sent = batch.chunks.iter().filter(|chunk| kind != BatchKind::Replace || chunk.triples > 0);
+        let hashes = Vec::from_iter(sent.map(|&chunk| {
+            let rows = rows.clone();
+            let hash = move |chunk| rows.note(&chunk).map(|keyed| ContentHash::of(&chunk, kind, keyed));
+            async move { self.with_chunk(&Remaining::Kept(chunk), hash).await.flatten() }
+        }));
+        let hashes = stream::iter(hashes).buffered(config.workers.min(CHUNKS_AT_ONCE_MAX));
+        let hashes: Vec<_> = hashes.try_collect().await.ok()?;
+        let whole = hashes.into_iter().fold(ContentHash::new(&batch.source), ContentHash::followed_by);
+        (whole.to_bytes() == batch.content_hash).then(|| rows.keyed_hash(whole))
     }
 
     async fn with_chunk<T: Send + 'static>(

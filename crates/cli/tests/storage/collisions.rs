@@ -1,9 +1,11 @@
 //! Terms that were made to have one hash are told apart like any others.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 
 use serde_json::{Value, json};
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 use tessera_testkit::collisions::colliding_iris;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
@@ -74,8 +76,9 @@ fn as_of_0_2_with(cluster: Cluster, change: impl Fn(&mut Value)) -> Cluster {
     let text = manifest.to_string();
     let name = format!("000002-version-0-{:032x}.json", xxh3_128(text.as_bytes()));
     fs::write(path.with_file_name(name), text).unwrap();
+    let last_seen = retried(|| cluster.get(0, "/versions/latest")).json()["version"].to_string();
     let restored = Cluster::start(TESSERA, 1);
-    restored.tessera(&["restore", place.to_str().unwrap(), "--last-seen", "0"]);
+    restored.tessera(&["restore", place.to_str().unwrap(), "--last-seen", &last_seen]);
     restored
 }
 
@@ -97,7 +100,70 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
         assert_eq!(repeats(), [[409; 3], [200; 3]]);
         erase(&cluster, "<x:gone>");
         assert_eq!(repeats(), [[409; 3], [200; 3]]);
+        if is_old {
+            // As if the purge had been one of 0.2 too.
+            let cluster = as_of_0_2(cluster);
+            assert_eq!([&terms[1], &terms[0]].map(|term| statuses(&cluster, term)), [[409; 3], [200; 3]]);
+        }
     }
+}
+
+#[test]
+fn a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_release_has_erased() {
+    let (triples, patch) = ("application/n-triples", "application/rdf-patch");
+    let batches = [
+        ("added", triples, "", "<x:gone>"),
+        ("patch", patch, "D <x:s> <x:p> <x:o> .\nA ", "<x:gone>"),
+        ("new?replace=true&graph=x:g", triples, "", "<x:gone>"),
+        ("withdrawn", triples, "", "_:b"),
+    ];
+    let terms = colliding_iris(2, 0);
+    let statuses = |cluster: &Cluster, which: usize| {
+        batches.map(|(path, kind, start, object)| {
+            put(cluster, path, kind, &format!("{start}{} <x:p> {object} .\n", terms[which]))
+        })
+    };
+    let cluster = Cluster::start(TESSERA, 1);
+    assert_eq!(statuses(&cluster, 0), [201; 4]);
+    let cluster = as_of_0_2(cluster);
+    cluster.tessera(&["withdraw", "withdrawn"]);
+    erase(&cluster, "<x:gone>");
+    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 4], [200; 4]]);
+}
+
+#[test]
+fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
+    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    let text = |which: usize| format!("{} <x:p> _:b .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
+    let (paths, kind) = (["added", "new?replace=true&graph=x:g"], "application/n-triples");
+    let statuses = |cluster: &Cluster, which| paths.map(|path| put(cluster, path, kind, &text(which)));
+    assert_eq!(statuses(&cluster, 0), [201; 2]);
+    let (cluster, forged) = (as_of_0_2(cluster), text(1));
+    cluster.tessera(&["run"]);
+    let uploads = paths.map(|path| {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        let head = format!("PUT /batches/{path} HTTP/1.1\r\ncontent-type: {kind}\r\nexpect: 100-continue");
+        write!(socket, "{head}\r\ntransfer-encoding: chunked\r\n\r\n").unwrap();
+        let lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+        let mut answers = lines.filter(|line| line.starts_with("HTTP/"));
+        // It has looked at the saved batch by then.
+        assert_eq!(answers.next().unwrap(), "HTTP/1.1 100 Continue");
+        (socket, answers)
+    });
+    let send = |mut socket: &TcpStream, text: &str| write!(socket, "{:x}\r\n{text}\r\n", text.len()).unwrap();
+    std::thread::scope(|scope| {
+        let erasing = scope.spawn(|| erase(&cluster, "<x:gone>"));
+        wait_until("it is erased", || {
+            // A body that is idle for long is given up.
+            uploads.iter().for_each(|(socket, _)| send(socket, &"\n".repeat(1000)));
+            erasing.is_finished()
+        });
+    });
+    for (socket, mut answers) in uploads {
+        [&forged, ""].into_iter().for_each(|text| send(&socket, text));
+        assert_eq!(answers.next().unwrap(), "HTTP/1.1 503 Service Unavailable");
+    }
+    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 2], [200; 2]]);
 }
 
 #[test]
@@ -107,8 +173,8 @@ fn what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory() {
     let text = |which: usize| format!("{many}{} <x:p> <x:o> .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
     let status = |cluster: &Cluster, which| put(cluster, "large", "application/n-triples", &text(which));
     assert_eq!(status(&cluster, 0), 201);
-    let mut cluster = as_of_0_2(cluster);
     erase(&cluster, "<x:gone>");
+    let mut cluster = as_of_0_2(cluster);
     cluster.kill(0);
     cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
     assert_eq!([1, 0].map(|which| status(&cluster, which)), [409, 200]);
