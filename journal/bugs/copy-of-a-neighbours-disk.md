@@ -24,6 +24,9 @@ A disk that is left behind after a move to a free address is still refused. This
 Now a process at another member's address that has once had the place, and has lost it to one with its disk, draws a new name without asking
 (`a_copy_that_has_lost_its_neighbours_place_takes_its_own_even_if_it_cannot_reach_the_original`).
 
+An original that nobody could call displaced a copy that was working, again and again, although it could never be up. `a_node_whose_place_was_taken_by_a_copy_of_its_disk_joins_again`
+(consensus) failed for that. The leader now turns it away until it can call it.
+
 Nothing tells this scene from a true move to a dead member's address, after which the old disk is started again. The end is the same, and as harmless: the old disk checks its files
 and catches up before it counts or votes, and the moved node goes on as that member, and offers the chunks that only it has.
 

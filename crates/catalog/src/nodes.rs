@@ -192,23 +192,24 @@ impl Catalog {
         Ok(id)
     }
 
-    /// Whether this disk is on record at the address of another member, and that of `profile` is one that a member has left.
+    /// The member with this disk, if it is on record at the address of another, and that of `profile` is one that a member has left.
     /// It looked like a move, as long as nobody came back there.
-    fn is_displaced_by_copy(&self, profile: &Profile) -> bool {
+    pub fn copy_in_place_of(&self, profile: &Profile) -> Option<NodeId> {
         let all = || self.nodes.values().map(|node| &node.profile);
         let is_copy = |it: &Profile| {
             it.address != profile.address
                 && all().any(|other| other.address == it.address && other.disk != it.disk)
         };
-        self.removed_disks.contains(&hash_of(&profile.address))
-            && all().all(|it| it.address != profile.address)
-            && all().any(|it| it.disk == profile.disk && is_copy(it))
+        let is_left = self.removed_disks.contains(&hash_of(&profile.address))
+            && all().all(|it| it.address != profile.address);
+        let (id, node) = self.nodes.iter().find(|(_, node)| node.profile.disk == profile.disk)?;
+        (is_left && is_copy(&node.profile)).then_some(*id)
     }
 
     /// The same as if the copy had fallen silent first. It then finds the original running, and takes its own place.
     pub(crate) fn reclaim(&mut self, profile: &Profile) -> Result<NodeId, Refusal> {
         match self.join(profile) {
-            Err(Refusal::DiskInUse(id)) if self.is_displaced_by_copy(profile) => {
+            Err(Refusal::DiskInUse(id)) if self.copy_in_place_of(profile).is_some() => {
                 self.node_mut(id)?.health = Health::Down;
                 self.join(profile)
             }

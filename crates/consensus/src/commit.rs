@@ -79,8 +79,14 @@ impl Request for Propose {
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let instance = instance_in(self.cluster, &node)?;
-        if let Command::Join { profile } = &*self.proposal.command {
+        if let Command::Join { profile } | Command::Reclaim { profile } = &*self.proposal.command {
             let replica = instance.applied.borrow().replica.clone();
+            // An original that cannot be called would never be up, and its copy would give way for nothing.
+            if let Some(copy) = replica.catalog.copy_in_place_of(profile)
+                && !node.identify(&profile.address).await.is_ok_and(|it| it.profile == *profile)
+            {
+                return Ok(Some((Position::default(), Some(Err(Refusal::DiskInUse(copy))))));
+            }
             if let Err(refusal) = node.check_may_grow(&replica, profile).await {
                 return Ok(Some((Position::default(), Some(Err(refusal)))));
             }
