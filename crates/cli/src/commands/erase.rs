@@ -7,7 +7,7 @@
 //! cluster does not have is taken for a mistake.
 
 use std::path::PathBuf;
-use std::{env, fs, io};
+use std::{env, fs, io, iter};
 
 use anyhow::ensure;
 use tessera_api::{Mentions, Prefixes};
@@ -23,8 +23,8 @@ use crate::progress::Progress;
 use crate::table::table;
 use crate::units::count;
 
-/// Half of what a node takes in one request.
-const PORTION_BYTES: usize = 1 << 20;
+/// What a node takes in one request.
+const REQUEST_BYTES_MAX: usize = 2 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,10 +84,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let progress = Progress::start();
     let purged = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    terms.extend(found.terms);
+    let (aliases, too_long): (Vec<_>, _) =
+        found.terms.into_iter().partition(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX);
+    terms.extend(aliases);
     let left = portions(&terms).map(|terms| mentions(&client, terms)).collect::<Result<Vec<_>, _>>()?;
     _ = fs::remove_file(note);
     left.iter().try_for_each(check_erased)?;
+    ensure!(
+        too_long.is_empty(),
+        "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
+    );
     progress.line(format!(
         "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
          make a new one with `tessera backup TO --keep 1`",
@@ -151,15 +157,19 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
 
 /// A term may have more aliases than fit one request.
 fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
-    let mut bytes = 0;
-    terms.split_inclusive(move |term| {
-        bytes += term.len() + r#""","#.len();
-        let is_full = bytes >= PORTION_BYTES;
-        if is_full {
-            bytes = 0;
-        }
-        is_full
+    let mut rest = terms;
+    iter::from_fn(move || {
+        let mut bytes = 0;
+        let fitting = rest.iter().take_while(|term| {
+            bytes += bytes_in_request(term);
+            bytes <= REQUEST_BYTES_MAX / 2
+        });
+        rest.split_off(..fitting.count().max(1))
     })
+}
+
+fn bytes_in_request(term: &str) -> usize {
+    serde_json::json!([term]).to_string().len()
 }
 
 fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {

@@ -147,6 +147,20 @@ fn an_erasure_checks_more_aliases_than_fit_one_request() {
 }
 
 #[test]
+fn long_aliases_are_checked_one_at_a_time_or_said_not_to_be() {
+    let cluster = Cluster::start(TESSERA, 1);
+    for (donor, lengths, status, said) in
+        [(7, [1_000_000, 1_100_000], 0, "erased"), (8, [10, 3_000_000], 1, "purged, but an alias")]
+    {
+        let aliases = lengths.map(|length| format!("<x:donor-{donor}{}>", "a".repeat(length))).join(", ");
+        let text = format!("<x:donor-{donor}> <http://www.w3.org/2002/07/owl#sameAs> {aliases} .");
+        save(&cluster, &format!("batch-{donor}"), &text);
+        assert_ends(&cluster, &[&format!("<x:donor-{donor}>")], status, said);
+        assert_eq!(files_with(&cluster.data(0), "x:donor"), [] as [PathBuf; 0]);
+    }
+}
+
+#[test]
 fn a_purge_erases_the_chunks_of_an_upload_whose_node_has_died() {
     let mut cluster = Cluster::stopped(TESSERA, 4);
     cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));

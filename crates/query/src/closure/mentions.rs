@@ -19,6 +19,9 @@ use crate::{Closure, Error, Pattern, View};
 /// A person reviews the list before erasing, so a longer one is refused.
 const FOUND_MAX: usize = 100_000;
 
+/// A portion of that list is sent to the holders of all chunks, which may have much less memory than the node that was asked.
+const PORTION_BYTES_MAX: usize = 16 << 20;
+
 /// A triple and a graph that holds it.
 type GraphTriple = ([Id; 3], Id);
 
@@ -76,7 +79,7 @@ impl Closure {
         let bytes_max = self.held_bytes_max.min(REPLIES_BYTES_MAX);
         self.for_each_names(View::Asserted, found.len(), bytes_max, keys, |range, names| {
             for quad in &found[range] {
-                if bytes > self.held_bytes_max {
+                if bytes > self.held_bytes_max.min(PORTION_BYTES_MAX) {
                     take(std::mem::take(&mut portion))?;
                     bytes = 0;
                 }

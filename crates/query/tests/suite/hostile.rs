@@ -1,7 +1,7 @@
 //! Queries beyond the evaluator's own limits, and corners that the random ones do not reach. What only a sandbox can
 //! stop is among the tests of the binary.
 
-use std::{cell::Cell, sync::atomic::Ordering::Relaxed};
+use std::{cell::Cell, collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
 use tessera_query::{Error, View, sparql::Limits};
 
@@ -222,4 +222,21 @@ fn cliques_count_against_the_memory() {
     assert_eq!(outcome(View::Canonical, members).unwrap(), 1, "this form holds no clique whole");
     assert_eq!(outcome(View::Canonical, "SELECT ?c { ?c :size :small }").unwrap(), 40);
     assert_eq!(outcome(View::Expanded, "SELECT (COUNT(*) AS ?n) { :c99 owl:sameAs ?m }").unwrap(), 1);
+}
+
+/// Each portion goes whole to other nodes, which may be much smaller.
+#[test]
+fn what_is_to_be_erased_comes_in_small_portions_however_much_its_node_holds() {
+    let donor = format!("<x:{}>", "7".repeat(100 << 10));
+    let visits = String::from_iter((0..400).map(|visit| format!(":visit {visit} ;")));
+    let closure = Metered::build(&[chunk(&format!("{donor} {visits} ."))], 2, 256).reader();
+    let (found, mut triples) = (closure.mentions(&[donor]).unwrap(), 0);
+    let take = |portion: BTreeSet<Vec<String>>| {
+        let bytes: usize = portion.iter().flatten().map(String::len).sum();
+        assert!(bytes < 17 << 20, "{bytes} bytes");
+        triples += portion.len();
+        Ok(())
+    };
+    closure.for_each_mentioned(&found, take).unwrap();
+    assert_eq!(triples, 400);
 }
