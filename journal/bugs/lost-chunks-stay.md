@@ -9,7 +9,7 @@ its old chunk was still on a disk, where it could raise the alarm again.
 which is more than thousands of recoveries pass over. That covers a node that returns only after the restore, and has nothing to report.
 
 **Tests.** `a_restore_closes_the_jobs_of_the_lost_history` in `catalog/tests/lost.rs`;
-`forks::the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids`.
+`lost_chunks::the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids`.
 
 **Cost.** The log has a new command, and files get longer names.
 
@@ -21,11 +21,11 @@ It does so even if they were taken back, which it cannot know. Test: the end of 
 A holder that was killed just before a batch was saved has its chunk, and a whole history file without it. After a restore of other lost batches it deleted that chunk.
 When a member with the record returned later, the acknowledged batch could no longer be salvaged. Now a node keeps a lost history's chunks of which it has had no record
 while any other member is not up. So a purge does not reach those until that member is back or removed; those that the node has reported go as before.
-Test: `forks::a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`.
+Test: `lost_chunks::a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`.
 
 That first gave a member 10 seconds to report once it was up, so a slow one still lost the batch. And it counted members that had yet to erase, the node itself among them,
 so such a chunk outlasted every purge by a moment. Now a member is not up before it has compared its history, and nothing else is waited for.
-Tests: `forks::a_member_is_not_up_before_it_has_compared_its_history` and `a_purge_spares_lost_chunks_only_for_another_member_that_is_away`.
+Tests: `lost_chunks::a_member_is_not_up_before_it_has_compared_its_history` and `a_purge_spares_lost_chunks_only_for_another_member_that_is_away`.
 Cost: a node that starts gets work only after that comparison, which its reads already waited for.
 
 [Two more cases](unclaimed-chunks.md) were mended later. Since then a purge waits for such chunks, and a removal does not release them.

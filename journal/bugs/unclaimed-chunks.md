@@ -8,12 +8,12 @@
 
 **Fix.** `catalog/unclaimed`.
 - The catalog remembers a node that was removed while it was not up, until it reports. Meanwhile such chunks stay.
-- When all have been heard they move to `unclaimed/`, where salvage finds them, since a node that only the lost history knew may have the record. A purge erases them there.
+- When all have been heard they move to `unclaimed/`, where salvage finds them, since a node that only the lost history knew may have the record.
 - A node that must keep such a chunk says `Spared` and not `Erased`. The purge goes on running, also across that node's restarts, and its report says what it waits for.
   A node that was away while the purge was done is not ready. Having said `Spared` it counts as heard, so two such nodes do not wait for each other.
 - A node has the ids of such chunks passed over even if it has nothing to report, so that the next purge covers them.
 
-**Tests.** In `storage/forks.rs`: `a_lost_chunk_without_a_record_stays_if_that_member_is_removed`, `a_lost_chunk_that_no_member_claims_is_set_aside_until_a_purge`,
+**Tests.** In `storage/lost_chunks.rs`: `a_lost_chunk_without_a_record_stays_if_that_member_is_removed`,
 `a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node`, and `a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`.
 The last used to demand the false "done". So does the scene of `storage-purge-spares-lost-chunk`, which needs `tessera erase` to end: a copy lets it wait instead,
 and demands that it names the member, that the batch then comes back whole, and that the next purge erases the chunk.
@@ -21,8 +21,30 @@ and demands that it names the member, that the batch then comes back whole, and 
 **Cost.** After lost history a purge, or the readiness of a node, may need an operator, even over the chunk of a failed upload. Any node that was ever removed while down counts,
 since the catalog cannot tell whether that was before the fork. One more listing of `files/` at each start. A new command, three kinds of event and a folder; the files of 0.2 still open.
 
-**Left.** `storage-purge-erases-unclaimed-chunk`: a purge erases the chunk before a node returns of which the cluster has never heard. No disk that is present need know of that node,
-so nothing tells this chunk from a failed upload's. The only other way is that after lost history no purge ends without an operator.
+## A purge erased a chunk that only a stranger could claim
+**How it showed.** `storage-purge-erases-unclaimed-chunk`: the batch's only record was on a node that had joined in the lost history. All members had been heard, so a purge erased its last chunk.
 
-And `storage-late-lost-chunk-outlasts-purge`: with no restore, a node that missed a purge keeps a lost chunk whose id is higher than the purge's. Counting every such chunk as older
-would keep nodes from being ready over a purge from long before the fork. The node's history file could tell which came first; that has not been tried.
+**Cause.** The silence of all known nodes was taken to show that no node has a record.
+
+**Fix.** Only a record lets a chunk go. A node that compares its history file *claims* the lost jobs of which it has records, in the same command that reports their batches.
+A purge erases the chunks of claimed jobs on any node, and waits for the others, also in `unclaimed/`. It leaves what another cluster has put there.
+
+**Tests.** `a_purge_erases_a_lost_chunk_only_if_some_node_has_had_its_record`, which replaces a test that demanded the erasure. So did the end of
+`a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away`, which now demands the wait. The script needs `tessera admin purge` to end: a copy lets it wait, and demands that
+the batch comes back whole with the stranger, and that the next purge ends and erases the chunk.
+The scene of these tests and of `forks.rs` now waits until the node that returns has every record, and takes from it the chunks of uploads that failed by chance.
+
+**Cost.** If an upload failed in the lost history and left a chunk, every later purge waits until an operator takes that away. A cluster that has lost no history has no such chunks.
+An event of a few bytes for each lost batch.
+
+## A chunk with a high id outlasted a purge that its node had missed
+**How it showed.** `storage-late-lost-chunk-outlasts-purge`: the node returned, and was ready with the chunk.
+
+**Cause.** Only a job's id said whether a file is older than a purge, and the ids of a lost history may be of any height.
+
+**Fix.** Before a node brings its history file up to date, it tells the catalog which lost jobs it has chunks of, and which purges that file knows (`MissedPurge`).
+If the last purge is not among them, the jobs count as older than it. A purge from before the fork is in the file, and keeps no node from being ready.
+
+**Test.** The second half of `a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node`.
+
+**Cost.** A command and an event. A purge that 0.2 made is in no history file, and goes by ids as before.

@@ -146,6 +146,8 @@ pub enum Command {
     Spared { holder: Holder, version: u64 },
     /// [`SetRules`](Self::SetRules), with the time that logs of 0.2 lack.
     SetRulesAt { rules: Rules, at_ms: u64 },
+    /// A node has chunks of these lost jobs, and its history file has the `known` purges. Unless the last is one of those, the jobs count as older.
+    MissedPurge { jobs: Vec<JobId>, known: Vec<Event> },
     /// A disk needs the room of the old versions that only readers keep.
     FreeReadVersions,
     /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,

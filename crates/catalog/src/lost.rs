@@ -43,7 +43,7 @@ pub enum Event {
     PublishedUnder { version: u64, rules: RulesId },
     /// A restore has closed these jobs, which the catalog never opened. No node reports this.
     Closed { from: JobId, until: JobId },
-    /// A member was removed while it was not up, so its disk may know of lost history. No node reports this, or the rest.
+    /// A member was removed while it was not up, so its disk may know of lost history. No node reports this, or the next four.
     Unheard { address: String, disk: u64 },
     /// A process has erased all but the chunks that may be the last of a lost batch.
     Spared { holder: Holder },
@@ -51,6 +51,10 @@ pub enum Event {
     HoldsUpPurges { node: NodeId },
     /// The ids of the last change of rules that this catalog has made itself, and of the one that has set the current rules.
     RulesInForce { own: u64, current: u64 },
+    /// A job of a lost history has been [missed](crate::Command::MissedPurge) by a purge, and counts as older whatever its id.
+    BeforePurge { job: JobId },
+    /// A node has the record of the batch that a job of a lost history wrote. It says so along with what the catalog lacks.
+    Claimed { job: JobId },
 }
 
 /// What nodes have reported.
@@ -88,6 +92,11 @@ impl Event {
         }
     }
 
+    /// Whether it is [`Claimed`](Self::Claimed), which raises no alarm.
+    pub fn is_claim(&self) -> bool {
+        matches!(self, Self::Claimed { .. })
+    }
+
     /// The change, if the rules were changed.
     pub fn change_of_rules(&self) -> Option<ChangeOfRules> {
         if let Self::RulesChanged(change) = self { Some(*change) } else { None }
@@ -110,7 +119,9 @@ impl fmt::Display for Event {
             Self::Unheard { .. }
             | Self::Spared { .. }
             | Self::HoldsUpPurges { .. }
-            | Self::RulesInForce { .. } => {
+            | Self::RulesInForce { .. }
+            | Self::BeforePurge { .. }
+            | Self::Claimed { .. } => {
                 write!(formatter, "{self:?}")
             }
         }
@@ -147,7 +158,7 @@ impl Catalog {
                 *version <= restore.last_seen
                     && self.saved_or_awaited(batch).and_then(Batch::purged_in) > Some(restore.last_seen)
             }),
-            Event::Uploaded { job } => !self.is_of_other_history(*job),
+            Event::Uploaded { job } | Event::Claimed { job } => !self.is_of_other_history(*job),
             Event::PublishedUnder { version, rules } => {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
@@ -156,7 +167,8 @@ impl Catalog {
             Event::Unheard { .. }
             | Event::Spared { .. }
             | Event::HoldsUpPurges { .. }
-            | Event::RulesInForce { .. } => false,
+            | Event::RulesInForce { .. }
+            | Event::BeforePurge { .. } => false,
         };
         !is_known && !self.lost.settled.contains(event)
     }
@@ -164,7 +176,8 @@ impl Catalog {
     /// Whether this catalog never opened the job, though a restore may have closed it. A node that was away then, and has lost
     /// its records, cannot tell whether its chunks were taken back.
     pub fn is_of_other_history(&self, job: JobId) -> bool {
-        let mut closed = self.lost.settled.range(Event::Closed { from: JobId(0), until: JobId(0) }..);
+        let first = Event::Closed { from: JobId(0), until: JobId(0) };
+        let mut closed = self.lost.settled.range(first..).take_while(|it| matches!(it, Event::Closed { .. }));
         self.never_opened(job)
             || closed.any(|it| matches!(*it, Event::Closed { from, until } if (from..until).contains(&job)))
     }
@@ -180,7 +193,9 @@ impl Catalog {
 
     /// The reporter's copy of the catalog may have been behind, so each event is checked again here.
     pub(crate) fn report_lost(&mut self, address: &str, events: &[Event], at_ms: u64) {
-        let lacking = Vec::from_iter(events.iter().filter(|event| self.lacks(event)).cloned());
+        let (claims, lacking): (Vec<_>, Vec<_>) =
+            events.iter().filter(|event| self.lacks(event)).cloned().partition(Event::is_claim);
+        claims.into_iter().for_each(|claim| self.settle(claim));
         if lacking.is_empty() {
             return;
         }

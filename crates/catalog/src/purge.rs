@@ -75,7 +75,7 @@ impl Catalog {
 
     /// Whether a file is from before the last purge and of no more use, so that no disk may keep it or take it.
     pub fn is_purged(&self, id: FileId) -> bool {
-        id.job < self.last_purge.next_job
+        self.is_before_purge(id.job)
             && !self.files.contains_key(&id)
             && self.is_closed(id.job)
             && !self.is_incomplete()

@@ -123,6 +123,7 @@ impl Catalog {
                 self.skip_jobs(*jobs_skipped)?
             }
             C::SkipThrough { job } => self.skip_through(*job),
+            C::MissedPurge { jobs, known } => self.missed_purge(jobs, known),
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Reclaim { profile } => return self.reclaim(profile).map(Outcome::Node),

@@ -1,11 +1,12 @@
 //! Chunks of a lost history of which their node has no record. Each may be of a failed upload, or the last of a batch
-//! whose record is on a node that has not been heard since. So they are kept, and a purge that should erase them waits.
+//! whose record is on a node that has not been heard since, or that only the lost history knew. So they are kept until some node
+//! claims them, and a purge that should erase them waits.
 //!
 //! Invariant: a node that keeps such chunks from before a purge is up only while that purge is not done.
 
 use std::sync::Arc;
 
-use crate::{Catalog, Event, Health, Holder, Node, NodeId, Refusal};
+use crate::{Catalog, Event, Health, Holder, JobId, LastPurge, Node, NodeId, Refusal};
 
 impl Catalog {
     /// The addresses of the other nodes that may yet tell of a lost batch. A member does so before it is up, and before it erases.
@@ -13,6 +14,16 @@ impl Catalog {
         let is_silent = |id: NodeId| id != me && !self.is_up(id) && !self.has_spared(id);
         let members = self.nodes.iter().filter(|(id, _)| is_silent(**id)).map(|(_, it)| &it.profile.address);
         members.chain(self.removed_unheard()).map(String::as_str).collect()
+    }
+
+    /// Whether a node has had the record of this lost job's batch, and has reported it if it was lacking.
+    pub fn is_claimed(&self, job: JobId) -> bool {
+        self.lost.settled.contains(&Event::Claimed { job })
+    }
+
+    /// Whether a job counts as older than the last purge.
+    pub(crate) fn is_before_purge(&self, job: JobId) -> bool {
+        job < self.last_purge.next_job || self.lost.settled.contains(&Event::BeforePurge { job })
     }
 
     /// Whether the process of a member has erased after the last purge all but the chunks that it must keep.
@@ -52,6 +63,20 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// A purge that release 0.2 made is in no history file, so nothing tells who has missed it.
+    pub(crate) fn missed_purge(&mut self, jobs: &[JobId], known: &[Event]) {
+        let LastPurge { version, next_job } = self.last_purge;
+        let last = Event::Purged { version, next_job };
+        if self.lacks(&last) || known.contains(&last) {
+            return;
+        }
+        for &job in jobs {
+            if self.is_of_other_history(job) && !self.is_before_purge(job) {
+                self.settle(Event::BeforePurge { job });
+            }
+        }
     }
 
     /// After a purge each node has more to erase, and after a recovery it may have more to report.

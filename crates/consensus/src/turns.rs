@@ -130,6 +130,7 @@ impl Ordering {
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
             | C::SkipThrough { .. }
+            | C::MissedPurge { .. }
             | C::Open { .. }
             | C::NoteSpeeds { .. }
             | C::Place { .. }

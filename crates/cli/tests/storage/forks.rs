@@ -1,23 +1,23 @@
 //! Four disks of five go back in time, and both sides of the fork change and purge the same batches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use tessera_catalog::{FileId, JobId};
+use tessera_catalog::FileId;
+use tessera_consensus::history::{self, Item};
 use tessera_rdf::Chunk;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::TESSERA;
 use crate::catalog::{assert_says, copy_folder, go_on_without, metric, salvage, salvaged, stop_all};
 
-const KNOWING: usize = 4;
+pub const KNOWING: usize = 4;
 /// What neither side has deleted or replaced.
 const LEFT: [&str; 5] = ["kept", "our-addition", "our-last", "their-addition", "their-release"];
 
 /// A line for each word, as in `D word` for a patch.
-fn save(cluster: &Cluster, target: &str, rows: &[&str]) {
+pub fn save(cluster: &Cluster, target: &str, rows: &[&str]) {
     let is_patch = rows[0].contains(' ');
     let line = |row: &&str| {
         let (action, word) = row.split_at(if is_patch { 2 } else { 0 });
@@ -34,7 +34,7 @@ fn words(text: &str) -> impl Iterator<Item = String> {
 }
 
 /// None, unless the file is a chunk. It ends in a trailer of 16 bytes.
-fn chunk_terms(path: &Path) -> Vec<String> {
+pub fn chunk_terms(path: &Path) -> Vec<String> {
     let file = fs::read(path).unwrap_or_default();
     let chunk = Chunk::decode(&file[..file.len().saturating_sub(16)]).unwrap_or_default();
     chunk.terms.iter().map(|term| String::from_utf8_lossy(term).into_owned()).collect()
@@ -70,8 +70,22 @@ fn restart(cluster: &mut Cluster) {
     cluster.wait_ready();
 }
 
+pub fn id_of(file: &Path) -> FileId {
+    file.file_name().unwrap().to_str().unwrap().parse().unwrap()
+}
+
+/// The batches in the history file of the node that returns, with their chunks.
+fn on_record(cluster: &Cluster) -> BTreeMap<String, Vec<FileId>> {
+    let records = history::read(&cluster.data(KNOWING).join("history")).unwrap().into_iter().flatten();
+    let batches = records.filter_map(|record| match record.item {
+        Item::Batch(id, _, labels) => Some((id, labels.iter().map(|label| label.id).collect())),
+        _ => None,
+    });
+    batches.collect()
+}
+
 /// Each side goes its own way from what is `common`. The lost one has also been restarted more often, so its group of voters ranks higher.
-fn forked_by(common: fn(&Cluster), theirs: impl Fn(&Cluster), ours: impl Fn(&Cluster)) -> Cluster {
+pub fn forked_by(common: fn(&Cluster), theirs: impl Fn(&Cluster), ours: impl Fn(&Cluster)) -> Cluster {
     let mut cluster = Cluster::start(TESSERA, 5);
     common(&cluster);
     cluster.tessera(&["run"]);
@@ -80,12 +94,17 @@ fn forked_by(common: fn(&Cluster), theirs: impl Fn(&Cluster), ours: impl Fn(&Clu
     disks.iter().for_each(|(disk, old)| copy_folder(disk, old));
     (0..2).for_each(|_| restart(&mut cluster));
     theirs(&cluster);
-    // Whichever nodes held the chunks, the one that returns needs them all.
+    let batches = cluster.status(0)["batches"].clone();
+    wait_until("the node that returns has every record", || batches == on_record(&cluster).len());
+    // Whichever nodes held the chunks, that one needs them all, and none of an upload that failed and was repeated.
     let chunks = Vec::from_iter((0..KNOWING).flat_map(|node| cluster.files(node)));
     stop_all(&mut cluster);
     for path in chunks.iter().filter(|path| !chunk_terms(path).is_empty()) {
         fs::copy(path, cluster.data(KNOWING).join("files").join(path.file_name().unwrap())).unwrap();
     }
+    let named = Vec::from_iter(on_record(&cluster).into_values().flatten());
+    let is_left_over = |path: &PathBuf| !chunk_terms(path).is_empty() && !named.contains(&id_of(path));
+    cluster.files(KNOWING).into_iter().filter(is_left_over).for_each(|path| fs::remove_file(path).unwrap());
 
     disks.iter().for_each(|(disk, old)| copy_folder(old, disk));
     go_on_without(&mut cluster, KNOWING);
@@ -239,146 +258,4 @@ fn a_disk_is_salvaged_although_only_one_of_its_history_files_knows_of_the_cluste
     };
     cluster.files(KNOWING).into_iter().filter(is_our_base).for_each(|path| fs::remove_file(path).unwrap());
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "batch base may hold purged triples");
-}
-
-#[test]
-fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
-    let theirs = |cluster: &Cluster| save(cluster, "lost", &["lost"]);
-    let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
-    // As if the lost side had been through restores of its own.
-    cluster.kill(KNOWING);
-    let chunk = cluster.files(KNOWING).into_iter().find(|it| !chunk_terms(it).is_empty()).unwrap();
-    let path = copy_chunk(&chunk, JobId(1 << 50));
-    let reports = |cluster: &Cluster| {
-        cluster.log(KNOWING).matches("ERROR tessera_consensus::history: the cluster has lost").count()
-    };
-    let before = reports(&cluster);
-    cluster.start_all();
-    wait_until("it reports again", || reports(&cluster) > before);
-
-    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
-    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
-    wait_until("the chunk is deleted", || !path.exists());
-}
-
-/// The holder of a chunk may have been killed before it heard of the batch, whose record is then on other machines.
-/// Returns a cluster that was restored while node 3 was away, a lost chunk with a record, and one without.
-fn restored_without_a_member() -> (Cluster, PathBuf, PathBuf) {
-    let theirs = |cluster: &Cluster| save(cluster, "lost", &["lost"]);
-    let mut cluster = forked_by(|cluster| save(cluster, "base", &["kept"]), theirs, |_| {});
-    let is_lost = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"lost\"");
-    let recorded = cluster.files(KNOWING).into_iter().find(is_lost).unwrap();
-    let job = recorded.file_name().unwrap().to_str().unwrap().parse::<FileId>().unwrap().job;
-    let unrecorded = copy_chunk(&recorded, JobId(job.0 + 1000));
-    cluster.kill(3);
-    wait_until("the member is missed", || metric(&cluster, 0, "nodes_up") == 4);
-
-    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged 2 of 2");
-    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
-    (cluster, recorded, unrecorded)
-}
-
-/// Starts a purge, which must come to wait for `what`. Returns the path of its report.
-#[track_caller]
-fn purge_until(cluster: &Cluster, what: &str) -> String {
-    let started = retried(|| cluster.send(0, "POST", "/admin/purge", "text/plain", ""));
-    let path = format!("/runs/{}", started.json()["run"]);
-    wait_until("the purge says what it waits for", || {
-        let report = retried(|| cluster.get(0, &path)).json();
-        assert_eq!(report["state"], "running");
-        report["waiting_for"].as_str().is_some_and(|it| it.contains(what))
-    });
-    path
-}
-
-fn is_done(cluster: &Cluster, report: &str) -> bool {
-    retried(|| cluster.get(0, report)).json()["state"] == "published"
-}
-
-#[test]
-fn a_lost_chunk_without_a_record_stays_while_a_member_that_may_have_one_is_away() {
-    let (mut cluster, recorded, unrecorded) = restored_without_a_member();
-    let purge = purge_until(&cluster, &cluster.address(3));
-    assert!(!recorded.exists() && unrecorded.exists());
-    cluster.kill(KNOWING);
-    cluster.start_node(KNOWING, &[]);
-    cluster.wait_ready();
-    assert!(unrecorded.exists() && !is_done(&cluster, &purge));
-    cluster.start_all();
-    wait_until("the purge is done", || is_done(&cluster, &purge));
-    assert!(!unrecorded.exists());
-}
-
-#[test]
-fn a_lost_chunk_without_a_record_stays_if_that_member_is_removed() {
-    let (cluster, _, unrecorded) = restored_without_a_member();
-    cluster.tessera(&["admin", "remove", &cluster.address(3)]);
-    let purge = purge_until(&cluster, &cluster.address(3));
-    fs::remove_file(unrecorded).unwrap();
-    wait_until("the purge is done", || is_done(&cluster, &purge));
-}
-
-/// The record may be on a node that joined only in the lost history.
-#[test]
-fn a_lost_chunk_that_no_member_claims_is_set_aside_until_a_purge() {
-    let (mut cluster, recorded, unrecorded) = restored_without_a_member();
-    cluster.start_all();
-    wait_until("both have been dealt with", || !recorded.exists() && !unrecorded.exists());
-    let aside = cluster.data(KNOWING).join("unclaimed").join(unrecorded.file_name().unwrap());
-    assert!(aside.exists());
-    cluster.tessera(&["admin", "purge"]);
-    wait_until("it is erased", || !aside.exists());
-}
-
-/// With no record of its batch on any disk there is no alarm, and no restore.
-#[test]
-fn a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node() {
-    let mut cluster = Cluster::start(TESSERA, 4);
-    save(&cluster, "base", &["kept"]);
-    let chunk = (0..4).flat_map(|node| cluster.files(node)).find(|it| !chunk_terms(it).is_empty()).unwrap();
-    let original = cluster.directory().join("chunk");
-    fs::copy(chunk, &original).unwrap();
-    let lost = copy_chunk(&original, JobId(1 << 50));
-    let path = cluster.data(3).join("files").join(lost.file_name().unwrap());
-    let return_with_it = |cluster: &mut Cluster| {
-        cluster.kill(3);
-        fs::copy(&lost, &path).unwrap();
-        cluster.start_all();
-    };
-    return_with_it(&mut cluster);
-    cluster.wait_ready();
-    let purge = purge_until(&cluster, &cluster.address(3));
-    fs::remove_file(&path).unwrap();
-    wait_until("the purge is done", || is_done(&cluster, &purge));
-
-    return_with_it(&mut cluster);
-    wait_until("the node says what it waits for", || {
-        let answer = cluster.get(3, "/readyz");
-        assert_ne!(answer.status, 200);
-        answer.text.contains("the last of a lost batch")
-    });
-    fs::remove_file(&path).unwrap();
-    cluster.wait_ready();
-}
-
-/// The others take its being up as its word that it has no record left to report.
-#[test]
-fn a_member_is_not_up_before_it_has_compared_its_history() {
-    let mut cluster = Cluster::start(TESSERA, 3);
-    cluster.kill(2);
-    wait_until("the member is missed", || metric(&cluster, 0, "nodes_up") == 2);
-    let started = Instant::now();
-    cluster.start_node(2, &[("TESSERA_FAILPOINTS", "history-before-comparing=sleep:5000@1")]);
-    wait_until("it is back", || metric(&cluster, 0, "nodes_up") == 3);
-    assert!(started.elapsed() >= Duration::from_secs(5));
-}
-
-/// Puts the same content beside `chunk`, as if `job` had written it.
-fn copy_chunk(chunk: &Path, job: JobId) -> PathBuf {
-    let (id, mut stored) = (FileId { job, number: 0 }, fs::read(chunk).unwrap());
-    let (end, path) = (stored.len(), chunk.with_file_name(id.to_string()));
-    let checksum = tessera_node::files::label_of(id, &stored[..end - 16]).checksums.whole;
-    stored[end - 8..].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(&path, stored).unwrap();
-    path
 }

@@ -19,6 +19,7 @@ mod ingest;
 mod large;
 mod last_copies;
 mod late;
+mod lost_chunks;
 mod operations;
 mod slow_clients;
 

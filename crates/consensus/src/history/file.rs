@@ -117,6 +117,19 @@ impl HistoryFile {
         labels.map(|label| label.id.job).collect()
     }
 
+    /// The purges that it tells of.
+    pub fn purges(&self) -> Vec<Event> {
+        let changes = self.earlier.iter().filter_map(|record| match &record.item {
+            Item::Change(event) => Some(event),
+            _ => None,
+        });
+        changes
+            .chain(self.catalog.changes())
+            .filter(|it| matches!(it, Event::Purged { .. }))
+            .cloned()
+            .collect()
+    }
+
     /// The same records, to be compared with a group that the node does not follow. It must never be written.
     pub fn detached(&self) -> Self {
         let (paths, earlier, catalog) = (Default::default(), self.earlier.clone(), self.catalog.clone());

@@ -42,7 +42,10 @@ type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
 
 fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
     tessera_failpoints::failpoint("history-before-comparing");
-    (file.compare(replica), file.jobs_if_in_doubt())
+    let mut events = file.compare(replica);
+    let claims = file.earlier_jobs().into_iter().map(|job| Event::Claimed { job });
+    events.extend(claims.filter(|claim| replica.catalog.lacks(claim)));
+    (events, file.jobs_if_in_doubt())
 }
 
 impl Consensus {
@@ -117,18 +120,24 @@ impl Consensus {
         Ok(events)
     }
 
-    async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
-        let (epoch, catalog) = (replica.epoch, replica.catalog.clone());
-        let events = self.events_lacking(replica, compare).await?;
-        // Even with nothing to report, or a later purge would take these chunks for newer than itself.
+    /// A purge tells what is older than itself by the ids of jobs, but those of a lost history may be of any height.
+    /// This comes before the comparison, after which the history file no longer shows which purges the node has missed.
+    async fn date_unknown_chunks(&self, catalog: Arc<Catalog>) -> Result<(), Error> {
         let unknown_chunks = self.0.config.unknown_chunks.clone();
-        let last_job = blocking(move || {
-            let jobs = unknown_chunks(&catalog).unwrap_or_default().into_iter().map(|chunk| chunk.job);
-            jobs.filter(|job| !catalog.is_closed(*job)).max()
-        });
-        if let Some(job) = last_job.await? {
+        let chunks = blocking(move || unknown_chunks(&catalog)).await?.unwrap_or_default();
+        let jobs = Vec::from_iter(BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job)));
+        if let Some(&job) = jobs.last() {
+            let known = self.with_history(|file| file.purges()).await?;
             self.propose_after(self.position(), Command::SkipThrough { job }).await?;
+            self.propose_after(self.position(), Command::MissedPurge { jobs, known }).await?;
         }
+        Ok(())
+    }
+
+    async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
+        let epoch = replica.epoch;
+        self.date_unknown_chunks(replica.catalog.clone()).await?;
+        let events = self.events_lacking(replica, compare).await?;
         if !events.is_empty() {
             self.propose_after(self.position(), self.report_of(events)).await?;
             if let Err(refusal) = self.local().check_serving() {

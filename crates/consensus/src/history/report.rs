@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tessera_catalog::Event;
 use tokio::time::sleep;
 
 use super::{RETRY_PAUSE, compare};
@@ -97,7 +98,9 @@ impl Consensus {
         let events =
             self.events_lacking(replica, |file, replica| compare(&mut file.detached(), replica)).await?;
         if !events.is_empty() {
-            tracing::error!("this node has history that the group of {} lacks", leader.address);
+            if !events.iter().all(Event::is_claim) {
+                tracing::error!("this node has history that the group of {} lacks", leader.address);
+            }
             let proposal = Proposal::new(after.index, self.report_of(events));
             let (_, verdict) = self.propose_to(leader.clone(), &proposal).await?;
             verdict.ok_or(Error::unavailable("the report came too late"))??;

@@ -10,9 +10,10 @@
 //! only once the copies that count have been read.
 //!
 //! A restore closes the jobs of a lost history. But if this node has no record of such a chunk's batch, a member that is away may have one,
-//! even if it has been removed meanwhile. And so may a node that only the lost history knew, so only a purge deletes it.
+//! even if it has been removed meanwhile. And so may a node that only the lost history knew. So only a purge deletes it, and only once some node has claimed it.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -20,7 +21,7 @@ use std::{fs, io};
 use tessera_catalog::{Catalog, Content, Event, FileId, JobId, NodeId};
 use tessera_store::disk;
 
-use super::store::{DAMAGED, FILES, UNCLAIMED};
+use super::store::{DAMAGED, FILES, UNCLAIMED, remove_if_present};
 use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore, between_listings};
 use crate::Node;
@@ -103,12 +104,14 @@ pub(super) fn collect(
         is_any_silent
             && catalog.is_of_other_history(id.job)
             && !compared.contains(&id.job)
+            && !catalog.is_claimed(id.job)
             && may_be_chunk(&store.path(folder, id))
     };
+    let is_claimed_and_purged = |id: FileId| catalog.is_claimed(id.job) && catalog.is_purged(id);
     let is_unclaimed = |folder, id: FileId| {
         catalog.lacks(&Event::Uploaded { job: id.job })
             && !compared.contains(&id.job)
-            && !catalog.is_purged(id)
+            && !is_claimed_and_purged(id)
             && may_be_chunk(&store.path(folder, id))
     };
     // A run that was stopped may have left the disk too full for the next.
@@ -147,7 +150,7 @@ pub(super) fn collect(
             || may_be_reported(DAMAGED, id)
             || is_unclaimed(DAMAGED, id)
     };
-    store.clear_unclaimed(|id| catalog.is_purged(id))?;
+    store.clear_unclaimed(is_claimed_and_purged)?;
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     store.clear_damaged(|id| !is_needed(id), |id| catalog.is_purged(id))?;
@@ -174,29 +177,39 @@ impl FileStore {
     /// The chunks of a lost history that are here, sound or not, although the last purge should have erased them.
     pub(super) fn spared_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
         let mut spared = Vec::new();
+        let is_lost = |id: FileId| catalog.is_of_other_history(id.job) && catalog.is_purged(id);
         for folder in [FILES, DAMAGED] {
             for id in self.list_folder(folder)? {
-                let is_lost = catalog.is_of_other_history(id.job) && catalog.is_purged(id);
-                if is_lost && may_be_chunk(&self.path(folder, id)) && !self.is_foreign(folder, id)? {
+                if is_lost(id) && may_be_chunk(&self.path(folder, id)) && !self.is_foreign(folder, id)? {
                     spared.push(id);
                 }
             }
         }
+        spared.extend(self.list_unclaimed()?.into_iter().map(|(id, _)| id).filter(|id| is_lost(*id)));
         spared.sort();
         Ok(spared)
     }
 
-    fn clear_unclaimed(&self, is_purged: impl Fn(FileId) -> bool) -> io::Result<()> {
-        if !self.folder(UNCLAIMED).is_dir() {
-            return Ok(());
-        }
-        for entry in fs::read_dir(self.folder(UNCLAIMED))? {
-            let path = entry?.path();
-            if path.file_stem().and_then(|name| name.to_str()?.parse().ok()).is_some_and(&is_purged) {
-                fs::remove_file(path)?;
+    /// Without those that were set aside when the disk was another cluster's. A second file of one id has an extension.
+    fn list_unclaimed(&self) -> io::Result<Vec<(FileId, PathBuf)>> {
+        let mut listed = Vec::new();
+        if self.folder(UNCLAIMED).is_dir() {
+            for entry in fs::read_dir(self.folder(UNCLAIMED))? {
+                let path = entry?.path();
+                let Some(id) = path.file_stem().and_then(|name| name.to_str()?.parse().ok()) else {
+                    continue;
+                };
+                if !self.is_foreign(UNCLAIMED, id)? {
+                    listed.push((id, path));
+                }
             }
         }
-        Ok(())
+        Ok(listed)
+    }
+
+    fn clear_unclaimed(&self, may_go: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let mut due = self.list_unclaimed()?.into_iter().filter(|(id, _)| may_go(*id));
+        due.try_for_each(|(_, path)| remove_if_present(&path))
     }
 
     fn is_short_of_room(&self, garbage: &[FileId]) -> bool {

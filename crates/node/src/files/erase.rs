@@ -104,7 +104,12 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
         return node.propose(Command::Erased { holder, version }).await.map(drop);
     }
     let files = Vec::from_iter(spared.iter().map(FileId::to_string)).join(" ");
-    tracing::error!(files, "the purge waits for {}", catalog.why_unerased(holder.node));
+    tracing::error!(
+        files,
+        folders = "files damaged unclaimed",
+        "the purge waits for {}",
+        catalog.why_unerased(holder.node)
+    );
     node.propose(Command::Spared { holder, version }).await?;
     let state = |catalog: &Catalog| (catalog.last_purge, may_another_report(catalog, holder.node));
     loop {

@@ -218,6 +218,20 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
     edit(&node.store.path("damaged", id), |stored| stored.truncate(content.len()));
     assert_eq!(node.store.spared_chunks(&purged).unwrap(), [id]);
 
+    // And once it has been set aside, whichever cluster did that.
+    node.store.move_to("unclaimed", "damaged", id, "a chunk").unwrap();
+    super::collect::collect(
+        &node.store,
+        &purged,
+        NodeId(0),
+        &[].into(),
+        &[].into(),
+        &[].into(),
+        Duration::ZERO,
+    )
+    .unwrap();
+    assert_eq!(node.store.spared_chunks(&purged).unwrap(), [id]);
+
     // Not even root may read this. So nothing tells whether it is another cluster's.
     let denied = Path::new("/proc/sys/vm/drop_caches");
     if fs::File::open(denied).is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
