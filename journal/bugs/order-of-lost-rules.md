@@ -15,5 +15,8 @@ A number is above all that its catalog knows, and no less than the time. A salva
 **Tests.** `after_restores_the_rules_are_those_that_were_set_last` in `catalog/tests/lost.rs`, with clocks that run, stand and go back. It has the two cases of the test that it replaces.
 `rules_that_both_sides_have_set_stay` and `a_salvage_of_both_sides_of_a_second_fork_has_the_rules_that_were_set_last` in `storage/alarm.rs`.
 
+**After an upgrade.** A log of 0.2 in which a restore followed a change of rules left an event for the change only. A salvage that also had a directory of 0.2 then took the rules
+from before the restore. That restore now leaves an event too. Test: `the_last_change_in_a_log_of_release_0_2_is_to_the_rules_that_it_has_restored`.
+
 **Cost.** Some 40 bytes for each `admin rules`, repeats included, and the loss of a repeat raises the alarm. Clocks order two changes of which neither side knew, if the cluster
 has made neither or is a new one. The event and `rule_changes` in manifests have two more fields; 0.2 had neither.

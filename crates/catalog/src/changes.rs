@@ -59,6 +59,13 @@ impl Catalog {
         id
     }
 
+    /// Keeps the invariant after a restore.
+    pub(crate) fn note_restored_rules(&mut self) {
+        if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.rules)) {
+            self.note_rules(0);
+        }
+    }
+
     fn last_change_of_rules(&self) -> Option<ChangeOfRules> {
         self.changes().filter_map(Event::change_of_rules).max()
     }
@@ -108,9 +115,7 @@ impl Catalog {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
         self.begin_restore(backup, last_seen, old, accept_loss, place)?;
-        if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.rules)) {
-            self.note_rules(0);
-        }
+        self.note_restored_rules();
         let Some(rules) = rules else { return Ok(()) };
         match self.version(last_seen + 1) {
             Some(first) if first.rules == RulesId::of(rules) => Ok(()),

@@ -146,7 +146,8 @@ impl Catalog {
             C::FreeReadVersions => self.free_read_versions(),
             C::Restore { backup, last_seen, history, parts, accept_loss } => {
                 let history = self.whole_history(history, *parts)?;
-                self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?
+                self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?;
+                self.note_restored_rules()
             }
             C::RestoreWithChanges { .. } => self.restore_with_changes(command)?,
             C::RestorePart { job, part } => self.add_part(*job, part)?,

@@ -256,3 +256,14 @@ fn after_restores_the_rules_are_those_that_were_set_last() {
         assert_eq!(rules_after(story, clocks[0]), "c", "{story}");
     }
 }
+
+/// A salvage goes by that change.
+#[test]
+fn the_last_change_in_a_log_of_release_0_2_is_to_the_rules_that_it_has_restored() {
+    let mut catalog = created();
+    catalog.apply(&SetRules { rules: rules("a") }).unwrap();
+    let RestoreWithChanges { backup, history, .. } = restore("-", 5, false) else { unreachable!() };
+    catalog.apply(&Restore { backup, last_seen: 5, history, parts: None, accept_loss: false }).unwrap();
+    let last = catalog.changes().filter_map(Event::change_of_rules).max().unwrap();
+    assert_eq!(last.rules, RulesId::of(&Rules::default()));
+}
