@@ -42,9 +42,14 @@ An event of a few bytes for each lost batch.
 
 **Cause.** Only a job's id said whether a file is older than a purge, and the ids of a lost history may be of any height.
 
-**Fix.** Before a node brings its history file up to date, it tells the catalog which lost jobs it has chunks of, and which purges that file knows (`MissedPurge`).
+**Fix.** Before a node brings its history file up to date, it tells the catalog which lost jobs it has chunks of, and which purges that file knows (`PassOver`).
 If the last purge is not among them, the jobs count as older than it. A purge from before the fork is in the file, and keeps no node from being ready.
 
 **Test.** The second half of `a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node`.
 
-**Cost.** A command and an event. A purge that 0.2 made is in no history file, and goes by ids as before.
+**Cost.** An event, and a command in the place of another. A purge that 0.2 made is in no history file, and goes by ids as before.
+
+## The cluster went on with the ids of a lost history
+Found by reading. When a node with nothing to report had its chunk's id passed over, the cluster's next jobs took the very next ids, which the lost side may have used as well.
+The chunks of those on a node that returned later would have passed for garbage. The cluster now goes as far past the id as a recovery would.
+Test: `the_ids_that_follow_those_of_lost_chunks_are_not_used_either` in `catalog/tests/lost.rs`, which also shows that a node whose catalog is merely behind changes nothing.

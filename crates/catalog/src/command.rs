@@ -140,14 +140,13 @@ pub enum Command {
         rules: Option<Rules>,
         at_ms: u64,
     },
-    /// A node has a chunk of this job, from a lost history. The ids up to it are passed over, so that a restore closes them.
-    SkipThrough { job: JobId },
+    /// A node has chunks of these jobs, from a lost history. Their ids are passed over, so that a restore closes them, and a later purge
+    /// covers them. So does the last purge, unless it is among those `known` to that node's history file.
+    PassOver { jobs: Vec<JobId>, known: Vec<Event> },
     /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
     Spared { holder: Holder, version: u64 },
     /// [`SetRules`](Self::SetRules), with the time that logs of 0.2 lack.
     SetRulesAt { rules: Rules, at_ms: u64 },
-    /// A node has chunks of these lost jobs, and its history file has the `known` purges. Unless the last is one of those, the jobs count as older.
-    MissedPurge { jobs: Vec<JobId>, known: Vec<Event> },
     /// A disk needs the room of the old versions that only readers keep.
     FreeReadVersions,
     /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Catalog, FileId, History, Holder, JobId, Refusal, refusal::require};
 
@@ -57,11 +58,13 @@ impl Catalog {
         Ok(())
     }
 
+    /// The lost history may have used the ids after that one too, so this goes as far past it as a recovery would.
     /// A stray file's name must not use up the ids.
-    pub(crate) fn skip_through(&mut self, job: JobId) {
+    pub(crate) fn skip_past(&mut self, job: JobId) {
         if (self.next_job..1 << 62).contains(&job.0) {
-            self.skipped_jobs.push(self.next_job..job.0 + 1);
-            self.next_job = job.0 + 1;
+            let margin = (1 << 24) + xxh3_64_with_seed(&job.0.to_le_bytes(), self.next_job) % (1 << 32);
+            self.skipped_jobs.push(self.next_job..job.0 + margin);
+            self.next_job = job.0 + margin;
         }
     }
 

@@ -51,7 +51,7 @@ pub enum Event {
     HoldsUpPurges { node: NodeId },
     /// The ids of the last change of rules that this catalog has made itself, and of the one that has set the current rules.
     RulesInForce { own: u64, current: u64 },
-    /// A job of a lost history has been [missed](crate::Command::MissedPurge) by a purge, and counts as older whatever its id.
+    /// A job of a lost history has been [passed over](crate::Command::PassOver) after a purge that its node missed. It counts as older, whatever its id.
     BeforePurge { job: JobId },
     /// A node has the record of the batch that a job of a lost history wrote. It says so along with what the catalog lacks.
     Claimed { job: JobId },

@@ -122,8 +122,10 @@ impl Catalog {
                 self.forget_spared();
                 self.skip_jobs(*jobs_skipped)?
             }
-            C::SkipThrough { job } => self.skip_through(*job),
-            C::MissedPurge { jobs, known } => self.missed_purge(jobs, known),
+            C::PassOver { jobs, known } => {
+                jobs.iter().for_each(|job| self.skip_past(*job));
+                self.count_before_purge(jobs, known)
+            }
             C::ReportLost { address, events, at_ms } => self.report_lost(address, events, *at_ms),
             C::Join { profile } => return self.join(profile).map(Outcome::Node),
             C::Reclaim { profile } => return self.reclaim(profile).map(Outcome::Node),

@@ -66,7 +66,7 @@ impl Catalog {
     }
 
     /// A purge that release 0.2 made is in no history file, so nothing tells who has missed it.
-    pub(crate) fn missed_purge(&mut self, jobs: &[JobId], known: &[Event]) {
+    pub(crate) fn count_before_purge(&mut self, jobs: &[JobId], known: &[Event]) {
         let LastPurge { version, next_job } = self.last_purge;
         let last = Event::Purged { version, next_job };
         if self.lacks(&last) || known.contains(&last) {

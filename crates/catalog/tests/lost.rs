@@ -267,3 +267,24 @@ fn the_last_change_in_a_log_of_release_0_2_is_to_the_rules_that_it_has_restored(
     let last = catalog.changes().filter_map(Event::change_of_rules).max().unwrap();
     assert_eq!(last.rules, RulesId::of(&Rules::default()));
 }
+
+#[test]
+fn the_ids_that_follow_those_of_lost_chunks_are_not_used_either() {
+    let open = |catalog: &mut Catalog| {
+        let owner = Holder { node: NodeId(0), incarnation: 0 };
+        let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner, purpose: Purpose::Write }) else { panic!() };
+        job
+    };
+    // A node whose copy of the catalog is behind takes this job for a lost one.
+    let mut catalog = created();
+    let job = open(&mut catalog);
+    catalog.apply(&PassOver { jobs: vec![job], known: Vec::new() }).unwrap();
+    catalog
+        .apply(&ReportLost { address: "node".into(), events: vec![Event::Claimed { job }], at_ms: 0 })
+        .unwrap();
+    assert!(!catalog.is_claimed(job) && catalog.check_serving().is_ok());
+    assert_eq!(open(&mut catalog), JobId(job.0 + 1));
+
+    catalog.apply(&PassOver { jobs: vec![JobId(1 << 40)], known: Vec::new() }).unwrap();
+    assert!(open(&mut catalog) > JobId((1 << 40) + 1_000_000));
+}

@@ -129,8 +129,7 @@ impl Ordering {
             | C::NoteEffect { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
-            | C::SkipThrough { .. }
-            | C::MissedPurge { .. }
+            | C::PassOver { .. }
             | C::Open { .. }
             | C::NoteSpeeds { .. }
             | C::Place { .. }

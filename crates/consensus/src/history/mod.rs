@@ -126,10 +126,9 @@ impl Consensus {
         let unknown_chunks = self.0.config.unknown_chunks.clone();
         let chunks = blocking(move || unknown_chunks(&catalog)).await?.unwrap_or_default();
         let jobs = Vec::from_iter(BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job)));
-        if let Some(&job) = jobs.last() {
+        if !jobs.is_empty() {
             let known = self.with_history(|file| file.purges()).await?;
-            self.propose_after(self.position(), Command::SkipThrough { job }).await?;
-            self.propose_after(self.position(), Command::MissedPurge { jobs, known }).await?;
+            self.propose_after(self.position(), Command::PassOver { jobs, known }).await?;
         }
         Ok(())
     }

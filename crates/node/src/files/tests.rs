@@ -213,7 +213,7 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
 
     // It holds up a purge even without its trailer.
     let mut purged = catalog.clone();
-    purged.apply(&Command::SkipThrough { job: id.job }).unwrap();
+    purged.apply(&Command::PassOver { jobs: vec![id.job], known: Vec::new() }).unwrap();
     purged.last_purge.next_job = JobId(8);
     edit(&node.store.path("damaged", id), |stored| stored.truncate(content.len()));
     assert_eq!(node.store.spared_chunks(&purged).unwrap(), [id]);
