@@ -63,7 +63,7 @@ pub fn segment(is_large: bool) -> Segment {
         writer.finish()
     };
     let dictionary = Dictionary::new(0, &terms, is_large);
-    let predicates = Reader::new([&run([1, 0, 2])]).predicates(Span::ALL);
+    let predicates = Vec::from_iter(Reader::new([&run([1, 0, 2])]).predicates(Span::ALL));
     let quad = |id| Quad { triple: Entry::new(id, id, id), graph: id, stamp: Stamp::new(1, Change::Added) };
     let quads = QuadRun::of_sorted(predicates.into_iter().map(quad), None);
     Segment {

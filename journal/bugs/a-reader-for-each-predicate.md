@@ -4,7 +4,7 @@
 
 **Cause.** A step kept the reader of each predicate that it had looked up, with a block of every segment, until its portion of rows was done.
 
-**Fix.** `operators/join/lookup` keeps at most 256. What each predicate takes apart from that is [still open](../../known_issues/security-run-memory-predicates.py).
+**Fix.** `operators/join/lookup` keeps at most 256. What each predicate takes apart from that was [another bug](tables-held-whole.md).
 
 **Tests.** `memory::a_join_keeps_no_reader_for_each_of_many_predicates`, and `budgets::a_reader_that_was_dropped_is_opened_again` for the closure.
 

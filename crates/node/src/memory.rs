@@ -123,6 +123,12 @@ impl MemoryShares {
         (self.upkeep / 8 * 3 / (EXPORT_PAGE_BYTES + 2 * self.export_names())).max(2)
     }
 
+    /// For the tables of contents of the node's open segments. The reasoning process has as much for its own, and takes
+    /// both from its share.
+    pub fn tables(self) -> u64 {
+        self.reasoning / 32
+    }
+
     /// For the histories that begin restores, while no run is under way.
     pub fn histories(self) -> u64 {
         self.reasoning

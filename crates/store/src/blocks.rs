@@ -13,10 +13,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CacheRoom, Error, cache::Cache, disk};
+use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents, disk};
 
 /// The most blocks that are read at a time.
 const BLOCKS_AT_ONCE: usize = 32;
@@ -83,10 +83,10 @@ impl Default for Backing {
 }
 
 /// A list of blocks. Serialising it writes only the table of contents.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Blocks {
     /// Where each block ends, and its checksum.
-    ends: Vec<(u64, u32)>,
+    ends: Table<(u64, u32)>,
     #[serde(skip)]
     place: Backing,
     #[serde(skip)]
@@ -94,6 +94,11 @@ pub struct Blocks {
 }
 
 impl Blocks {
+    /// The table of contents alone, for [`Blocks::attach`].
+    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+        Some(Self { ends: contents.table()?, ..Self::default() })
+    }
+
     /// None yet, with room for `bytes`.
     pub(crate) fn with_capacity(bytes: usize) -> Self {
         Self { place: Backing::Memory(Vec::with_capacity(bytes)), ..Self::default() }
@@ -121,6 +126,7 @@ impl Blocks {
 
     /// Gives back the room that was kept for more.
     pub fn shrink_to_fit(&mut self) {
+        self.ends.shrink_to_fit();
         if let Backing::Memory(bytes) = &mut self.place {
             bytes.shrink_to_fit();
         }
@@ -171,7 +177,7 @@ impl Blocks {
 
     fn checked<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
         let block = self.within(bytes, first, index);
-        if xxh3_64(block) as u32 != self.ends[index].1 {
+        if xxh3_64(block) as u32 != self.ends.at(index).1 {
             self.refuse("a block fails its checksum");
         }
         block
@@ -180,16 +186,17 @@ impl Blocks {
     /// One block, out of `bytes` that begin with the block `first`.
     #[inline]
     fn within<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
-        &bytes[self.bytes_of(first..index) as usize..self.bytes_of(first..index + 1) as usize]
+        let offset = self.start(first);
+        &bytes[(self.start(index) - offset) as usize..(self.start(index + 1) - offset) as usize]
     }
 
     #[inline]
     fn start(&self, index: usize) -> u64 {
-        index.checked_sub(1).map_or(0, |before| self.ends[before].0)
+        index.checked_sub(1).map_or(0, |before| self.ends.at(before).0)
     }
 
     #[inline]
-    pub(crate) fn bytes_of(&self, blocks: Range<usize>) -> u64 {
+    fn bytes_of(&self, blocks: Range<usize>) -> u64 {
         self.start(blocks.end) - self.start(blocks.start)
     }
 
@@ -211,8 +218,13 @@ impl Blocks {
         self.ends.len()
     }
 
+    /// The size of each block.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = u64> {
+        self.ends.iter().scan(0, |start, (end, _)| Some(end - std::mem::replace(start, end)))
+    }
+
     pub(crate) fn bytes(&self) -> u64 {
-        self.ends.last().map_or(0, |&(end, _)| end)
+        self.ends.last().map_or(0, |(end, _)| end)
     }
 
     /// How much [`Blocks::spill`] would free.
@@ -222,7 +234,7 @@ impl Blocks {
 
     /// Whether the blocks follow one another, as they do unless the table of contents is forged.
     pub(crate) fn is_ordered(&self) -> bool {
-        self.ends.is_sorted_by_key(|&(end, _)| end)
+        self.ends.iter().is_sorted_by_key(|(end, _)| end)
     }
 
     pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
@@ -240,7 +252,7 @@ impl Blocks {
     }
 
     fn are_sound(&self) -> bool {
-        (0..self.len()).all(|index| xxh3_64(&self.get(index)) as u32 == self.ends[index].1)
+        (0..self.len()).all(|index| xxh3_64(&self.get(index)) as u32 == self.ends.at(index).1)
     }
 
     /// Says that the blocks are in `source`, from `offset` on.

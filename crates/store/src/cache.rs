@@ -46,12 +46,11 @@ struct Extent {
 }
 
 impl Cache {
+    /// It keeps nothing if there is no room to count the reads.
     pub fn new(blocks: usize, room: CacheRoom) -> Self {
-        Self {
-            room,
-            blocks,
-            extents: (0..blocks.div_ceil(EXTENT_BLOCKS)).map(|_| Extent::default()).collect(),
-        }
+        let count = blocks.div_ceil(EXTENT_BLOCKS);
+        let count = if room.take((count * size_of::<Extent>()) as u64) { count } else { 0 };
+        Self { room, blocks, extents: (0..count).map(|_| Extent::default()).collect() }
     }
 
     /// The first block of the extent that `block` is in, and the extent's bytes, if it is kept or is now worth keeping.
@@ -63,7 +62,7 @@ impl Cache {
         read: impl FnOnce(Range<usize>) -> Vec<u8>,
     ) -> Option<(usize, &[u8])> {
         let (Extent { reads, bytes }, first) =
-            (&self.extents[block / EXTENT_BLOCKS], block - block % EXTENT_BLOCKS);
+            (self.extents.get(block / EXTENT_BLOCKS)?, block - block % EXTENT_BLOCKS);
         let blocks = first..self.blocks.min(first + EXTENT_BLOCKS);
         let is_due =
             || reads.fetch_add(1, Relaxed) == UNCACHED_READS_MAX && self.room.take(bytes_of(blocks.clone()));

@@ -13,13 +13,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tessera_expression::{Value, ValueKey, ValueRange};
 use tessera_rdf::term_hash;
 
 use crate::{
-    Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span,
+    Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, ReadAhead},
+    contents::Contents,
     id::TERMS_MAX,
     symbols::{Packer, Unpacker},
 };
@@ -30,13 +31,13 @@ const PACKED_BYTES_MIN: usize = 16 << 10;
 const TERMS_READ_AT_ONCE: usize = 1 << 16;
 
 /// Terms with consecutive sequence numbers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Dictionary {
     sequences: Range<u32>,
     /// The sequence number that each block starts with.
-    firsts: Vec<u32>,
+    firsts: Table<u32>,
     /// The blocks that are tables of symbols, and have no terms.
-    tables: Vec<usize>,
+    tables: Table<usize>,
     pub(crate) text: Blocks,
     pub(crate) index: SortedRun,
     /// Release 0.2 did not list [long](Value::Long) numbers by value. If it made the index, these are their entries, which are
@@ -63,6 +64,17 @@ impl Span {
 }
 
 impl Dictionary {
+    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+        Some(Self {
+            sequences: contents.value()?,
+            firsts: contents.table()?,
+            tables: contents.table()?,
+            text: Blocks::listed_in(contents)?,
+            index: SortedRun::listed_in(contents)?,
+            unlisted: None,
+        })
+    }
+
     /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
         let sequences = first_sequence..first_sequence + terms.len() as u32;
@@ -70,7 +82,7 @@ impl Dictionary {
         let packer = (compress && text_bytes >= PACKED_BYTES_MIN).then(|| Packer::train(terms));
         let mut text = Blocks::with_capacity(if compress { text_bytes / 3 } else { text_bytes });
         text.push(&packer.as_ref().map(Packer::table).unwrap_or_default());
-        let (mut firsts, mut block) = (vec![first_sequence], Vec::new());
+        let (mut firsts, mut block) = (Table::from_iter([first_sequence]), Vec::new());
         let (mut index, mut valued) = (Vec::with_capacity(terms.len()), Vec::new());
         for (sequence, &term) in sequences.clone().zip(terms) {
             index.push(u64::from(index_hash(term)) << 32 | u64::from(sequence));
@@ -94,7 +106,7 @@ impl Dictionary {
             |both: u64| Entry::new(Id::MIN, Id::from_bits(both >> 32), Id::from_bits(both << 32 >> 32));
         valued.sort_unstable();
         let index = index.into_iter().map(entry).chain(valued).collect();
-        Self { sequences, firsts, tables: vec![0], text, index, unlisted: None }
+        Self { sequences, firsts, tables: Table::from_iter([0]), text, index, unlisted: None }
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
@@ -103,7 +115,7 @@ impl Dictionary {
         for part in parts.iter().filter(|part| !part.sequences.is_empty()) {
             let start = if whole.sequences.is_empty() { part.sequences.start } else { whole.sequences.start };
             whole.sequences = start..part.sequences.end;
-            whole.firsts.extend(&part.firsts);
+            whole.firsts.extend(part.firsts.iter());
             whole.tables.extend(part.tables.iter().map(|block| whole.text.len() + block));
             let mut ahead = ReadAhead::default();
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get_next(block, &mut ahead)));
@@ -155,9 +167,9 @@ impl Dictionary {
         self.firsts.len() == self.text.len()
             && self.sequences.end <= TERMS_MAX
             && (self.sequences.is_empty()
-                || self.firsts.first() == Some(&start) && self.tables.first() == Some(&0))
-            && self.firsts.is_sorted()
-            && self.tables.is_sorted()
+                || self.firsts.get(0) == Some(start) && self.tables.get(0) == Some(0))
+            && self.firsts.iter().is_sorted()
+            && self.tables.iter().is_sorted()
             && self.index.is_consistent()
     }
 
@@ -189,17 +201,18 @@ impl Dictionary {
         bytes_max: usize,
         take: &mut impl FnMut(WantedTerm, &[u8]),
     ) -> Option<()> {
-        let block_of = |wanted: &WantedTerm| self.firsts.partition_point(|&first| first <= wanted.0) - 1;
+        let block_of = |wanted: &WantedTerm| self.firsts.partition_point(|first| first <= wanted.0) - 1;
         let (mut ahead, mut text) = (ReadAhead::default(), Vec::new());
         while let Some(next) = wanted.first() {
-            let later = self.tables.partition_point(|&table| table <= block_of(next));
-            let table = self.text.get(self.tables[later - 1]);
+            let first_block = block_of(next);
+            let later = self.tables.partition_point(|table| table <= first_block);
+            let table = self.text.get(self.tables.at(later - 1));
             let unpacker = if table.is_empty() { None } else { Some(Unpacker::new(&table)?) };
-            let has_this_table = |block: &usize| self.tables.get(later).is_none_or(|table| block < table);
+            let has_this_table = |&block: &usize| self.tables.get(later).is_none_or(|table| block < table);
             while let Some(block) = wanted.first().map(block_of).filter(has_this_table) {
                 let (bytes, end) = (self.text.get_next(block, &mut ahead), self.firsts.get(block + 1));
-                let (mut rest, mut stored, mut sequence) = (&bytes[..], &[][..], self.firsts[block]);
-                while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|&end| it.0 < end)) {
+                let (mut rest, mut stored, mut sequence) = (&bytes[..], &[][..], self.firsts.at(block));
+                while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|end| it.0 < end)) {
                     while sequence <= term.0 {
                         (stored, rest) = postcard::take_from_bytes(rest).ok()?;
                         sequence += 1;

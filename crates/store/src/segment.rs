@@ -1,7 +1,8 @@
 //! The immutable file that is at once engine state, checkpoint, unit of copying and query index.
 //!
 //! A file is the blocks of its six parts, then a table of contents, then a footer: the table's length and
-//! checksum, the format version, and a magic word. Opening it reads only the table.
+//! checksum, the format version, and a magic word. Opening it reads only the table, and keeps of that
+//! what [there is room for](crate::Table).
 
 use std::{
     fs::File,
@@ -10,13 +11,13 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use serde::Serialize;
 
 use crate::{
     CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SortedRun, SortedRunWriter,
     Span,
     blocks::{Blocks, OpenFile},
+    contents::{self, Contents},
     disk, guarded,
     sorted_run::births,
 };
@@ -29,7 +30,7 @@ const FOOTER_BYTES: u64 = 24;
 const ITEMS_BETWEEN_PAUSES: usize = 1 << 16;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Segment {
     /// The entries in [`Order::BySubject`].
     pub by_subject: SortedRun,
@@ -123,13 +124,16 @@ impl Segment {
 
     /// Writes the file. Making it durable is the caller's business.
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
-        guarded(|| self.parts().iter().try_for_each(|part| part.write_to(out)))
-            .map_err(io::Error::other)??;
-        let mut contents = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        contents.extend(self.dictionary.unlisted.is_none().then_some(LISTS_LONG_NUMBERS));
-        out.write_all(&contents)?;
-        out.write_all(&(contents.len() as u64).to_le_bytes())?;
-        out.write_all(&xxh3_64_with_seed(&contents, FORMAT.into()).to_le_bytes())?;
+        let write = || {
+            self.parts().iter().try_for_each(|part| part.write_to(out))?;
+            match self.dictionary.unlisted {
+                Some(_) => contents::write(self, FORMAT.into(), out),
+                None => contents::write(&(self, LISTS_LONG_NUMBERS), FORMAT.into(), out),
+            }
+        };
+        let (contents_bytes, checksum) = guarded(write).map_err(io::Error::other)??;
+        out.write_all(&contents_bytes.to_le_bytes())?;
+        out.write_all(&checksum.to_le_bytes())?;
         out.write_all(&FORMAT.to_le_bytes())?;
         out.write_all(&MAGIC)
     }
@@ -166,20 +170,18 @@ impl Segment {
             return Err(source.corrupt("it does not end like a segment"));
         }
         let blocks_bytes = before(footer_start, contents_bytes)?;
-        let contents = source.read(blocks_bytes, contents_bytes as usize)?;
-        if xxh3_64_with_seed(&contents, format.into()) != checksum {
+        let mut contents = Contents::new(source, blocks_bytes..footer_start, format.into());
+        let (segment, found) = guarded(|| (Self::listed_in(&mut contents), contents.checksum()))?;
+        if found != checksum {
             return Err(source.corrupt("its table of contents fails its checksum"));
         }
         if format != FORMAT {
             return Err(Error::Format { path: source.path.clone(), found: format });
         }
 
-        let (mut segment, rest) = postcard::take_from_bytes::<Self>(&contents)
-            .ok()
-            .filter(|(segment, _)| segment.describes(blocks_bytes))
+        let mut segment = guarded(|| segment.filter(|segment| segment.describes(blocks_bytes)))?
             .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
         let Self { by_subject, by_object, dictionary, quads, ranges, .. } = &mut segment;
-        dictionary.unlisted = rest.is_empty().then(Arc::default);
         let mut offset = 0;
         for part in [
             &mut by_subject.blocks,
@@ -193,6 +195,21 @@ impl Segment {
             offset += part.bytes();
         }
         Ok(segment)
+    }
+
+    /// Here and in its parts, the fields are read in the order in which they are declared, and so written.
+    fn listed_in(contents: &mut Contents) -> Option<Self> {
+        let mut segment = Self {
+            by_subject: SortedRun::listed_in(contents)?,
+            by_object: SortedRun::listed_in(contents)?,
+            dictionary: Dictionary::listed_in(contents)?,
+            quads: QuadRun::listed_in(contents)?,
+            ranges: SortedRun::listed_in(contents)?,
+            generation: contents.value()?,
+            retracts: contents.value()?,
+        };
+        segment.dictionary.unlisted = contents.is_at_end().then(Arc::default);
+        Some(segment)
     }
 
     /// Has the segment keep in memory the blocks that are read often, while there is `room`. They are not checked again.

@@ -46,6 +46,6 @@ proptest! {
         for probe in (0..next).step_by(7).map(triple) {
             prop_assert_eq!(reader.get(probe).is_some_and(Entry::is_live), live.contains(&probe));
         }
-        prop_assert_eq!(reader.predicates(Span::ALL), Vec::from_iter((0..=(next - 1) / 10_000).map(predicate)));
+        prop_assert_eq!(Vec::from_iter(reader.predicates(Span::ALL)), Vec::from_iter((0..=(next - 1) / 10_000).map(predicate)));
     }
 }

@@ -146,7 +146,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 _ = orphaned, if stop_with_stdin => {}
             }
         };
-        tessera_server::run_until(args.into_config()?, Box::pin(stop)).await
+        let config = args.into_config()?;
+        tessera_store::limit_tables(config.memory().tables(), &config.data);
+        tessera_server::run_until(config, Box::pin(stop)).await
     });
     // The process ends now. Shutting the runtime down first would panic the threads that wait on its timers.
     std::mem::forget(runtime);

@@ -138,6 +138,16 @@ fn a_join_keeps_no_reader_for_each_of_many_predicates() {
     keeps_to_its_share(("rdfs", ""), "1", &[&|| text(STATEMENTS, statement)], 3 * STATEMENTS);
 }
 
+/// The tables of contents and the counts of so many predicates would take more than the share. The night opens those tables,
+/// and goes through all predicates for a merge.
+#[test]
+fn a_million_predicates_are_listed_and_counted_in_files() {
+    const PREDICATES: u64 = 1_000_000;
+    let all = || text(PREDICATES, |n| format!("<e:s{}> <e:p{n}> <e:o> .", n % 1000));
+    let night = || format!("<e:p1> <{OWL}sameAs> <e:p1002> .\n<e:p7> <{OWL}inverseOf> <e:q> .");
+    keeps_to_its_share(("owl-horst", ""), "1", &[&all, &night], PREDICATES + 4);
+}
+
 #[test]
 fn the_triples_of_known_subjects_are_read_a_few_at_a_time() {
     const SIDE: u64 = 6000;

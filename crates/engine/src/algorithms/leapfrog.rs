@@ -10,14 +10,14 @@ const ENTRIES_PER_KEY_MAX: usize = 8;
 /// other, so a predicate costs no more than the shorter of them.
 pub(crate) fn for_each_key<'a>(
     reader: &mut Reader<'a>,
-    predicates: Span,
+    mut predicates: Span,
     keys: &[Id],
     mut visit: impl FnMut(&mut Reader<'a>, usize, Span),
 ) {
     if keys.is_empty() {
         return;
     }
-    for predicate in reader.predicates(predicates) {
+    while let Some(predicate) = reader.next_predicate(&mut predicates) {
         let mut position = 0;
         while let Some(next) = leap(reader, predicate, keys, position) {
             visit(reader, next, Span::key(predicate, keys[next]));
@@ -28,9 +28,16 @@ pub(crate) fn for_each_key<'a>(
 
 /// Hands over, in order, the live entries that have one of the `predicates` and one of the sorted `keys`. Where the keys lie
 /// close together, it reads all that is between them.
-pub(crate) fn for_each_live(reader: &mut Reader, predicates: Span, keys: &[Id], mut take: impl FnMut(Entry)) {
+pub(crate) fn for_each_live(
+    reader: &mut Reader,
+    mut predicates: Span,
+    keys: &[Id],
+    mut take: impl FnMut(Entry),
+) {
     let mut entries = Vec::new();
-    for predicate in if keys.is_empty() { Vec::new() } else { reader.predicates(predicates) } {
+    while !keys.is_empty()
+        && let Some(predicate) = reader.next_predicate(&mut predicates)
+    {
         let span_of = |keys: &[Id]| Span {
             start: Span::key(predicate, keys[0]).start,
             end: Span::key(predicate, keys[keys.len() - 1]).end,

@@ -5,6 +5,7 @@ mod hashing;
 mod leapfrog;
 mod sets;
 mod sort;
+mod tallies;
 mod union;
 
 pub(crate) use self::{
@@ -13,5 +14,6 @@ pub(crate) use self::{
     leapfrog::{for_each_key, for_each_live},
     sets::{Set, Sets, hash},
     sort::{ObjectCounts, UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits},
+    tallies::Tallies,
     union::Union,
 };

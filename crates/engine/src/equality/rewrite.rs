@@ -115,12 +115,11 @@ impl Rewriter<'_, '_> {
             }
         };
         for_each_live(stored, Order::BySubject, subjects, &mut replace);
-        let mut reader = stored.stored_reader(Order::BySubject);
-        for predicate in reader
-            .predicates(Span::FACTS_AND_HELPERS)
-            .into_iter()
-            .filter(|&predicate| replace_predicate(predicate, replacements) != predicate)
-        {
+        let (mut reader, mut unread) = (stored.stored_reader(Order::BySubject), Span::FACTS_AND_HELPERS);
+        while let Some(predicate) = reader.next_predicate(&mut unread) {
+            if replace_predicate(predicate, replacements) == predicate {
+                continue;
+            }
             reader.for_each(Span::predicate(predicate), |entry| {
                 if entry.is_live() {
                     replace(entry);

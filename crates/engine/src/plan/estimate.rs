@@ -1,7 +1,5 @@
 //! What the counts and the sampled degrees say about each data atom of a delta rule.
 
-use std::cmp::Reverse;
-
 use tessera_store::{Id, Order};
 
 use super::{
@@ -36,11 +34,12 @@ pub(super) struct End {
 }
 
 fn sampled_predicates(instance: &Instance, atom: usize, cardinalities: &Cardinalities) -> Vec<(Id, u64)> {
-    let mut counts: Vec<_> =
-        instance.counts(atom, cardinalities).map(|(id, count)| (id, count.all())).collect();
-    counts.sort_by_key(|&(_, count)| Reverse(count));
-    counts.truncate(SAMPLED_PREDICATES_MAX);
-    counts
+    let mut largest = Vec::<(Id, u64)>::new();
+    for (predicate, count) in instance.counts(atom, cardinalities) {
+        largest.insert(largest.partition_point(|it| it.1 >= count.all()), (predicate, count.all()));
+        largest.truncate(SAMPLED_PREDICATES_MAX);
+    }
+    largest
 }
 
 /// The terms that one end of an atom is limited to: a constant, or one from each of the rules that share the template.

@@ -43,11 +43,12 @@ impl Joins {
     ) -> impl Iterator<Item = (&Instance, usize)> {
         let (mut triggered, under) =
             (Vec::new(), |predicate| self.triggers.get(&predicate).into_iter().flatten());
+        let mut open_to_any = Vec::from_iter(under(None).copied());
         for predicate in predicates {
-            let may_match = |&&(instance, atom): &&(usize, usize)| {
+            let may_match = |&mut (instance, atom): &mut (usize, usize)| {
                 self.instances[instance].template.data[atom].kind.ranges_over(predicate)
             };
-            triggered.extend(under(Some(predicate)).chain(under(None).filter(may_match)).copied());
+            triggered.extend(under(Some(predicate)).copied().chain(open_to_any.extract_if(.., may_match)));
         }
         triggered.sort_unstable();
         triggered.dedup();
@@ -61,7 +62,7 @@ impl Joins {
 
     /// The joins that find all matches with a triple of the delta.
     pub fn tasks_for_delta(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        let triggered = self.triggered_by(cardinalities.in_delta().iter().copied());
+        let triggered = self.triggered_by(cardinalities.in_delta());
         triggered
             .filter_map(|(instance, atom)| Task::semi_naive(instance, Some(atom), cardinalities))
             .collect()

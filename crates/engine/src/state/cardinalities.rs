@@ -3,17 +3,22 @@
 //!
 //! Retired and amended triples are counted too, so a count may be too high. But it is zero only if there is no triple,
 //! and a rule with such an atom is not run at all. The counts travel in the exchange that ends each pass of `insert`.
+//! Those of very many predicates wait in files.
 
-use std::{collections::BTreeMap, mem};
+use std::{mem, ops::Range};
 
-use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 use tessera_store::{Id, Partition, Span};
 
-use crate::dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Port};
+use crate::{
+    algorithms::Tallies,
+    dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Pile, Port},
+};
 
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
 const DIRECT_COUNTS_MAX: usize = 1 << 16;
+
+const ALL: Range<Id> = Id::MIN..Id::MAX;
 
 /// Counts go straight to everyone. If they are many, they go to the predicates' owners, who add them up and pass them on.
 const COUNTS: Channel<Vec<(Id, Count)>> = Channel::new("counts");
@@ -37,18 +42,41 @@ impl Count {
     }
 }
 
+/// A [`Count`] for each predicate. There may be more of them than fit in memory.
+#[derive(Debug, Default)]
+struct Counts {
+    old: Tallies,
+    delta: Tallies,
+}
+
+impl Counts {
+    fn add(&mut self, predicate: Id, more: Count) {
+        self.old.add(predicate, more.old);
+        self.delta.add(predicate, more.delta);
+    }
+
+    fn within(&self, predicates: Range<Id>) -> impl Iterator<Item = (Id, Count)> {
+        let [mut old, mut delta] =
+            [&self.old, &self.delta].map(|it| it.within(predicates.clone()).peekable());
+        std::iter::from_fn(move || {
+            let predicate = old.peek().into_iter().chain(delta.peek()).map(|it| it.0).min()?;
+            let [old, delta] =
+                [&mut old, &mut delta].map(|it| it.next_if(|it| it.0 == predicate).map_or(0, |it| it.1));
+            Some((predicate, Count { old, delta }))
+        })
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Cardinalities {
-    by_predicate: BTreeMap<Id, Count>,
-    /// The predicates that have a delta.
-    in_delta: Vec<Id>,
-    /// The terms that are predicates, or the arguments of helper relations.
-    terms: HashSet<Id>,
+    by_predicate: Counts,
+    /// The terms that are the arguments of helper relations.
+    arguments: Tallies,
     /// Of all predicates together.
     pub total: Count,
     /// What this worker has counted, and what it has added up for others, since the last exchange.
-    counted: BTreeMap<Id, Count>,
-    added_up: BTreeMap<Id, Count>,
+    counted: Counts,
+    added_up: Counts,
 }
 
 impl Cardinalities {
@@ -61,8 +89,8 @@ impl Cardinalities {
         let mut cardinalities = Self::default();
         for segment in partitions.into_iter().flat_map(|partition| &partition.segments) {
             for (predicate, entries) in segment.by_subject.predicate_sizes() {
-                let count = cardinalities.counted.entry(predicate).or_default();
-                *(if segment.generation < generation { &mut count.old } else { &mut count.delta }) += entries;
+                let Counts { old, delta } = &mut cardinalities.counted;
+                (if segment.generation < generation { old } else { delta }).add(predicate, entries);
             }
         }
         loop {
@@ -75,51 +103,51 @@ impl Cardinalities {
 
     /// The counts of the delta alone.
     pub fn of_delta(&self) -> Self {
-        let delta = |count: Count| Count { old: 0, ..count };
-        let by_predicate = self.in_delta.iter().map(|&it| (it, delta(self.get(it)))).collect();
-        Self { by_predicate, total: delta(self.total), ..Self::default() }
+        let by_predicate =
+            Counts { delta: self.by_predicate.delta.within(ALL).collect(), ..Counts::default() };
+        Self { by_predicate, total: Count { old: 0, ..self.total }, ..Self::default() }
     }
 
     pub fn get(&self, predicate: Id) -> Count {
-        self.by_predicate.get(&predicate).copied().unwrap_or_default()
+        Count { old: self.by_predicate.old.get(predicate), delta: self.by_predicate.delta.get(predicate) }
     }
 
     /// The predicates in `span` that have triples.
     pub fn within(&self, span: Span) -> impl Iterator<Item = (Id, Count)> {
-        let range = self.by_predicate.range(span.start.predicate()..span.end.predicate());
-        range.map(|(&predicate, &count)| (predicate, count))
+        self.by_predicate.within(span.start.predicate()..span.end.predicate())
     }
 
     /// Whether `term` is a predicate, or the argument of a helper relation.
     pub fn is_in_a_predicate(&self, term: Id) -> bool {
-        self.terms.contains(&term)
+        (term.helper_argument().is_none() && self.get(term).all() > 0) || self.arguments.get(term) > 0
     }
 
-    pub fn in_delta(&self) -> &[Id] {
-        &self.in_delta
+    /// The predicates that have a delta.
+    pub fn in_delta(&self) -> impl Iterator<Item = Id> {
+        self.by_predicate.delta.within(ALL).map(|(predicate, _)| predicate)
     }
 
     /// The delta becomes old.
     pub fn begin_round(&mut self) {
-        let deltas = self.in_delta.drain(..);
-        let age = |count: &mut Count| count.old += mem::take(&mut count.delta);
-        deltas.for_each(|predicate| age(self.by_predicate.get_mut(&predicate).expect("it was counted")));
-        age(&mut self.total);
+        let Counts { old, delta } = &mut self.by_predicate;
+        old.extend(mem::take(delta).within(ALL));
+        self.total.old += mem::take(&mut self.total.delta);
     }
 
     /// This worker has added so many `entries` to the delta.
     pub fn count(&mut self, predicate: Id, entries: usize) {
-        self.counted.entry(predicate).or_default().delta += entries as u64;
+        self.counted.delta.add(predicate, entries as u64);
     }
 
     /// Sends what this worker has counted. The port takes in the counts of all workers, and brings whether they need a further
     /// exchange to reach everyone.
     pub fn send(&mut self, exchange: &mut Exchange) -> impl Port<Output = bool> + use<'_> {
         let (counted, partitions) = (mem::take(&mut self.counted), exchange.execution.owners.len());
-        let are_many = counted.len() * exchange.execution.owning_workers() > DIRECT_COUNTS_MAX;
+        let are_many =
+            counted.within(ALL).nth(DIRECT_COUNTS_MAX / exchange.execution.owning_workers()).is_some();
         let mut outbox = Outbox::new(COUNTS, exchange);
-        mem::take(&mut self.added_up).into_iter().for_each(|count| outbox.push_to_everyone(exchange, count));
-        for count @ (predicate, _) in counted {
+        mem::take(&mut self.added_up).within(ALL).for_each(|count| outbox.push_to_everyone(exchange, count));
+        for count @ (predicate, _) in counted.within(ALL) {
             match are_many {
                 true => outbox.push(exchange, predicate.partition() % partitions, count),
                 false => outbox.push_to_everyone(exchange, count),
@@ -129,19 +157,13 @@ impl Cardinalities {
     }
 
     fn receive(&mut self, mut counts: Arrivals<Vec<(Id, Count)>>) {
-        for (predicate, more) in counts.take_items(Address::Everyone) {
-            let count = self.by_predicate.entry(predicate).or_default();
-            if count.all() == 0 {
-                self.terms.insert(predicate.helper_argument().map_or(predicate, |(_, argument)| argument));
-            }
-            if count.delta == 0 && more.delta > 0 {
-                self.in_delta.push(predicate);
-            }
-            count.add(more);
+        for (predicate, more) in Pile::from(counts.take(Address::Everyone)).into_items() {
+            self.arguments.extend(predicate.helper_argument().map(|(_, argument)| (argument, 1)));
+            self.by_predicate.add(predicate, more);
             self.total.add(more);
         }
-        for (predicate, more) in counts.into_items() {
-            self.added_up.entry(predicate).or_default().add(more);
+        for (predicate, more) in counts.into_pile().into_items() {
+            self.added_up.add(predicate, more);
         }
     }
 }

@@ -92,11 +92,16 @@ impl<'a> ChangedTriples<'a> {
                 self.here.mentioning(terms, position, predicate, &mut |it| take_for(Some(position), it))?;
             }
         }
-        let reply = self.here.ask_one(partition, Request::Predicates)?;
-        let predicates = expect_reply!(reply, Reply::Predicates(predicates) => predicates);
-        predicates.into_iter().filter(|predicate| renamed.contains(predicate)).try_for_each(|predicate| {
-            self.here.for_each_page(partition, Span::predicate(predicate), |it| take_for(Some(1), it))
-        })
+        let mut unread = visible();
+        loop {
+            let reply = self.here.ask_one(partition, Request::Predicates(unread))?;
+            let predicates = expect_reply!(reply, Reply::Predicates(predicates) => predicates);
+            let Some(&last) = predicates.last() else { return Ok(()) };
+            unread.start = Span::predicate(last).end;
+            for predicate in predicates.into_iter().filter(|predicate| renamed.contains(predicate)) {
+                self.here.for_each_page(partition, Span::predicate(predicate), |it| take_for(Some(1), it))?;
+            }
+        }
     }
 }
 

@@ -29,13 +29,8 @@ pub(super) fn by_predicate(partition: &Partition, wanted: &CountedPredicates) ->
     let predicates = match *wanted {
         CountedPredicates::Among(ref predicates) => predicates.clone(),
         CountedPredicates::From(first, limit) => {
-            let mut start = Span::predicate(first).start.max(visible().start);
-            let next = || {
-                let predicate = reader.first_from(start).filter(|&it| it < visible().end)?.predicate();
-                start = Span::predicate(predicate).end;
-                Some(predicate)
-            };
-            std::iter::from_fn(next).take(limit).collect()
+            let start = Span::predicate(first).start.max(visible().start);
+            reader.predicates(Span { start, ..visible() }).take(limit).collect()
         }
     };
     predicates.into_iter().map(|predicate| (predicate, reader.count(Span::predicate(predicate)))).collect()

@@ -15,7 +15,7 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, gu
 
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
-use crate::request::pattern::{route, span, visible};
+use crate::request::pattern::{route, span};
 use crate::{Pattern, Reply, Request};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
@@ -71,7 +71,9 @@ pub fn answer(
             Reply::Scan(page, rest)
         }
         Request::Compare(_, span) => compare(partition, other, *span),
-        Request::Predicates => Reply::Predicates(partition.reader(Order::BySubject).predicates(visible())),
+        &Request::Predicates(span) => Reply::Predicates(
+            partition.reader(Order::BySubject).predicates(span).take(SCAN_ENTRIES_MAX).collect(),
+        ),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Lacking(packed) => {
             let mut lacking = Entry::unpack(packed).expect("a reader's entries");

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use tessera_rdf::Kind;
-use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Span, Table};
 
 use crate::request::search::ALL_KEYS;
 use crate::{Pattern, View};
@@ -15,7 +15,7 @@ pub(super) struct Scanner<'a> {
     /// The predicate under which the records of cliques show, if they do.
     aliases_as: Option<Id>,
     readers: [Option<Reader<'a>>; 2],
-    predicates: [Option<Vec<Id>>; 2],
+    predicates: [Option<Table<Id>>; 2],
     entries: Vec<Entry>,
     /// For each order, the keys that a pattern without one is matched for.
     pub keys: [Range<Id>; 2],
@@ -58,22 +58,14 @@ impl<'a> Scanner<'a> {
         mut take: impl FnMut([Id; 3], &mut usize) -> ControlFlow<()>,
     ) -> ControlFlow<Entry> {
         let reader = self.readers[order as usize].get_or_insert_with(|| self.partition.reader(order));
-        let named;
-        let stored_predicates = match predicate {
-            Some(predicate) => {
-                named = [predicate, Id::ALIAS_OF];
-                &named[..1 + usize::from(Some(predicate) == self.aliases_as)]
-            }
-            None => self.predicates[order as usize].get_or_insert_with(|| {
-                reader
-                    .predicates(Span::FACTS)
-                    .into_iter()
-                    .chain(self.aliases_as.map(|_| Id::ALIAS_OF))
-                    .collect()
-            }),
-        };
+        let any = predicate.is_none().then(|| {
+            self.predicates[order as usize].get_or_insert_with(|| reader.predicates(Span::FACTS).collect())
+        });
+        let aliases =
+            self.aliases_as.filter(|&it| predicate.is_none_or(|named| named == it)).map(|_| Id::ALIAS_OF);
+        let any = (0..).map_while(|index| any.as_ref()?.get(index));
         let (key, value) = if order == Order::BySubject { (subject, object) } else { (object, subject) };
-        for &stored in stored_predicates {
+        for stored in predicate.into_iter().chain(any).chain(aliases) {
             let shown = self.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
             // From there on no id is a term's, so only a proof or a search for aliases can have asked for it.
             if self.view != View::Stored && shown.kind() != Kind::Iri && stored < Id::helper(0) {

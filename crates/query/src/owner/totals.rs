@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use hashbrown::HashMap;
-use tessera_store::{Entry, Id, Layout, Partition, Reader, Span};
+use tessera_store::{Entry, Id, Layout, Partition, Reader, Span, Table};
 
 use crate::AliasCounts;
 use crate::request::pattern::visible;
@@ -36,10 +36,11 @@ pub(super) fn page(
     }
     let span = request.predicate.map_or(visible(), Span::predicate);
     let shows_aliases = request.aliases_as.is_some_and(|it| request.predicate.is_none_or(|only| only == it));
-    let mut predicates = reader.predicates(Span { end: span.end.min(visible().end), ..span });
+    let mut predicates =
+        Table::from_iter(reader.predicates(Span { end: span.end.min(visible().end), ..span }));
     predicates.extend(shows_aliases.then_some(Id::ALIAS_OF));
 
-    let next = predicates.into_iter().filter(|&it| it >= request.from.predicate()).find_map(|predicate| {
+    let next = predicates.iter().filter(|&it| it >= request.from.predicate()).find_map(|predicate| {
         let keys = if request.sum == Summand::EntriesByKey { request.keys.clone() } else { Id::MIN..Id::MAX };
         let mut span = Span::keys(predicate, keys);
         span.start = span.start.max(request.from);

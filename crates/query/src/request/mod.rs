@@ -39,8 +39,8 @@ pub enum Request {
     /// The same by subject, but only those that are live and are not in the version of this number, which has the
     /// same ids. A page may be empty before the span is done.
     Compare(u64, Span),
-    /// The predicates that users see.
-    Predicates,
+    /// The first predicates in a span. There may be more, unless there are none.
+    Predicates(Span),
     /// So many live matches at most of each of some patterns, which have a predicate and a key of this partition.
     Values(Vec<Pattern>, usize),
     /// Which of some by-subject entries are not live here. They come [packed](Entry::pack).
@@ -205,7 +205,7 @@ pub(crate) use expect_reply;
 
 #[test]
 fn a_request_for_the_lower_layer_cannot_hold_another() {
-    let plain = postcard::to_stdvec(&Request::Lower(Request::Predicates.into())).unwrap();
+    let plain = postcard::to_stdvec(&Request::Lower(Request::Predicates(Span::ALL).into())).unwrap();
     let nested = |depth| postcard::from_bytes::<Request>(&[&vec![plain[0]; depth], &plain[1..]].concat());
     assert_eq!([1_000_000, 2, 1].map(|depth| nested(depth).is_ok()), [false, false, true]);
 }

@@ -55,6 +55,8 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     let config = &spec.config;
     let local = |error: io::Error| Fault::Disk(spec.member(), error.to_string());
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
+    let table_bytes = config.memory().tables();
+    tessera_store::limit_tables(table_bytes, &config.data);
     let network = Network::new(config.secret().map_err(local)?.as_ref());
     let execution = Execution {
         rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::BadRules(error.to_string()))?,
@@ -63,7 +65,7 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
         workers: spec.workers,
         owners: spec.owners.clone(),
         tuning: Tuning {
-            memory_bytes: Some(spec.memory_bytes - spec.cache_bytes()),
+            memory_bytes: Some(spec.memory_bytes - spec.cache_bytes() - 2 * table_bytes),
             scratch: config.data.clone(),
             ..Tuning::default()
         },

@@ -10,11 +10,11 @@ mod reader;
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use self::block::BLOCK_QUADS;
 pub use self::reader::QuadReader;
-use crate::{Entry, Error, Id, blocks::Blocks};
+use crate::{Entry, Error, Id, Table, blocks::Blocks, contents::Contents};
 
 /// Says that a triple was added to a graph, or deleted there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,14 +104,14 @@ impl Quad {
 }
 
 /// Quads in rising order, one at most for each triple, graph and time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct QuadRun {
     /// The first triple of each block.
-    firsts: Vec<Entry>,
+    firsts: Table<Entry>,
     /// The [`graph_bit`]s of each block's graphs.
-    graph_bits: Vec<u64>,
+    graph_bits: Table<u64>,
     /// The latest time in each block.
-    latest: Vec<u64>,
+    latest: Table<u64>,
     pub(crate) blocks: Blocks,
 }
 
@@ -121,6 +121,15 @@ fn graph_bit(graph: Id) -> u64 {
 }
 
 impl QuadRun {
+    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+        Some(Self {
+            firsts: contents.table()?,
+            graph_bits: contents.table()?,
+            latest: contents.table()?,
+            blocks: Blocks::listed_in(contents)?,
+        })
+    }
+
     /// How many quads its blocks have room for. All but the last are full.
     pub fn len_at_most(&self) -> u64 {
         (self.firsts.len() * BLOCK_QUADS) as u64
@@ -152,7 +161,7 @@ impl QuadRun {
         self.firsts.len() == self.blocks.len()
             && self.graph_bits.len() == self.blocks.len()
             && self.latest.len() == self.blocks.len()
-            && self.firsts.is_sorted()
+            && self.firsts.iter().is_sorted()
     }
 }
 

@@ -89,7 +89,7 @@ impl<'a> QuadReader<'a> {
         self.go_to(start);
         let first = |cursor: &mut QuadCursor| {
             cursor.head(start, start.successor());
-            let unread = cursor.run.firsts.get(cursor.next_block).copied();
+            let unread = cursor.run.firsts.get(cursor.next_block);
             cursor.quads.get(cursor.passed).map(|quad| quad.triple).or(unread)
         };
         self.cursors.iter_mut().filter_map(first).min().unwrap_or(Entry::END)
@@ -143,22 +143,20 @@ impl QuadCursor<'_> {
         let firsts = &self.run.firsts;
         loop {
             self.passed += self.quads[self.passed..].partition_point(|quad| quad.triple < start);
-            if self.passed < self.quads.len() || firsts.get(self.next_block).is_none_or(|&first| first >= end)
+            if self.passed < self.quads.len() || firsts.get(self.next_block).is_none_or(|first| first >= end)
             {
                 return;
             }
             // The quads of one triple may begin in the block before the first that starts with it.
-            let block =
-                self.next_block + firsts[self.next_block + 1..].partition_point(|&first| first < start);
-            self.read(block);
+            self.read(firsts.partition_point_from(self.next_block + 1, |first| first < start) - 1);
         }
     }
 
     fn read(&mut self, block: usize) {
         (self.next_block, self.passed) = (block + 1, 0);
         self.quads.clear();
-        if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits[block] == 0)
-            || self.times.is_some_and(|times| times.first().is_none_or(|&it| it > self.run.latest[block]))
+        if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits.at(block) == 0)
+            || self.times.is_some_and(|times| times.first().is_none_or(|&it| it > self.run.latest.at(block)))
         {
             return;
         }

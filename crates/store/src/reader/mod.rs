@@ -152,13 +152,15 @@ impl<'a> Reader<'a> {
     }
 
     /// The predicates in `span` that have entries, live or not, in order.
-    pub fn predicates(&mut self, mut span: Span) -> Vec<Id> {
-        let mut predicates = Vec::new();
-        while let Some(first) = self.first_from(span.start).filter(|&first| first < span.end) {
-            predicates.push(first.predicate());
-            span.start = Span::predicate(first.predicate()).end;
-        }
-        predicates
+    pub fn predicates(&mut self, mut span: Span) -> impl Iterator<Item = Id> {
+        std::iter::from_fn(move || self.next_predicate(&mut span))
+    }
+
+    /// The first of those, which is taken off the start of `span`.
+    pub fn next_predicate(&mut self, span: &mut Span) -> Option<Id> {
+        let first = self.first_from(span.start).filter(|&first| first < span.end)?;
+        span.start = Span::predicate(first.predicate()).end;
+        Some(first.predicate())
     }
 }
 

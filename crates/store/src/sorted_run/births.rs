@@ -70,13 +70,13 @@ impl MergeInput<'_> {
         if self.merged < self.unpacked.len() {
             return true;
         }
-        let firsts = &self.run.firsts[self.next_block..];
-        let Some(first) = firsts.first() else { return false };
+        let mut firsts = self.run.firsts.iter_from(self.next_block).peekable();
+        let Some(&first) = firsts.peek() else { return false };
         (self.predicate, self.merged) = (first.predicate(), 0);
         self.unpacked.clear();
-        for _ in firsts.iter().take(BLOCKS_PER_MERGE).take_while(|it| it.predicate() == first.predicate()) {
+        for _ in firsts.take(BLOCKS_PER_MERGE).take_while(|it| it.predicate() == first.predicate()) {
             let block = Block::open(self.run, self.next_block, &mut self.ahead);
-            let header = &self.run.headers[self.next_block];
+            let header = &self.run.headers.at(self.next_block);
             self.next_block += 1;
             entries.clear();
             block.unpack_into(0, entries);

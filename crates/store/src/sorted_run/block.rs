@@ -140,7 +140,7 @@ fn bits_from(bytes: &[u8], bit: usize) -> u64 {
 
 impl<'a> Block<'a> {
     pub fn open(run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) -> Self {
-        let (header, first) = (&run.headers[index], run.firsts[index]);
+        let (header, first) = (run.headers.at(index), run.firsts.at(index));
         let [key_bits, value_bits, flags_bits] = header.field_widths().map(usize::from);
         let layout = RecordLayout {
             predicate: first.predicate(),

@@ -21,6 +21,8 @@ pub(crate) struct Cursor<'a> {
     /// The number of blocks that start at or before the cursor, the last of which is `block`.
     blocks_begun: usize,
     block: Block<'a>,
+    /// The start of the block after that.
+    block_end: Entry,
     ahead: ReadAhead,
     index: usize,
     /// The entry at the cursor. If that is the first of a block that has not been read, it lacks its flags.
@@ -31,12 +33,13 @@ pub(crate) struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(run: &'a SortedRun, needed: Flags) -> Self {
-        let head = run.firsts.first().copied().unwrap_or(Entry::END);
+        let head = run.firsts.get(0).unwrap_or(Entry::END);
         Self {
             run,
             needed,
             blocks_begun: 0,
             block: Block::default(),
+            block_end: head,
             ahead: ReadAhead::default(),
             index: 0,
             head,
@@ -57,12 +60,14 @@ impl<'a> Cursor<'a> {
         let firsts = &self.run.firsts;
         let begun = if target < self.floor {
             self.index = 0;
-            firsts.partition_point(|&first| first <= target)
+            firsts.partition_point(|first| first <= target)
+        } else if target < self.block_end {
+            self.blocks_begun
         } else {
-            gallop(self.blocks_begun, firsts.len(), |block| firsts[block] <= target)
+            firsts.partition_point_from(self.blocks_begun, |first| first <= target)
         };
         if begun != self.blocks_begun || self.block.entries == 0 {
-            let is_passed = |last: usize| self.run.headers[last].ends_before(firsts[last], target);
+            let is_passed = |last: usize| self.run.headers.at(last).ends_before(firsts.at(last), target);
             self.enter(begun, !begun.checked_sub(1).is_some_and(is_passed));
         }
         self.index = self.block.find(self.index, target);
@@ -74,18 +79,16 @@ impl<'a> Cursor<'a> {
     fn enter(&mut self, blocks_begun: usize, is_wanted: bool) {
         let wanted = blocks_begun
             .checked_sub(1)
-            .filter(|&last| is_wanted && passes(self.run.headers[last].possible_flags(), self.needed));
+            .filter(|&last| is_wanted && passes(self.run.headers.at(last).possible_flags(), self.needed));
         self.block = wanted.map(|last| Block::open(self.run, last, &mut self.ahead)).unwrap_or_default();
         (self.blocks_begun, self.index) = (blocks_begun, 0);
+        self.block_end = self.horizon(0);
     }
 
     #[inline]
     fn find_head(&mut self) {
-        self.head = if self.index < self.block.entries {
-            self.block.entry(self.index)
-        } else {
-            self.run.firsts.get(self.blocks_begun).copied().unwrap_or(Entry::END)
-        };
+        self.head =
+            if self.index < self.block.entries { self.block.entry(self.index) } else { self.block_end };
     }
 
     /// The entry for the triple of the bare `target`.
@@ -103,7 +106,7 @@ impl<'a> Cursor<'a> {
     pub fn get_each(&mut self, wanted: &mut WantedTriples, mut found: impl FnMut(usize, Entry)) {
         let (entries, needed, mut position) = (wanted.entries, self.needed, 0);
         while let Some(entry) = entries.get(position) {
-            let (mut next, block_end) = (self.seek(entry.bare()).bare(), self.horizon(0));
+            let (mut next, block_end) = (self.seek(entry.bare()).bare(), self.block_end);
             let enough = position + 2 + (self.block.entries - self.index) / HASHES_PER_SEARCH;
             if next < block_end && entries.get(enough).is_some_and(|&entry| entry < block_end) {
                 wanted.find_in(&self.block, self.index, |position, stored| {
@@ -122,7 +125,7 @@ impl<'a> Cursor<'a> {
     /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.
     #[inline]
     pub fn stored_birth(&self) -> Option<u32> {
-        self.run.has_births.then(|| self.block.birth(&self.run.headers[self.blocks_begun - 1], self.index))
+        self.run.has_births.then(|| self.block.birth(&self.run.headers.at(self.blocks_begun - 1), self.index))
     }
 
     /// Appends the entries before the bare `end` to `all`, moving past them.
@@ -132,7 +135,7 @@ impl<'a> Cursor<'a> {
         while self.head < end {
             if self.index == self.block.entries {
                 self.enter(self.blocks_begun + 1, true);
-            } else if self.horizon(0) <= end {
+            } else if self.block_end <= end {
                 // The next block starts before `end`, so all the rest of this one is wanted.
                 self.block.unpack_into(self.index, all);
                 self.index = self.block.entries;
@@ -151,14 +154,14 @@ impl<'a> Cursor<'a> {
     /// The start of the block that lies `blocks` ahead.
     #[inline]
     pub fn horizon(&self, blocks: usize) -> Entry {
-        self.run.firsts.get(self.blocks_begun + blocks).copied().unwrap_or(Entry::END)
+        self.run.firsts.get(self.blocks_begun + blocks).unwrap_or(Entry::END)
     }
 
     pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.seek(span.start);
-        let ahead = &self.run.firsts[self.blocks_begun..];
+        let begun = self.run.firsts.partition_point_from(self.blocks_begun, |first| first < span.end);
         let is_inside = |index| self.block.entry(index) < span.end;
-        let entries = match gallop(0, ahead.len(), |block| ahead[block] < span.end).checked_sub(1) {
+        let entries = match (begun - self.blocks_begun).checked_sub(1) {
             Some(whole_blocks) => self.block.entries + whole_blocks * BLOCK_ENTRIES,
             None => gallop(self.index + FEW_ENTRIES - 1, self.block.entries, is_inside),
         } - self.index;
@@ -169,7 +172,7 @@ impl<'a> Cursor<'a> {
     pub fn weight_before(&mut self, target: Entry) -> i64 {
         self.seek(target);
         let through =
-            self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers[last].weight_through);
+            self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers.at(last).weight_through);
         through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
     }
 }

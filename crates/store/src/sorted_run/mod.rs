@@ -8,7 +8,7 @@ mod writer;
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use self::block::{Block, BlockHeader};
 pub use self::{block::gallop, writer::SortedRunWriter};
@@ -17,16 +17,17 @@ pub(crate) use self::{
     wanted::{WANTED_MAX, WantedTriples},
 };
 use crate::{
-    Entry, Error, Id,
+    Entry, Error, Id, Table,
     blocks::{Blocks, ReadAhead},
+    contents::Contents,
 };
 
 /// Entries in rising order, one at most for each triple.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct SortedRun {
     /// The first entry of each block, without flags.
-    firsts: Vec<Entry>,
-    headers: Vec<BlockHeader>,
+    firsts: Table<Entry>,
+    headers: Table<BlockHeader>,
     entries: u64,
     amendments: u64,
     /// Whether its blocks end with [`births`].
@@ -35,6 +36,17 @@ pub struct SortedRun {
 }
 
 impl SortedRun {
+    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+        Some(Self {
+            firsts: contents.table()?,
+            headers: contents.table()?,
+            entries: contents.value()?,
+            amendments: contents.value()?,
+            has_births: contents.value()?,
+            blocks: Blocks::listed_in(contents)?,
+        })
+    }
+
     /// The number of entries, live or not.
     pub fn len(&self) -> u64 {
         self.entries
@@ -74,19 +86,26 @@ impl SortedRun {
 
     /// Each predicate and its number of entries, live or not. Reads no block.
     pub fn predicate_sizes(&self) -> impl Iterator<Item = (Id, u64)> {
-        let mut headers = self.headers.iter().map(|header| u64::from(header.entries));
-        let predicates = self.firsts.chunk_by(|a, b| a.predicate() == b.predicate());
-        predicates.map(move |firsts| (firsts[0].predicate(), headers.by_ref().take(firsts.len()).sum()))
+        let mut blocks = self.block_sizes(0).peekable();
+        std::iter::from_fn(move || {
+            let (predicate, first) = blocks.next()?;
+            let others = std::iter::from_fn(|| blocks.next_if(|it| it.0 == predicate));
+            Some((predicate, first + others.map(|it| it.1).sum::<u64>()))
+        })
+    }
+
+    /// The predicate and the number of entries of each block from `start` on.
+    fn block_sizes(&self, start: usize) -> impl Iterator<Item = (Id, u64)> {
+        let blocks = self.firsts.iter_from(start).zip(self.headers.iter_from(start));
+        blocks.map(|(first, header)| (first.predicate(), header.entries.into()))
     }
 
     /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`
     /// how many to pass over in the next run.
     pub fn sample(&self, predicate: Id, stride: u64, skip: &mut u64, sample: &mut Vec<Entry>) {
         let start = self.firsts.partition_point(|first| first.predicate() < predicate);
-        for index in
-            (start..self.firsts.len()).take_while(|&index| self.firsts[index].predicate() == predicate)
+        for (index, (_, entries)) in (start..).zip(self.block_sizes(start).take_while(|it| it.0 == predicate))
         {
-            let entries = u64::from(self.headers[index].entries);
             while *skip < entries {
                 sample.push(Block::open(self, index, &mut ReadAhead::default()).entry(*skip as usize));
                 *skip += stride;
@@ -106,12 +125,8 @@ impl SortedRun {
     pub(crate) fn is_consistent(&self) -> bool {
         self.firsts.len() == self.blocks.len()
             && self.headers.len() == self.blocks.len()
-            && self.firsts.is_sorted_by(|a, b| a < b)
-            && self
-                .headers
-                .iter()
-                .enumerate()
-                .all(|(index, header)| header.fits(self.blocks.bytes_of(index..index + 1)))
+            && self.firsts.iter().is_sorted_by(|a, b| a < b)
+            && self.headers.iter().zip(self.blocks.sizes()).all(|(header, bytes)| header.fits(bytes))
     }
 }
 

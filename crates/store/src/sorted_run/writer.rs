@@ -67,6 +67,8 @@ impl SortedRunWriter {
     /// The run of all that was pushed.
     pub fn finish(mut self) -> SortedRun {
         self.write_pending();
+        self.run.firsts.shrink_to_fit();
+        self.run.headers.shrink_to_fit();
         self.run.blocks.shrink_to_fit();
         self.run
     }

@@ -113,8 +113,8 @@ fn retire_mentions(mut terms: Vec<Id>, before: &Store, retirements: &mut Retirem
         dissolved.sort_unstable();
         for_each_live(stored, Order::BySubject, &dissolved, &mut retire);
         for_each_live(stored, Order::ByObject, &dissolved, |entry| retire(entry.flipped()));
-        let mut reader = stored.stored_reader(Order::BySubject);
-        for predicate in reader.predicates(Span::FACTS_AND_HELPERS) {
+        let (mut reader, mut unread) = (stored.stored_reader(Order::BySubject), Span::FACTS_AND_HELPERS);
+        while let Some(predicate) = reader.next_predicate(&mut unread) {
             let term = predicate.helper_argument().map_or(predicate, |(_, argument)| argument);
             if widely_known.binary_search(&term).is_ok() {
                 reader.for_each(Span::predicate(predicate), &mut retire);

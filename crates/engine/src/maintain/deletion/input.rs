@@ -153,16 +153,17 @@ fn find_written_terms(
 
 /// Each predicate of the retired triples with each of its aliases that some triple was written with, in order.
 fn aliases_of_predicates(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Vec<(Id, Id)> {
-    let (predicates, mut aliases) =
-        (Vec::from_iter(retired.counts.within(Span::FACTS).map(|it| it.0)), Vec::new());
-    before
-        .stored()
-        .for_each(|it| for_each_alias(it, &predicates, |at, alias| aliases.push((predicates[at], alias))));
+    let (mut predicates, mut aliases) = (retired.counts.within(Span::FACTS).map(|it| it.0), Vec::new());
+    while let some @ [_, ..] = &Vec::from_iter(predicates.by_ref().take(exchange.budget.links))[..] {
+        before.stored().for_each(|it| for_each_alias(it, some, |at, alias| aliases.push((some[at], alias))));
+    }
     let mut aliases = exchange.all_gather(aliases);
     if !aliases.is_empty() {
-        let in_use =
-            before.stored().flat_map(|it| it.stored_reader(Order::BySubject).predicates(Span::FACTS));
-        let in_use = HashSet::<Id>::from_iter(in_use);
+        let (named, mut in_use) = (HashSet::<Id>::from_iter(aliases.iter().map(|it| it.1)), HashSet::new());
+        for stored in before.stored() {
+            let mut reader = stored.stored_reader(Order::BySubject);
+            in_use.extend(reader.predicates(Span::FACTS).filter(|it| named.contains(it)));
+        }
         aliases = exchange.all_gather(aliases.into_iter().filter(|(_, alias)| in_use.contains(alias)));
     }
     aliases.sort_unstable();

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tessera_store::{Entry, Flags, Id, Order, Partition, Segment, SortedRunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Segment, SortedRunWriter, Span, Table};
 
 use super::State;
 use crate::{
@@ -40,10 +40,14 @@ impl State {
         clauses: &[Clause],
         worker: &mut Context,
     ) -> Option<NetChange> {
-        let touched = |span: Span| self.touched.range(span.start.predicate()..span.end.predicate()).copied();
-        let mut predicates = Vec::<Id>::from_iter(clauses.iter().flat_map(Clause::spans).flat_map(touched));
-        predicates.sort_unstable();
-        predicates.dedup();
+        let (mut spans, mut passed) = (Vec::from_iter(clauses.iter().flat_map(Clause::spans)), Id::MIN);
+        spans.sort_unstable_by_key(|span| span.start);
+        // They may overlap.
+        let predicates = Table::from_iter(spans.iter().flat_map(|span| {
+            let start = span.start.predicate().max(passed);
+            passed = span.end.predicate().max(start);
+            self.touched.within(start..passed).map(|it| it.0)
+        }));
         (!predicates.is_empty() && generation < worker.store.generation).then_some(())?;
         let since = Triples::since(generation + 1, worker.store);
 
@@ -53,7 +57,7 @@ impl State {
             let mut split = |partition: &Partition, order| {
                 let (mut reader, mut writers) =
                     (partition.stored_reader(order), [(); 2].map(|()| SortedRunWriter::new(None)));
-                for &predicate in &predicates {
+                for predicate in predicates.iter() {
                     reader.for_each(Span::predicate(predicate), |entry| {
                         read += 1;
                         if is_added(entry) || is_removed(entry) {

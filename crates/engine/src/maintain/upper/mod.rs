@@ -22,19 +22,17 @@ mod groups;
 mod joins;
 mod keyed;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeMap, mem};
 
 use tessera_failpoints::planted;
 use tessera_rdf::Kind;
 use tessera_rules::MADE_NODE_PREFIX;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Span, Table};
 
 use self::changes::NetChange;
 use super::deletion::unsupported;
 use crate::{
+    algorithms::Tallies,
     dataflow::Any,
     execution::{Error, UpperPhase, UpperPosition, UpperProgress},
     maintain::{Context, Triples},
@@ -59,7 +57,7 @@ struct State {
     /// As in the [`UpperProgress`].
     complete_in: Option<u64>,
     /// The predicates that have had entries since then.
-    touched: BTreeSet<Id>,
+    touched: Tallies,
     /// The broadcast tables of the closure as it was after some generations.
     earlier_broadcasts: BTreeMap<u64, Broadcast>,
     /// The joins that the present phase repeats for each delta, and a filter of what they have derived.
@@ -86,7 +84,7 @@ impl Upper {
             progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
         let mut state = State {
             complete_in: progress.complete_in,
-            touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| it.0).collect(),
+            touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| (it.0, 1)).collect(),
             ..State::default()
         };
         // A pass that was begun by a release which overlooked named nodes has to begin again.
@@ -280,7 +278,7 @@ impl State {
         store.generation += 1;
         replicated.cardinalities.begin_round();
         let changed = insert(candidates, None, store, replicated, exchange, statistics).changed;
-        self.touched.extend(replicated.cardinalities.in_delta());
+        self.touched.extend(replicated.cardinalities.in_delta().map(|it| (it, 1)));
         changed
     }
 
@@ -309,12 +307,13 @@ impl State {
     /// Retires this layer's copy of each fact that the lower layer has now derived too.
     fn yield_to_lower_layer(&mut self, worker: &mut Context) {
         let is_in_both =
-            |it: &&Id| it.is_resource() && worker.replicated.cardinalities.get(it.upper()).all() > 0;
-        let predicates = Vec::from_iter(self.touched.iter().filter(is_in_both).copied());
+            |it: &Id| it.is_resource() && worker.replicated.cardinalities.get(it.upper()).all() > 0;
+        let predicates =
+            Table::from_iter(self.touched.within(Id::MIN..Id::MAX).map(|it| it.0).filter(is_in_both));
         let Some(complete_in) = self.complete_in.filter(|_| !predicates.is_empty()) else { return };
         let since = Triples::since(complete_in + 1, worker.store);
         self.file_each(worker, |_, propose| {
-            for &predicate in &predicates {
+            for predicate in predicates.iter() {
                 since.for_each(Span::predicate(predicate), |entry| {
                     if changes::is_added(entry) {
                         propose(entry.bare().under(predicate.upper()).with(Flags::RETIRED));
