@@ -20,6 +20,22 @@ fn small_site() -> Site {
     site
 }
 
+/// Reasoning has a low priority, and may get little of a busy machine. So the usual wait is for each second of its work, and it
+/// has as many of those as two workers would have in that wait.
+fn long_run(site: &Site) -> Run {
+    let run = site.start_run(false);
+    let has_ended = || site.report(run).state != RunState::Running;
+    let ticks = || site.family(0)[1..].iter().map(|child| child.cpu_ticks).sum::<u64>();
+    for _ in 0..240 {
+        let before = ticks();
+        wait_until("the run has ended, or worked on", || has_ended() || ticks().abs_diff(before) >= 100);
+        if has_ended() {
+            return site.await_publication(run);
+        }
+    }
+    panic!("the run works without end");
+}
+
 #[test]
 fn reasoning_keeps_to_its_share() {
     let restriction = |n| {
@@ -43,7 +59,7 @@ fn reasoning_keeps_to_its_share() {
     for (case, input, lines) in cases {
         let site = small_site();
         site.ask("PUT", "/batches/all", input().as_bytes());
-        let peak = site.run(false).peak_memory_bytes >> 20;
+        let peak = long_run(&site).peak_memory_bytes >> 20;
         assert_eq!(site.ask("GET", "/versions/1", &[])["triples"], lines, "{case}");
         assert!(peak < 192, "{case}: {peak} MiB");
     }
@@ -64,7 +80,7 @@ fn keeps_to_its_share(
     site.tessera(&["admin", "rules", if rules.is_empty() { name } else { path.to_str().unwrap() }]);
     for (number, batch) in batches.iter().enumerate() {
         site.ask("PUT", &format!("/batches/{number}"), batch().as_bytes());
-        let peak = site.run(false).peak_memory_bytes >> 20;
+        let peak = long_run(&site).peak_memory_bytes >> 20;
         assert!(peak < 192, "batch {number} under {name} {rules}: {peak} MiB");
     }
     assert_eq!(site.ask("GET", "/versions/latest", &[])["triples"], lines, "{rules}");
@@ -183,7 +199,7 @@ fn a_giant_clique_is_exported_and_audited_without_being_held() {
     let (site, padding) = (small_site(), "x".repeat(500));
     let links = text(MEMBERS - 1, |n| format!("<e:a> <{OWL}sameAs> <e:m{n}{padding}> ."));
     site.ask("PUT", "/batches/all", links.as_bytes());
-    site.run(false);
+    long_run(&site);
     std::thread::scope(|scope| {
         scope.spawn(|| site.tessera(&["verify", "--fingerprint-only"]));
         for _ in 0..3 {
