@@ -15,3 +15,8 @@ If the table of transitive properties is lost, there is no predicate to count. T
 
 **Cost.** Two more exchanges, and one more reading of the new links, in a round in which a transitive predicate has over about 180 new triples. Without its table, the rule is joined twice in such a round.
 If it waits and nothing merges, the run takes more rounds, and joins that rule once with all its triples. No stored format changed.
+
+While it waits, no paths are doubled. So another recursive rule that follows the same predicate takes a round for each link. Beside a term with 500 links each way, 300 restrictions along a path of
+600 links took 619 rounds instead of 19, and on three nodes 15 s instead of 1. The wait has no limit, since a clique that is merged late would then cost its square again. Real ontologies took the same rounds as before.
+
+**Also tried**, with no wrong closure: random rules of odd shapes against the reference, and clusters against clingo, with negation, counts, kills, batches and withdrawals during the wait.
