@@ -7,6 +7,8 @@ tests:
       - { series: tessera_lost_history, values: 0x30 2x30 }
       - { series: tessera_under_replicated_files, values: 0x30 3x30 }
       - { series: tessera_catalog_repairs_total, values: 0x30 1x30 }
+      - { series: tessera_catalog_bytes, values: 70x30 80x30 }
+      - { series: tessera_catalog_room_bytes, values: 100x61 }
       - { series: tessera_disk_room_bytes, values: 20e9x30 1e9x30 }
       - { series: tessera_new_contradictions, values: 0x30 2x30 }
       - { series: tessera_unfinished_purge, values: 0x30 1x30 }
@@ -25,6 +27,7 @@ tests:
           - { labels: '{alertname="TesseraHistoryLost"}', value: 1 }
           - { labels: '{alertname="TesseraFilesShortOfCopies"}', value: 1 }
           - { labels: '{alertname="TesseraCatalogDamaged"}', value: 1 }
+          - { labels: '{alertname="TesseraCatalogFillingUp"}', value: 1 }
           - { labels: '{alertname="TesseraDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="TesseraNewContradictions"}', value: 1 }
           - { labels: '{alertname="TesseraPurgeUnfinished"}', value: 1 }

@@ -12,6 +12,8 @@ groups:
         for: 10m
       - alert: TesseraCatalogDamaged
         expr: increase(tessera_catalog_repairs_total[1h]) > 0 or tessera_catalog_damaged_files > 0
+      - alert: TesseraCatalogFillingUp
+        expr: max(tessera_catalog_bytes / tessera_catalog_room_bytes) > 0.75
       - alert: TesseraDiskFillingUp
         expr: tessera_disk_room_bytes < 10e9
         for: 5m

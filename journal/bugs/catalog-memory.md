@@ -11,5 +11,8 @@ The weight is six times the records' size. At 64 MiB of weight, 17,200 small bat
 
 **Tests.** `a_full_catalog_refuses_new_batches_and_nothing_else`, those in `catalog/weight`, and `only_what_comes_during_one_attempt_counts_as_growth`.
 
+**Mended later.** `tessera erase` was refused too, since it saves a patch. An admin's patch whose id begins with `erase-` is now taken, up to 100 between purges. The first test above shows it,
+with `only_a_few_patches_between_purges_are_taken_for_erasures`. The only warning was one line in a log: there are now two metrics and an alert.
+
 **Cost.** A cluster [stops taking batches](../../docs/operations.md#a-full-catalog), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have a field more.
-A node that is down has no say, and may come back to more than its room. A purge is never refused, and each adds the record of a version.
+A node that is down has no say, and may come back to more than its room (`memory-small-node-was-away`). With a say, a dead node would stop uploads. A purge is never refused, and each adds the record of a version.

@@ -31,6 +31,8 @@ pub const VERSION_HEADER: &str = "tessera-version";
 pub const BATCH_HEADER: &str = "tessera-batch";
 /// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.
 pub const TURN_HEADER: &str = "tessera-turn";
+/// How the ids of the patches of `tessera erase` begin.
+pub const ERASURE_PREFIX: &str = "erase-";
 
 /// Any error, sent as `application/problem+json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

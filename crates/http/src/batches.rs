@@ -80,9 +80,19 @@ async fn save(
         }
         _ => return Err(Problem::bad_request("`since` is for replacing a named graph, without If-Match")),
     };
-    let sender = caller.sender();
-    let new =
-        NewBatch { id, kind, graph, sender, imports, again, request: None, condition, is_patient: false };
+    let (sender, may_erase) = (caller.sender(), caller.role == Role::Admin);
+    let new = NewBatch {
+        id,
+        kind,
+        graph,
+        sender,
+        imports,
+        again,
+        request: None,
+        condition,
+        is_patient: false,
+        may_erase,
+    };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }

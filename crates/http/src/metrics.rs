@@ -99,6 +99,12 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
         ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
         ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),
+        ("catalog_bytes", "The memory that the catalog takes.", node.catalog_bytes()),
+        (
+            "catalog_room_bytes",
+            "How much it may take before batches are refused.",
+            node.consensus.catalog_room_bytes(),
+        ),
         ("catalog_repairs_total", "Damaged files of the catalog written again here.", scrub.repairs),
         (
             "catalog_damaged_files",

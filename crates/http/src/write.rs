@@ -68,6 +68,7 @@ impl WriteRequest {
             request: None,
             condition,
             is_patient: true,
+            may_erase: false,
         }
     }
 

@@ -65,6 +65,8 @@ pub struct NewBatch {
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
     pub is_patient: bool,
+    /// Whether its sender may purge, so that it may be the patch of an erasure.
+    pub may_erase: bool,
 }
 
 /// What must be so for a batch to be saved. The catalog decides it together with the change, so nothing can come between them.

@@ -68,7 +68,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Purpose::Upload).await?;
+        let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Some(&new)).await?;
         let (id, graph) = (new.id.clone(), new.graph.clone());
         let outcome = match self.receive(new, opening, pieces, state.clone()).await {
             Ok((false, batch)) => {
@@ -226,7 +226,7 @@ impl Uploads {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
         let mut content = Content::new(source.kind, None, self.blank_memory.clone());
         content.survivors = survivors;
-        let (_turn, _job, state) = self.begin(&id, "a restore", content, Purpose::Write).await?;
+        let (_turn, _job, state) = self.begin(&id, "a restore", content, None).await?;
         let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
@@ -242,14 +242,15 @@ impl Uploads {
         self.save(&mut Unsaved { id, job: state.job, upload, read_at: None }, None, false).await
     }
 
-    /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before.
+    /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before. One that is not `new` is being restored.
     async fn begin(
         &self,
         id: &str,
         sender: &str,
         content: Content,
-        purpose: Purpose,
+        new: Option<&NewBatch>,
     ) -> Result<(Turn, Option<OpenJob>, Arc<UploadState>), Error> {
+        let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
         let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog().await?;
         let job = if catalog.batches.contains_key(id) {
@@ -261,7 +262,7 @@ impl Uploads {
             return Err(too_few_machines(&catalog, None));
         } else {
             // A restore has room for its whole history, or has been refused.
-            if purpose == Purpose::Upload {
+            if new.is_some_and(|new| !(new.may_erase && record::is_erasure(id, new.kind, &catalog))) {
                 self.node.check_room_for_batch()?;
             }
             Some(self.node.consensus.open(purpose).await?)

@@ -1,7 +1,7 @@
 //! Keeps the catalog, which every node holds for good, within the memory of the smallest node.
 //!
 //! Requests that would add to it are refused before they are proposed, so those under way may pass the limit a little. Nothing else is held
-//! up: a catalog of any size is opened, and takes withdrawals, runs, purges and restores.
+//! up: a catalog of any size is opened, and takes withdrawals, runs, erasures, purges and restores.
 
 use tessera_catalog::{Catalog, JobId, Scales, Weight};
 
@@ -33,7 +33,12 @@ impl Weighings {
 impl Node {
     /// The shares of its memory, less what the catalog has borrowed.
     pub fn memory(&self) -> MemoryShares {
-        self.config.memory().beside_catalog(self.weigh_catalog().0.bytes)
+        self.config.memory().beside_catalog(self.catalog_bytes())
+    }
+
+    /// The weight of its catalog.
+    pub fn catalog_bytes(&self) -> u64 {
+        self.weigh_catalog().0.bytes
     }
 
     /// Fails if the catalog has no room for another batch.

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::{env, fs, io, iter};
 
 use anyhow::ensure;
-use tessera_api::{Mentions, Prefixes};
+use tessera_api::{ERASURE_PREFIX, Mentions, Prefixes};
 use tessera_client::{Client, Method};
 use tessera_rdf::Format;
 
@@ -78,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     if !patch.is_empty() {
-        let id = super::update::new_id("erase");
+        let id = super::update::new_id(ERASURE_PREFIX.trim_end_matches('-'));
         client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
     }
     let progress = Progress::start();

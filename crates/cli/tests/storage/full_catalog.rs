@@ -33,6 +33,7 @@ fn a_full_catalog_refuses_new_batches_and_nothing_else() {
     cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
     cluster.init();
     assert!(retried(|| cluster.put_batch(0, "first", "<x:a> <x:b> <x:c> .")).status < 300);
+    assert!(retried(|| cluster.put_batch(0, "donors", "<x:donor> <x:b> <x:c> .")).status < 300);
     let saved = (0..BATCHES_MAX).take_while(|&number| save(&cluster, 0, number)).count();
     assert!((300..BATCHES_MAX).contains(&saved), "{saved}");
     wait_until("the log has a warning", || cluster.log(1).contains("batches will be refused"));
@@ -56,6 +57,15 @@ fn a_full_catalog_refuses_new_batches_and_nothing_else() {
     cluster.tessera(&["run", "--rebuild"]);
     assert!(retried(|| cluster.send(1, "POST", "/admin/purge", "text/plain", "")).status < 300);
     assert!(!save(&cluster, 1, BATCHES_MAX));
+    let metrics = cluster.get(1, "/metrics").text;
+    let [bytes, room_bytes] = ["\ntessera_catalog_bytes ", "\ntessera_catalog_room_bytes "]
+        .map(|name| metrics.split_once(name).unwrap().1.lines().next().unwrap().parse::<u64>().unwrap());
+    assert!(bytes >= room_bytes, "{metrics}");
+
+    let mut erase = cluster.command(&["erase", "--yes", "<x:donor>"]);
+    let erased = erase.env("XDG_STATE_HOME", cluster.directory()).output().unwrap();
+    assert!(erased.status.success(), "{erased:?}");
+    wait_until("an addition is refused whatever its id", || is_full(&cluster.put_batch(1, "erase-1", "")));
 
     cluster.kill(1);
     cluster.start_node(1, &[]);
