@@ -6,6 +6,6 @@
 
 **Fix.** It keeps only the members together. The literals are dealt out to buckets of their own, and each of those is paired with the members.
 
-**Tests.** `memory::the_literals_of_one_component_are_taken_in_portions`. The random suites hold the result against the reference.
+**Tests.** `memory::the_literals_of_one_component_are_taken_in_portions`. `budgets::processes_with_different_budgets_agree` holds the result against the reference, with components that have more literals than members.
 
 **Cost.** The old component that keeps its pairs is the one with the most members, and no longer the one with the most objects.

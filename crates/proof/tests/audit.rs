@@ -43,6 +43,26 @@ fn a_right_closure_passes() {
     check_cases(Case::random_wide, 0..60, check_passes);
 }
 
+#[test]
+fn the_cliques_of_a_partition_may_be_hashed_in_portions() {
+    let clique =
+        |n: u32| format!(":z{n} = :a{}, _:b{n} ; :p :z{} . _:c{n} = _:d{n} . ", 99 - n, (n + 1) % 40);
+    let lines = turtle_lines(&(String::from_iter((0..40).map(clique)) + ":s :p :o"));
+    let triples = lines.iter().map(|line| naive::terms(line).map(String::from)).collect();
+    let case = Case { seed: 1, rules: vec!["equality".into()], increments: vec![triples] };
+    let (rules, closure) = (&case.rule_set(), &close(&case, &case.rule_set()).closure());
+    for cliques_max in [1, 2, 7, 1000] {
+        let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
+        let tables = &AuditTables::new(partitions.len(), u64::MAX, std::env::temp_dir());
+        let audit = Audit { closure, rules, sample: None, tables, peers: tables };
+        partitions
+            .iter()
+            .for_each(|&it| findings.merge(audit.hash_terms_in_portions(it, cliques_max).unwrap()));
+        findings.merge(audit.check_partitions(&partitions).unwrap());
+        assert_eq!(findings.fingerprint, case.closure().fingerprint(), "{cliques_max}");
+    }
+}
+
 fn check_passes(case: &Case) -> Result<(), String> {
     if is_large(case, &case.rule_set()) {
         return Ok(());

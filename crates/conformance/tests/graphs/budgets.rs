@@ -46,19 +46,33 @@ fn node(number: u8) -> String {
 
 /// Two equivalences with many small components, which nights join and split.
 fn equivalences(seed: u64) -> Case {
-    let rules = [
-        "{ ?x <b:near> ?y } => { ?x <b:p> ?y }",
-        "{ ?x <b:near> ?y . ?y <b:p> ?x } => { ?x <b:q> ?y }",
-        "{ ?x <b:near> ?y . ?x <b:q> ?y } => { ?x = ?y }",
-    ];
-    let mut case = case(seed, &rules, 70, |rng| {
+    equivalences_of(seed, |rng| {
         let (subject, predicate) = (rng.u8(..60), rng.choice(["p", "p", "p", "q", "q", "near"]).unwrap());
         let object = match rng.u8(..12) {
             0 => format!("\"{}\"", rng.u8(..3)),
             _ => node(subject + rng.u8(1..4)),
         };
         [node(subject), format!("<b:{predicate}>"), object]
-    });
+    })
+}
+
+/// The components have more literals than members, and share some. Other terms have literals and no link.
+fn equivalences_with_literals(seed: u64) -> Case {
+    equivalences_of(seed, |rng| {
+        let (subject, predicate) = (rng.u8(..14), rng.choice(["p", "p", "p", "q", "near"]).unwrap());
+        let object =
+            if rng.u8(..4) == 0 { node(subject + rng.u8(..3)) } else { format!("\"{}\"", rng.u8(..20)) };
+        [node(subject), format!("<b:{predicate}>"), object]
+    })
+}
+
+fn equivalences_of(seed: u64, draw: fn(&mut Rng) -> [String; 3]) -> Case {
+    let rules = [
+        "{ ?x <b:near> ?y } => { ?x <b:p> ?y }",
+        "{ ?x <b:near> ?y . ?y <b:p> ?x } => { ?x <b:q> ?y }",
+        "{ ?x <b:near> ?y . ?x <b:q> ?y } => { ?x = ?y }",
+    ];
+    let mut case = case(seed, &rules, 70, draw);
     for p in ["<b:p>", "<b:q>"] {
         case.rules.push(format!("{{ ?x {p} ?y }} => {{ ?y {p} ?x }} ."));
         case.rules.push(format!("{{ ?x {p} ?y . ?y {p} ?z }} => {{ ?x {p} ?z }} ."));
@@ -114,7 +128,9 @@ fn cliques(seed: u64) -> Case {
 }
 
 fn check_each_kind(seeds: Range<u64>) {
-    for draw in [equivalences, texts, unknown_predicates, cliques, grouped_by_value] {
+    for draw in
+        [equivalences, equivalences_with_literals, texts, unknown_predicates, cliques, grouped_by_value]
+    {
         check_cases(draw, seeds.clone(), check_uneven_history);
     }
 }

@@ -48,14 +48,20 @@ pub(crate) fn update(
         if counts().any(|count| count.all() == 0) || (!is_new && counts().all(|count| count.delta == 0)) {
             continue;
         }
-        let subjects = subjects(index, if is_new { Age::All } else { Age::Delta }, store);
-        let room = (exchange.budget.sorted_entries / ENTRIES_PER_SUBJECT / subjects.len().max(1)).max(1);
-        let mut portions = Vec::from_iter(subjects.iter().map(|all| all.chunks(room)));
+        let age = if is_new { Age::All } else { Age::Delta };
+        // Where each partition goes on.
+        let mut next = Vec::from_iter(store.stored().map(|_| Some(Id::MIN)));
+        let room = (exchange.budget.sorted_entries / ENTRIES_PER_SUBJECT / next.len().max(1)).max(1);
         loop {
-            let next =
-                Vec::from_iter(portions.iter_mut().map(|portions| portions.next().unwrap_or_default()));
-            work += add(index, &next, store, exchange);
-            if !exchange.complete(Any(portions.iter().any(|portions| portions.len() > 0))) {
+            let portions = Vec::from_iter(store.stored().zip(&mut next).map(|(stored, next)| {
+                let reader = store.reader(stored, Order::BySubject, age);
+                let mut subjects = next.map_or(Vec::new(), |from| subjects(index, reader, from, room + 1));
+                *next = subjects.get(room).copied();
+                subjects.truncate(room);
+                subjects
+            }));
+            work += add(index, &portions, store, exchange);
+            if !exchange.complete(Any(next.iter().any(Option::is_some))) {
                 break;
             }
         }
@@ -82,7 +88,7 @@ impl Listed {
 }
 
 /// Lists some `subjects` of each of the worker's partitions. Returns the work.
-fn add(index: RangeIndex, subjects: &[&[Id]], store: &mut Store, exchange: &mut Exchange) -> u64 {
+fn add(index: RangeIndex, subjects: &[Vec<Id>], store: &mut Store, exchange: &mut Exchange) -> u64 {
     let objects = Vec::from_iter(
         subjects.iter().zip(store.stored()).map(|(subjects, stored)| objects(index, subjects, stored)),
     );
@@ -118,20 +124,22 @@ fn add(index: RangeIndex, subjects: &[&[Id]], store: &mut Store, exchange: &mut 
     work as u64
 }
 
-/// For each of the worker's partitions, the sorted subjects of the index's triples of this `age`.
-fn subjects(index: RangeIndex, age: Age, store: &Store) -> Vec<Vec<Id>> {
-    let of_partition = |stored| {
-        let (mut subjects, mut reader) = (Vec::new(), store.reader(stored, Order::BySubject, age));
-        for predicate in index.predicates() {
-            reader.for_each(Span::predicate(predicate), |entry| {
-                subjects.extend(entry.is_live().then_some(entry.key()))
-            });
+/// The first subjects of the index's triples, beginning at `from`: `count` of them, unless there are fewer.
+fn subjects(index: RangeIndex, mut reader: Reader, from: Id, count: usize) -> Vec<Id> {
+    let (mut subjects, mut entries) = (Vec::new(), Vec::new());
+    for predicate in index.predicates() {
+        let (mut own, mut span) = (Vec::new(), Span::keys(predicate, from..Id::MAX));
+        while own.len() < count && reader.read(&mut span, &mut entries) {
+            for entry in entries.iter().filter(|entry| entry.is_live()) {
+                own.extend(Some(entry.key()).filter(|key| own.last() != Some(key)));
+            }
         }
-        subjects.sort();
-        subjects.dedup();
-        subjects
-    };
-    store.stored().map(of_partition).collect()
+        subjects.append(&mut own);
+    }
+    subjects.sort();
+    subjects.dedup();
+    subjects.truncate(count);
+    subjects
 }
 
 /// For each of the sorted `subjects`: its starts and its ends, which are literals, and its groups.

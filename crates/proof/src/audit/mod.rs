@@ -14,9 +14,8 @@ mod partition;
 mod tables;
 mod upper;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::{Fingerprint, Kind, TermDigest, term_hash};
@@ -30,6 +29,8 @@ use crate::proof::Fact;
 
 /// One fault tends to show many times.
 const PROBLEMS_MAX: usize = 20;
+/// Their names take about 80 MiB.
+const CLIQUES_AT_ONCE: usize = 1 << 21;
 
 /// What some checks found. Those of all chunks and partitions [merge](Findings::merge) into the closure's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,18 +110,34 @@ pub struct Audit<'a> {
 impl Audit<'_> {
     /// Hashes the terms of a partition, and checks that each can be looked up. Fingerprints the lines of its cliques.
     pub fn hash_terms(&self, partition: usize) -> Result<Findings, Error> {
-        let (mut findings, mut canonical_names) = (Findings::default(), HashMap::new());
-        self.closure.for_each_member_in(partition, |representative, member, canonical| {
-            if member == canonical {
-                canonical_names.insert(representative.sequence(), TermDigest::of(canonical));
-            } else {
-                findings.fingerprint.add([member, SAME_AS.as_bytes(), canonical]);
-            }
-        })?;
+        self.hash_terms_in_portions(partition, CLIQUES_AT_ONCE)
+    }
+
+    /// The same, holding the names of at most `cliques_max` cliques. If there are more, the cliques are read again for each portion.
+    pub fn hash_terms_in_portions(&self, partition: usize, cliques_max: usize) -> Result<Findings, Error> {
+        let mut findings = Findings::default();
+        let portion = |from: u32, mut fingerprint: Option<&mut Fingerprint>| {
+            let (mut names, mut next) = (BTreeMap::new(), u32::MAX);
+            self.closure.for_each_member_in(partition, |representative, member, canonical| {
+                if member != canonical {
+                    fingerprint.iter_mut().for_each(|it| it.add([member, SAME_AS.as_bytes(), canonical]));
+                } else if (from..next).contains(&representative.sequence()) {
+                    names.insert(representative.sequence(), TermDigest::of(canonical));
+                    if names.len() > cliques_max {
+                        next = names.pop_last().expect("there are too many").0;
+                    }
+                }
+            })?;
+            Ok::<_, Error>((names, next))
+        };
+        let (mut canonical_names, mut next) = portion(0, Some(&mut findings.fingerprint))?;
         let mut table = self.tables.write_terms(partition);
         self.closure.for_each_term(partition, |first, terms| {
             let terms = Vec::from_iter(terms.iter());
             for (sequence, term) in (first..).zip(&terms) {
+                if sequence >= next {
+                    (canonical_names, next) = portion(sequence, None)?;
+                }
                 let canonical = canonical_names.remove(&sequence).unwrap_or_else(|| TermDigest::of(term));
                 table.push(Hashes { own: term_hash(term), canonical })?;
             }

@@ -162,26 +162,30 @@ impl Closure {
     /// Hands `take` each member of each clique whose representative belongs to `partition`: that representative, the
     /// name of the member, and that of the canonical member.
     pub fn for_each_member_in(&self, partition: usize, mut take: impl FnMut(Id, &[u8], &[u8])) -> Result<()> {
+        let mut visit = |mut heads: Vec<Id>| {
+            heads.retain(|head| head.partition() == partition && head.is_resource());
+            heads.sort_unstable();
+            heads.dedup();
+            heads.chunks(CLIQUES_AT_ONCE).try_for_each(|heads| {
+                let cliques = self.cliques(View::Canonical, heads.to_vec(), usize::MAX)?;
+                self.for_each_members(heads, |members, names| {
+                    for (&(position, _), name) in members.iter().zip(names) {
+                        let clique = &cliques[&heads[position]];
+                        take(heads[position], name, clique.texts.get(clique.canonical));
+                    }
+                    Ok(())
+                })
+            })
+        };
         let mut heads = Vec::from_iter(self.layout().hubs.keys().copied());
         self.scan(partition, Order::ByObject, Span::predicate(Id::ALIAS_OF), |entries| {
             heads.extend(entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.key()));
             heads.dedup();
-            Ok(())
+            // The last clique may go on in the next entries.
+            let Some(last) = entries.last() else { return Ok(()) };
+            visit(heads.extract_if(.., |head| *head < last.key()).collect())
         })?;
-        heads.retain(|head| head.partition() == partition && head.is_resource());
-        heads.sort_unstable();
-        heads.dedup();
-        for heads in heads.chunks(CLIQUES_AT_ONCE) {
-            let cliques = self.cliques(View::Canonical, heads.to_vec(), usize::MAX)?;
-            self.for_each_members(heads, |members, names| {
-                for (&(position, _), name) in members.iter().zip(names) {
-                    let clique = &cliques[&heads[position]];
-                    take(heads[position], name, clique.texts.get(clique.canonical));
-                }
-                Ok(())
-            })?;
-        }
-        Ok(())
+        visit(heads)
     }
 }
 

@@ -1,6 +1,5 @@
 //! What one partition knows of the cliques of its terms.
 
-use std::borrow::Cow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -57,6 +56,62 @@ impl<'a> CliqueCounter<'a> {
             _ => 1,
         }
     }
+
+    /// The first representative from `key` on. It may have lost its aliases.
+    fn first_from(&mut self, key: Id) -> Option<Id> {
+        let first = self.0.as_mut()?.first_from(Span::key(Id::ALIAS_OF, key).start)?;
+        (first.predicate() == Id::ALIAS_OF).then(|| first.key())
+    }
+}
+
+/// Goes through the cliques of a partition and those of the hubs, in order, without a list of its own.
+pub(super) struct CliqueCursor<'a> {
+    layout: &'a Layout,
+    /// What is left of the [`AliasCounts`], if they are kept.
+    kept: Option<&'a [(Id, u64)]>,
+    stored: CliqueCounter<'a>,
+    hubs: &'a [(Id, u64)],
+}
+
+impl<'a> CliqueCursor<'a> {
+    pub fn new(
+        layout: &'a Layout,
+        partition: &'a Partition,
+        counts: &'a AliasCounts,
+        hubs: &'a [(Id, u64)],
+    ) -> Self {
+        Self { layout, kept: counts.kept(partition), stored: CliqueCounter::new(partition), hubs }
+    }
+
+    /// Gives the first representative from a key on, and the number of its aliases. The keys must not fall.
+    pub fn start(&mut self) -> impl FnMut(Id) -> Option<(Id, u64)> {
+        let (mut kept, mut hubs) = (self.kept, self.hubs);
+        move |key| {
+            hubs = from_key(hubs, key);
+            let own = match &mut kept {
+                Some(kept) => {
+                    *kept = from_key(kept, key);
+                    kept.iter().copied().find(|&(id, _)| !self.layout.is_hub(id))
+                }
+                None => self.stored_from(key),
+            };
+            own.into_iter().chain(hubs.first().copied()).min()
+        }
+    }
+
+    fn stored_from(&mut self, key: Id) -> Option<(Id, u64)> {
+        let mut id = self.stored.first_from(key)?;
+        while self.layout.is_hub(id) {
+            id = self.stored.first_from(Id::from_bits(id.bits() + 1))?;
+        }
+        Some((id, self.stored.of(id) - 1))
+    }
+}
+
+/// Those of the sorted `cliques` from `key` on, which is most often near their start.
+fn from_key(cliques: &[(Id, u64)], key: Id) -> &[(Id, u64)] {
+    let near = cliques.get(..4).filter(|near| near[3].0 >= key).unwrap_or(cliques);
+    &cliques[near.partition_point(|&(id, _)| id < key)..]
 }
 
 /// How many aliases each representative has in one partition of one version. It is worked out when it is first needed,
@@ -97,16 +152,18 @@ impl AliasCounts {
     }
 
     /// In order.
-    pub(super) fn of(&self, partition: &Partition) -> Cow<'_, [(Id, u64)]> {
-        self.kept(partition).map_or_else(|| count_aliases(partition).into(), Cow::Borrowed)
-    }
-
     fn kept(&self, partition: &Partition) -> Option<&[(Id, u64)]> {
-        let fits = |counts: &Vec<_>| {
-            let take = |room: u64| room.checked_sub(counts.len() as u64 * COUNT_BYTES);
-            self.room_bytes.as_ref().is_none_or(|room| room.try_update(Relaxed, Relaxed, take).is_ok())
+        let list = || {
+            let mut cliques = 0;
+            if let Some(room) = &self.room_bytes {
+                for_each_clique(partition, |_| cliques += 1);
+                room.try_update(Relaxed, Relaxed, |room| room.checked_sub(cliques * COUNT_BYTES)).ok()?;
+            }
+            let mut counts = Vec::with_capacity(cliques as usize);
+            for_each_clique(partition, |clique| counts.push(clique));
+            Some(counts)
         };
-        self.counts.get_or_init(|| Some(count_aliases(partition)).filter(fits)).as_deref()
+        self.counts.get_or_init(list).as_deref()
     }
 }
 
@@ -118,16 +175,13 @@ impl Drop for AliasCounts {
     }
 }
 
-/// How many aliases each representative has here, in order.
-pub(super) fn count_aliases(partition: &Partition) -> Vec<(Id, u64)> {
-    let mut counts = Vec::<(Id, u64)>::new();
-    partition.reader(Order::ByObject).for_each(Span::predicate(Id::ALIAS_OF), |entry| {
-        match counts.last_mut() {
-            _ if !entry.is_live() => {}
-            Some((representative, count)) if *representative == entry.key() => *count += 1,
-            _ => counts.push((entry.key(), 1)),
-        }
+/// Each representative, in order, with the number of aliases that it has here.
+pub(super) fn for_each_clique(partition: &Partition, mut take: impl FnMut((Id, u64))) {
+    let mut last = None;
+    partition.reader(Order::ByObject).for_each(Span::predicate(Id::ALIAS_OF), |entry| match &mut last {
+        _ if !entry.is_live() => {}
+        Some((representative, count)) if *representative == entry.key() => *count += 1,
+        _ => last.replace((entry.key(), 1)).into_iter().for_each(&mut take),
     });
-    counts.shrink_to_fit();
-    counts
+    last.into_iter().for_each(take);
 }

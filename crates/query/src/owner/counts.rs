@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use tessera_rdf::Kind;
 use tessera_store::{Id, Layout, Order, Partition, Span};
 
-use super::cliques::count_aliases;
+use super::cliques::for_each_clique;
 use crate::request::counts::{Aliases, CountedPredicates, OBJECTS_COUNTED_MAX};
 use crate::request::pattern::visible;
 use crate::{Estimate, Pattern};
@@ -37,11 +37,20 @@ pub(super) fn by_predicate(partition: &Partition, wanted: &CountedPredicates) ->
 }
 
 pub(super) fn largest_cliques(layout: &Layout, partition: &Partition) -> Vec<(Id, u64)> {
+    let wanted = (CLIQUES_WATCHED / layout.partitions).max(CLIQUES_PER_PARTITION_MIN);
+    let keep_largest = |cliques: &mut Vec<(Id, u64)>| {
+        cliques.sort_by_key(|&(id, aliases)| (Reverse(aliases), id));
+        cliques.truncate(wanted);
+    };
     // Only all partitions together know the size of a hub's clique, so none may leave its part out.
-    let (hubs, mut others): (Vec<_>, Vec<_>) =
-        count_aliases(partition).into_iter().partition(|&(id, _)| layout.is_hub(id));
-    others.sort_unstable_by_key(|&(id, aliases)| (Reverse(aliases), id));
-    others.truncate((CLIQUES_WATCHED / layout.partitions).max(CLIQUES_PER_PARTITION_MIN));
+    let (mut hubs, mut others) = (Vec::new(), Vec::new());
+    for_each_clique(partition, |clique| {
+        if layout.is_hub(clique.0) { &mut hubs } else { &mut others }.push(clique);
+        if others.len() >= 2 * wanted {
+            keep_largest(&mut others);
+        }
+    });
+    keep_largest(&mut others);
     [hubs, others].concat()
 }
 

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Layout, Partition, Reader, Span, Table};
 
+use super::cliques::CliqueCursor;
 use crate::AliasCounts;
 use crate::request::pattern::visible;
 use crate::request::totals::{Summand, Total, TotalsFilter, TotalsPage, TotalsRequest};
@@ -27,13 +28,7 @@ pub(super) fn page(
     let totals_max = if request.is_reduced() { REDUCED_TOTALS_MAX } else { request.totals_max };
     let mut sums = PageTotals { counts: HashMap::new(), totals_max, work: 0 };
 
-    let mut cliques = Vec::new();
-    if request.reads_cliques() {
-        cliques.extend(aliases.of(partition).iter().filter(|&&(id, _)| !layout.is_hub(id)));
-        cliques.extend_from_slice(&request.hubs);
-        cliques.sort();
-        cliques.dedup();
-    }
+    let mut cliques = None;
     let span = request.predicate.map_or(visible(), Span::predicate);
     let shows_aliases = request.aliases_as.is_some_and(|it| request.predicate.is_none_or(|only| only == it));
     let mut predicates =
@@ -48,7 +43,10 @@ pub(super) fn page(
             match request.sum {
                 Summand::Entries => sums.count_all(&mut reader, &mut span),
                 Summand::EntriesByKey => sums.count_by_key(&mut reader, &mut span),
-                sum => sums.add_aliases(&mut reader, &mut span, &cliques, sum),
+                sum => {
+                    let new = || CliqueCursor::new(layout, partition, aliases, &request.hubs);
+                    sums.add_aliases(&mut reader, &mut span, cliques.get_or_insert_with(new), sum)
+                }
             }
         }
         (!span.is_empty()).then_some(span.start)
@@ -115,13 +113,19 @@ impl PageTotals {
     }
 
     /// Skips back and forth between the keys and the `cliques`, so that what is in only one of them costs little.
-    fn add_aliases(&mut self, reader: &mut Reader, span: &mut Span, mut cliques: &[(Id, u64)], sum: Summand) {
+    fn add_aliases(
+        &mut self,
+        reader: &mut Reader,
+        span: &mut Span,
+        cliques: &mut CliqueCursor,
+        sum: Summand,
+    ) {
+        let mut clique_from = cliques.start();
         let (predicate, mut entries, mut without_end) = (span.start.predicate(), Vec::new(), 0);
         while !span.is_empty() && !self.is_full() {
             self.work += LOOK_UP_WORK;
             let key = reader.first_from(span.start).filter(|&first| first < span.end).map(Entry::key);
-            cliques = key.map_or(&[], |key| from_key(cliques, key));
-            let Some(&(clique, aliases)) = cliques.first() else {
+            let Some((clique, aliases)) = key.and_then(&mut clique_from) else {
                 span.start = span.end;
                 break;
             };
@@ -142,10 +146,4 @@ impl PageTotals {
         }
         self.add(predicate, None, without_end);
     }
-}
-
-/// Those of the sorted `cliques` from `key` on, which is most often near their start.
-fn from_key(cliques: &[(Id, u64)], key: Id) -> &[(Id, u64)] {
-    let near = cliques.get(..4).filter(|near| near[3].0 >= key).unwrap_or(cliques);
-    &cliques[near.partition_point(|&(id, _)| id < key)..]
 }

@@ -1,5 +1,6 @@
 //! What owners remember of the sizes of cliques.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -35,5 +36,43 @@ fn they_keep_to_their_room_and_counts_are_the_same_without_it() {
         assert_eq!(room.load(Relaxed) < bytes, is_used);
         drop(closure);
         assert_eq!(room.load(Relaxed), bytes);
+    }
+}
+
+#[test]
+fn cliques_that_are_looked_up_count_like_those_that_are_kept() {
+    let random = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..20 {
+        let mut line = |_| {
+            let [subject, object] = [(); 2].map(|()| random.u8(..80).min(random.u8(..80)));
+            format!(
+                ":n{subject} {} :n{object} .",
+                random.choice([":p", ":p", ":q", ":q", "owl:sameAs"]).unwrap()
+            )
+        };
+        let nights = [(); 3].map(|()| chunk(&String::from_iter((0..60).map(&mut line))));
+        let local = Metered::versions(&nights, 3, random.choice([3, 1 << 20]).unwrap()).pop().unwrap();
+        for bytes in [0, 1 << 20] {
+            let room = Arc::new(AtomicU64::new(bytes));
+            let counts = Vec::from_iter((0..3).map(|_| AliasCounts::within(room.clone())));
+            let shards = LocalShards { layout: local.layout.clone(), partitions: local.partitions.clone() };
+            let closure = Closure::new(local.layout.clone(), Arc::new(Keeping(shards, counts)));
+            let rows = |query: &str| ask(&closure, View::Expanded, LIMITS, query).unwrap();
+            for (pattern, by) in [("?s ?p ?o", "?p"), ("?s :p ?o", "?o"), ("?s :q ?o", "?s")] {
+                let mut listed = BTreeMap::<String, u64>::new();
+                for row in rows(&format!("SELECT {by} {{ {pattern} }}")) {
+                    *listed.entry(row).or_default() += 1;
+                }
+                let counted = rows(&format!("SELECT {by} (COUNT(*) AS ?n) {{ {pattern} }} GROUP BY {by}"));
+                let counted = counted.iter().map(|row| {
+                    let (key, count) = row.split_once('\t').unwrap();
+                    (
+                        key.to_owned(),
+                        count.trim_start_matches('"').split('"').next().unwrap().parse().unwrap(),
+                    )
+                });
+                assert_eq!(BTreeMap::from_iter(counted), listed, "{pattern} by {by} in {bytes} bytes");
+            }
+        }
     }
 }
