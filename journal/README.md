@@ -130,4 +130,5 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A newcomer's first day, and a curator's week](newcomer.md)
 - [The outside checks of release 0.2](release-check.md)
 - [Checks of the promises](promise-checks.md)
+- [An upgrade from 0.2](upgrade.md)
 - [The bugs that have been fixed since](bugs/README.md), each in a file: how it showed, its cause, its fix, its test and the cost. The README has [those still open](../README.md#known-issues).
