@@ -3,7 +3,10 @@
 //! Invariant: from the moment that a copy is found bad, it no longer counts as being here, even if it cannot be moved out of the way.
 
 use std::collections::HashSet;
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use rustix::io::Errno;
 use tessera_catalog::{Catalog, FileId, Label};
@@ -57,28 +60,40 @@ impl FileStore {
     ///
     /// What may be a damaged copy of the file on record stays, and so does a file that was written under that name.
     pub(super) fn clear_misnamed(&self, catalog: &Catalog) -> io::Result<()> {
-        let is_misnamed = |folder, due: Label| {
-            let file = disk::open(&self.path(folder, due.id))?;
-            let Some((found, cluster)) = read_trailer(due.id, &file)? else { return Ok(false) };
+        let is_misnamed = |file: &File, due: Label| {
+            let Some((found, cluster)) = read_trailer(due.id, file)? else { return Ok(false) };
             let (has, should) = (found.checksums, due.checksums);
             io::Result::Ok(
                 cluster == catalog.cluster
                     && has.whole != should.whole
                     && has.tail != should.tail
                     && catalog.files.values().all(|other| other.checksums.whole != has.whole)
-                    && !has_content(&file, found)?,
+                    && !has_content(file, found)?,
             )
         };
         // In this order, since a file may be set aside meanwhile.
         for folder in [FILES, DAMAGED] {
             for due in self.list_folder(folder)?.into_iter().filter_map(|id| catalog.label(id)) {
-                if is_misnamed(folder, due).unwrap_or(false) {
+                let path = self.path(folder, due.id);
+                if let Ok(file) = disk::open(&path)
+                    && is_misnamed(&file, due).unwrap_or(false)
+                {
                     tracing::error!(file = %due.id, "erasing an old file that lies under this one's name");
-                    remove_if_present(&self.path(folder, due.id))?;
+                    self.remove_unless_replaced(&path, &file)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Deletes `file`, which was opened at `path`. A good copy may have taken that name since.
+    fn remove_unless_replaced(&self, path: &Path, file: &File) -> io::Result<()> {
+        let _no_writes = self.writes.write();
+        match disk::watched(|| Ok(fs::metadata(path)?.ino() == file.metadata()?.ino())) {
+            Ok(true) => remove_if_present(path),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Every file that is here, and not known to be bad.

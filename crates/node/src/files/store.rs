@@ -51,7 +51,7 @@ pub struct FileStore {
     /// Says which files have been purged.
     catalog: Arc<OnceLock<watch::Receiver<Arc<Catalog>>>>,
     /// Each write holds it from asking about that until it is done.
-    writes: Arc<RwLock<()>>,
+    pub(super) writes: Arc<RwLock<()>>,
     pub(super) in_use: Arc<InUse>,
     /// Bad files that could not be set aside.
     pub(super) stuck: Arc<Mutex<HashSet<FileId>>>,

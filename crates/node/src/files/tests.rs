@@ -13,7 +13,7 @@ use tessera_store::{Entry, Id, Segment};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::collect::{collect, may_another_report};
-use super::stored::PART_BYTES_MAX;
+use super::stored::{PART_BYTES_MAX, write_trailer};
 use super::transfer::{Read, Write};
 use super::{FileError, FileStore, Files, label_of};
 
@@ -287,6 +287,31 @@ async fn only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed() {
         foreign.cluster += 1;
         assert!(stays(&old, &foreign) && !stays(&old, &catalog));
     }
+}
+
+#[tokio::test]
+async fn a_good_copy_that_replaces_a_misnamed_file_is_not_erased_in_its_stead() {
+    let (live, mut catalog) = (file(1000), Catalog::default());
+    let Label { id, bytes, checksums } = live.0;
+    catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
+    let (node, _directory) = node(0).await;
+    let (store, path) = (&node.store, node.store.path("files", id));
+    // It takes a while to read, but no room.
+    let old = Label { bytes: 128 << 20, ..file(1).0 };
+    write_trailer(&fs::File::create(&path).unwrap(), old, catalog.cluster).unwrap();
+    let (labels, path) = (stage(store, &[live]), path.canonicalize().unwrap());
+    let is_open = || {
+        let mut open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        open.any(|it| fs::read_link(it.path()).is_ok_and(|target| target == path))
+    };
+    std::thread::scope(|scope| {
+        let clearing = scope.spawn(|| store.clear_misnamed(&catalog).unwrap());
+        while !clearing.is_finished() && !is_open() {
+            std::thread::yield_now();
+        }
+        store.adopt(&labels).unwrap();
+    });
+    store.verify(labels[0]).unwrap();
 }
 
 #[test]
