@@ -9,4 +9,4 @@ A first fix judged the spelling by the type of Python's value. So the decimal `I
 
 **Tests.** `test_what_python_has_no_value_for_is_not_altered` and `test_a_value_is_converted_only_if_its_datatype_has_that_spelling`.
 
-**Cost.** None.
+**Cost.** A duration of 8 billion seconds or more (253 years) with a fraction stays text, and so does a value with white space that its datatype does not allow, such as base64 in lines.

@@ -13,8 +13,8 @@ _DATE = r"\d{4}-\d\d-\d\d"
 _FRACTION = r"(\.\d{1,6}0*)?"
 _TIME = rf"\d\d:\d\d:\d\d{_FRACTION}(Z|[+-]((0\d|1[0-3]):[0-5]\d|14:00))?"
 _MONTHS = r"-?P(?=.)(\d+Y)?(\d+M)?"
-# rdflib reads the seconds as a float.
-_DAYS = rf"(\d+D)?(T(?=.)(\d+H)?(\d+M)?((\d{{1,9}}{_FRACTION}|\d{{1,15}})S)?)?"
+# rdflib reads the seconds as a float, which has every microsecond up to 2^33.
+_DAYS = rf"(\d+D)?(T(?=.)(\d+H)?(\d+M)?(([0-7]?\d{{1,9}}{_FRACTION}|\d{{1,15}})S)?)?"
 # The spellings that XML Schema allows and that Python has a value for: no date with a time zone, and no time finer than a
 # microsecond. rdflib would make something of many others, such as 1_0 and 2020-W01-1.
 _SPELLINGS = {

@@ -99,7 +99,7 @@ def test_a_value_is_converted_only_if_its_datatype_has_that_spelling(closure: te
         ("dateTime", "2020-01-01T10:00:00.1234560-14:00", ["2020-01-01", "2020-01-01T10:00:00,1234567"]),
         ("time", "10:00:00.5Z", ["10:00:00+05", "10:00:00+23:00", "10:00:00+05:30:15"]),
         ("duration", "-P1Y2M3DT4H5M6.7S", ["P1W", "PT", "P1DT", "PT0.5H", "PT86399999999.999999S"]),
-        ("dayTimeDuration", "PT1M", ["P1M"]),
+        ("dayTimeDuration", "PT1M7999999999.999999S", ["P1M", "PT8999999999.999999S"]),
         ("yearMonthDuration", "P1M", ["P1D"]),
         ("base64Binary", "YWJj YQ==", ["Y!Q==", "YR==", "YQ==YQ=="]),
     ]
