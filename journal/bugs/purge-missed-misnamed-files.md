@@ -8,8 +8,13 @@ after the purge, a node had the erased chunk in `files/` or `damaged/`, until th
 **Fix** (`node/files/damage`, `clear_misnamed`). When a node erases, it reads the trailer of each file that stays, set aside or not. It deletes one that is of this cluster, has
 neither checksum of the file on record, is no other file on record, and was not written under that name. So nothing goes that could be a damaged last copy.
 
-**Left.** A few stray sectors within a live file are still found only by the scrub, or by a reader.
+That fix read the whole file, and then deleted by name. A repair could put a good copy there meanwhile, which was deleted although it counted. Now writes are held off
+for a moment, and the name goes only if it still stands for the file that was read.
 
-**Tests.** `a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another`, and `only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed`.
+**Left** (`storage-stray-sectors-outlast-purge`). Stray sectors within a live file are still found only by the scrub, or by a reader, and so is a misnamed file that a purge fails to read. That breaks promise 6.
+To find them, a node would have to read its whole disk before it is ready, at each start unless it stores that it has. Then it would have to delete a damaged copy, which may be the best there is. That was judged riskier than the bug, and not tried.
+
+**Tests.** `a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another`, `only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed`
+and `a_good_copy_that_replaces_a_misnamed_file_is_not_erased_in_its_stead`.
 
 **Cost.** One short read for each file, in a purge and at each start of a cluster that has been purged. No format has changed.
