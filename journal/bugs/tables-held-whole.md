@@ -21,9 +21,12 @@ Peaks in MiB at `--memory 1GiB`, with two workers:
 | 10 million | 176 | 103 | 103 | 143 |
 | 20 million | 192 | 106 | 103 | 92, without queries |
 
+Trying to break this found that pages of erased segments, with ids, hashes and numeric values but no text, stayed after a purge in a scratch file that newer tables shared.
+A segment that is opened, and one that a node merges, now has scratch files of its own (`purge::no_scratch_file_outlives_a_purge`).
+
 **Tests.** `memory::a_million_predicates_are_listed_and_counted_in_files`; `store/tests/tables.rs` and `tallies_agree_with_a_map` for the answers. The quick random suites of the engine and of queries were also run
 once with pages of two items and no room at all.
 
-**Cost.** Workers have a sixteenth less memory. A look-up in a table that is beyond its room may read three more pages, and the runs above take about twice as long as with all in memory.
+**Cost.** Workers have a sixteenth less memory. A look-up in a table that is beyond its room may read three more pages, and the runs above take about twice as long as with all in memory. A patch after a merge of 40 among 150,000 predicates takes four times as long at `--memory 384MiB`.
 Each worker keeps its own copy of the counts, of about 7 bytes a predicate on the disk. The reads that a cache of blocks counts now take from its room. No stored format changed; a partition now
 lists its predicates for a patch in pages.

@@ -39,4 +39,4 @@ pub use quads::{Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::Reader;
 pub use segment::Segment;
 pub use sorted_run::{SortedRun, SortedRunWriter, gallop};
-pub use table::{Table, TableItem, limit_tables};
+pub use table::{Table, TableItem, limit_tables, with_own_scratch};

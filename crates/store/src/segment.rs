@@ -20,6 +20,7 @@ use crate::{
     contents::{self, Contents},
     disk, guarded,
     sorted_run::births,
+    with_own_scratch,
 };
 
 const MAGIC: [u8; 4] = *b"TSEG";
@@ -171,7 +172,8 @@ impl Segment {
         }
         let blocks_bytes = before(footer_start, contents_bytes)?;
         let mut contents = Contents::new(source, blocks_bytes..footer_start, format.into());
-        let (segment, found) = guarded(|| (Self::listed_in(&mut contents), contents.checksum()))?;
+        let (segment, found) =
+            guarded(|| (with_own_scratch(|| Self::listed_in(&mut contents)), contents.checksum()))?;
         if found != checksum {
             return Err(source.corrupt("its table of contents fails its checksum"));
         }

@@ -20,10 +20,13 @@ fn small_site() -> Site {
     site
 }
 
+pub fn long_run(site: &Site) -> Run {
+    await_long_run(site, site.start_run(false))
+}
+
 /// Reasoning has a low priority, and may get little of a busy machine. So the usual wait is for each second of its work, and it
 /// has as many of those as two workers would have in that wait.
-fn long_run(site: &Site) -> Run {
-    let run = site.start_run(false);
+pub fn await_long_run(site: &Site, run: u64) -> Run {
     let has_ended = || site.report(run).state != RunState::Running;
     let ticks = || site.family(0)[1..].iter().map(|child| child.cpu_ticks).sum::<u64>();
     for _ in 0..240 {

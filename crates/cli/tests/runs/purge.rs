@@ -1,6 +1,7 @@
 //! Purges. Every byte of every disk and backup is searched for what they must erase.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,6 +9,7 @@ use tessera_api::RunState;
 use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use super::graphs::{PATCH, QUADS};
+use super::memory::{await_long_run, long_run};
 use super::{Site, TESSERA};
 
 /// Each is in one term, which is withdrawn, replaced, deleted, cleared, or was in a clique that a report names.
@@ -274,6 +276,36 @@ fn a_purge_ends_only_when_no_erased_segment_is_open() {
     site.tessera(&["withdraw", "night-0"]);
     site.await_publication(site.start_purge());
     assert_eq!(site.deleted_but_open(0), [] as [PathBuf; 0]);
+}
+
+/// Tables of contents that are beyond their room have pages there.
+#[test]
+fn no_scratch_file_outlives_a_purge() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_MEMORY", "384MiB"), ("TESSERA_WORKERS", "1")]);
+    for batch in ["kept", "erased"] {
+        let text = String::from_iter((0..120_000).map(|n| format!("<x:s> <x:{batch}-{n}> <x:o> .\n")));
+        site.save(batch, text.as_bytes());
+    }
+    long_run(&site);
+    let scratch_files = || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", site.family(0)[0].id)).unwrap().flatten();
+        let is_scratch = |path: PathBuf| path.parent() == Some(&site.data(0)) && !path.exists();
+        let scratch = descriptors.map(|it| it.path()).filter(|it| fs::read_link(it).is_ok_and(is_scratch));
+        let opened = scratch.flat_map(fs::File::open);
+        // A descriptor may have gone to another file meanwhile.
+        let name = |file: &fs::File| fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+        Vec::from_iter(opened.map(|file| (name(&file), file)).filter(|it| is_scratch(it.0.clone())))
+    };
+    // While they are held open here, no other file gets their names.
+    let mut before = Vec::new();
+    wait_until("the node has scratch files", || {
+        before = scratch_files();
+        !before.is_empty()
+    });
+    site.tessera(&["withdraw", "erased"]);
+    await_long_run(&site, site.start_purge());
+    wait_until("they are closed", || scratch_files().iter().all(|it| before.iter().all(|old| old.0 != it.0)));
 }
 
 #[test]

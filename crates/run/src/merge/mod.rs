@@ -15,7 +15,7 @@ use tessera_catalog::{Command, FileId, Label, NewFile, NodeId, Purpose};
 use tessera_failpoints::failpoint;
 use tessera_node::files::{FileError, FileStore};
 use tessera_node::{Config, Error, Node};
-use tessera_store::{Segment, guarded};
+use tessera_store::{Segment, guarded, with_own_scratch};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -104,8 +104,8 @@ fn write_merged(
     pause: &dyn Fn(),
 ) -> Result<Label, FileError> {
     let parts = parts.iter().map(|part| store.open_segment(*part)).collect::<Result<Vec<_>, _>>()?;
-    let merged = guarded(|| Segment::merge_with_pauses(&parts, config.memory().merge(), &config.data, pause))
-        .map_err(|error| file_error(store, &error))?;
+    let merge = || Segment::merge_with_pauses(&parts, config.memory().merge(), &config.data, pause);
+    let merged = guarded(|| with_own_scratch(merge)).map_err(|error| file_error(store, &error))?;
     let label = stage(store, id, &merged)?;
     failpoint("merge-before-sync");
     store.adopt(&[label])?;

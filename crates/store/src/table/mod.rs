@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned, ser::SerializeSeq};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::room::limit_tables;
 use self::room::{CacheKey, Lease};
+pub use self::room::{limit_tables, with_own_scratch};
 use crate::{blocks::OpenFile, gallop};
 
 pub(crate) const PAGE_ITEMS: usize = 128;

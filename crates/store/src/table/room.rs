@@ -2,6 +2,7 @@
 
 use std::{
     any::Any,
+    cell::RefCell,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -26,11 +27,31 @@ static LIMIT: OnceLock<Limit> = OnceLock::new();
 /// The bytes of all leases.
 static LEASED: AtomicUsize = AtomicUsize::new(0);
 
+thread_local! {
+    /// Takes the place of the shared one during [`with_own_scratch`].
+    static OWN_FILE: RefCell<Option<NewestFile>> = const { RefCell::new(None) };
+}
+
+/// The scratch file that is being filled, and its length.
+#[derive(Default)]
+struct NewestFile(Weak<OpenFile>, u64);
+
+impl NewestFile {
+    /// A file and an offset for so many `bytes`.
+    fn place_for(&mut self, bytes: usize) -> Option<(Arc<OpenFile>, u64)> {
+        let (file, offset) = match self.0.upgrade().filter(|_| self.1 < FILE_BYTES_MAX) {
+            Some(file) => (file, self.1),
+            None => (OpenFile::nameless(&limit().scratch).ok()?, 0),
+        };
+        *self = Self(Arc::downgrade(&file), offset + bytes as u64);
+        Some((file, offset))
+    }
+}
+
 struct Limit {
     leased_max: usize,
     scratch: PathBuf,
-    /// The scratch file that is being filled, and its length.
-    file: Mutex<(Weak<OpenFile>, u64)>,
+    file: Mutex<NewestFile>,
     /// In each set, the page that was used last comes first.
     cache: Vec<Mutex<Vec<CachedPage>>>,
 }
@@ -84,15 +105,25 @@ fn limit() -> &'static Limit {
     LIMIT.get().expect("only a limit puts pages in files")
 }
 
+/// The tables that `work` builds on this thread share no scratch file with others. So their pages leave the disk when they are
+/// dropped, as those of erased segments must.
+pub fn with_own_scratch<T>(work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<NewestFile>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            OWN_FILE.set(self.0.take());
+        }
+    }
+    let _restore = Restore(OWN_FILE.replace(Some(NewestFile::default())));
+    work()
+}
+
 /// Puts `bytes` in a scratch file, if the disk takes them. Returns the file and their offset.
 pub(super) fn write(bytes: &[u8]) -> Option<(Arc<OpenFile>, u64)> {
-    let mut newest = limit().file.lock().unwrap_or_else(PoisonError::into_inner);
-    let (file, offset) = match newest.0.upgrade().filter(|_| newest.1 < FILE_BYTES_MAX) {
-        Some(file) => (file, newest.1),
-        None => (OpenFile::nameless(&limit().scratch).ok()?, 0),
-    };
-    *newest = (Arc::downgrade(&file), offset + bytes.len() as u64);
-    drop(newest);
+    let (file, offset) = OWN_FILE.with_borrow_mut(|own| match own {
+        Some(own) => own.place_for(bytes.len()),
+        None => limit().file.lock().unwrap_or_else(PoisonError::into_inner).place_for(bytes.len()),
+    })?;
     disk::watched(|| file.file.write_all_at(bytes, offset)).ok()?;
     Some((file, offset))
 }
