@@ -14,11 +14,33 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | ed5b709 | 5 | 328 | 84,234 | 3,970 | 587 (563) | 39 | 26 | 84 | P37, P53, P63 | P6, P34, P89 |
 | c78b474 | 7 | 430 | 98,200 | 4,285 | 654 (622) | 45 | 35 | 87 | P53, P63 | P89 |
 | 66464b9 | 5 | 306 | 89,660 | 4,170 | 715 (689) | 35 | 26 | 86 | P53, P63 | P6, P89 |
+| d20121f | 3 | 215 | 50,602 | 2,172 | 365 (342) | 19 | 18 | 73 | P13, P15, P36, P37, P55, P56, P57, P60, P63, P68, P73, P90 | P34, P69, P83, P84, P89 |
+| 107fee6 | 4 | 188 | 34,261 | 2,080 | 211 (194) | 24 | 23 | 82 | none | P6, P13, P63, P64, P66, P71, P88, P89 |
+| 931016b and two fixes | 6 | 341 | 73,320 | 3,565 | 560 (522) | 35 | 34 | 87 | P53, P63 | P89 |
+| 5b4eb02 | 1 | 67 | 9,547 | 635 | 121 (105) | 3 | 9 | 80 | P17 by the judge, see below | P6, P8, P32, P63, P69, P83, P84, P88, P89 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## d20121f, 107fee6, 931016b and 5b4eb02
+The seeds were 8011 to 8016, 8021 to 8026, 8101 to 8118, and 8201 to 8206. The third is the full check, with every scene. Its binary also had the fixes for
+[tables of contents](bugs/tables-held-whole.md) and [lost chunks](bugs/unclaimed-chunks.md), just before they were merged. The others are selections, the second and the fourth
+with debug assertions. The machine had a load of 100 to 400 on 32 cores, and no time limit was missed for that.
+
+**Added as scenes:** lost history with a member away or removed, and then a purge, a salvage and a restore; the same rules on both sides of a fork; disks that are full for a moment
+while large changes are kept; three backups at a time; copies of a disk that start elsewhere; `erase` of many triples and aliases amid faults and purges; a full catalog;
+400,000 predicates; cliques by indirect links and under a key of seven; large answers that stay unread through six versions.
+
+- **At d20121f** the new scenes showed the bugs that were then known, as they should: a lost chunk that went too early or outlasted a purge, a copy that kept its original out, large changes that went
+  with a full disk, and quadratic cliques. So did those for rules (P1, P51), with seed 8031, which the row does not count. None of them showed once its fix was in. The random faults broke only P37, once, by a full disk.
+- **P53** broke only where a checkpoint's holders stayed away for 50 s, and **P63** only in the scene of several old disks, in the known ways below.
+- **P17**, once in 160, at 5b4eb02. The check found a chunk on two disks, but took 5.4 s to read them one after another. The status just after the acknowledgement shows the batch's 5 MB on nodes 3, 4 and 5.
+  Then node 2's disk ceased to be full, and the next status has them there and less on node 4. So the copy most likely moved to a disk that had been read. The judge was not changed.
+- **`erase`** held with 15 faults aimed at its list, its patch, its purge and its check, just after 28bca6d and at 5b4eb02. If all nodes are killed amid the list it fails with nothing deleted, and a repetition succeeds.
+  Three flaws were new, and are [fixed](bugs/erase-needs-one-answer.md): a large node's list took a small node past its memory (P87), an alias of over 1 MiB gave 413 after the purge, and with a [full catalog](bugs/catalog-memory.md) nobody could be erased.
+  Of a datatype's literals it still takes 4 MiB at a time, and says so only after its purge.
 
 ## 66464b9
 The same selection as at ed5b709, with the seeds 7401 to 7411. P53 and P63 broke only in the known ways below.
