@@ -47,7 +47,11 @@ If the last purge is not among them, the jobs count as older than it. A purge fr
 
 **Test.** The second half of `a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node`.
 
-**Cost.** An event, and a command in the place of another. A purge that 0.2 made is in no history file, and goes by ids as before.
+**Cost.** An event, and a command in the place of another.
+
+**Two cases were left**, and found in the review. A chunk that had lost its trailer was not passed over, so even a later purge was done without it. And a purge that 0.2 made is in no history file, so it went by ids.
+Now such a chunk is passed over too, though it still raises no alarm, and the record of the purge's version shows that a node has seen it. Another cluster's chunk without its trailer therefore holds up a purge.
+Tests: `a_lost_chunk_with_a_high_id_holds_up_a_purge_even_without_its_trailer` and `a_lost_chunk_is_older_than_a_purge_of_0_2_unless_its_node_has_seen_that`.
 
 ## The cluster went on with the ids of a lost history
 Found by reading. When a node with nothing to report had its chunk's id passed over, the cluster's next jobs took the very next ids, which the lost side may have used as well.

@@ -65,11 +65,9 @@ impl Catalog {
         Ok(())
     }
 
-    /// A purge that release 0.2 made is in no history file, so nothing tells who has missed it.
     pub(crate) fn count_before_purge(&mut self, jobs: &[JobId], known: &[Event]) {
         let LastPurge { version, next_job } = self.last_purge;
-        let last = Event::Purged { version, next_job };
-        if self.lacks(&last) || known.contains(&last) {
+        if version == 0 || known.contains(&Event::Purged { version, next_job }) {
             return;
         }
         for &job in jobs {

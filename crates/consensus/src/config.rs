@@ -27,8 +27,9 @@ pub struct Config {
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
-    /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's. May block.
+    /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's.
+    /// Each with whether its trailer is sound, without which it may be another cluster's. May block.
     pub unknown_chunks: Arc<ListChunks>,
 }
 
-type ListChunks = dyn Fn(&Catalog) -> std::io::Result<Vec<FileId>> + Send + Sync;
+type ListChunks = dyn Fn(&Catalog) -> std::io::Result<Vec<(FileId, bool)>> + Send + Sync;

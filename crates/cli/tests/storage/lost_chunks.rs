@@ -8,7 +8,7 @@ use tessera_catalog::{FileId, JobId};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::TESSERA;
-use crate::catalog::{assert_says, metric, salvage, salvaged};
+use crate::catalog::{assert_says, copy_folder, metric, salvage, salvaged};
 use crate::forks::{KNOWING, chunk_terms, forked_by, id_of, save};
 
 #[test]
@@ -73,6 +73,15 @@ fn set_aside(cluster: &Cluster, chunk: &Path) -> PathBuf {
     wait_until("the chunk has left its place", || !chunk.exists());
     assert!(aside.exists());
     aside
+}
+
+#[track_caller]
+fn await_refusal(cluster: &Cluster, node: usize) {
+    wait_until("the node says what it waits for", || {
+        let answer = cluster.get(node, "/readyz");
+        assert_ne!(answer.status, 200);
+        answer.text.contains("the last of a lost batch")
+    })
 }
 
 fn is_done(cluster: &Cluster, report: &str) -> bool {
@@ -141,13 +150,6 @@ fn a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node() 
         cluster.start_all();
         path
     };
-    let await_refusal = |cluster: &Cluster| {
-        wait_until("the node says what it waits for", || {
-            let answer = cluster.get(3, "/readyz");
-            assert_ne!(answer.status, 200);
-            answer.text.contains("the last of a lost batch")
-        })
-    };
     let path = return_with(&mut cluster, 1 << 50);
     cluster.wait_ready();
     let purge = purge_until(&cluster, &cluster.address(3));
@@ -155,7 +157,7 @@ fn a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node() 
     wait_until("the purge is done", || is_done(&cluster, &purge));
 
     return_with(&mut cluster, 1 << 50);
-    await_refusal(&cluster);
+    await_refusal(&cluster, 3);
     fs::remove_file(&path).unwrap();
     cluster.wait_ready();
 
@@ -169,11 +171,54 @@ fn a_chunk_of_a_history_that_nobody_reports_holds_up_a_purge_or_else_its_node() 
     cluster.tessera(&["admin", "purge"]);
     let [_, path] = [(); 2].map(|()| {
         let path = return_with(&mut cluster, 1 << 52);
-        await_refusal(&cluster);
+        await_refusal(&cluster, 3);
         path
     });
     fs::remove_file(path).unwrap();
     cluster.wait_ready();
+}
+
+/// Gives a stopped node a chunk of a lost history, with a high id and no trailer.
+fn add_cut_chunk(cluster: &Cluster) -> PathBuf {
+    let chunk = cluster.files(0).into_iter().find(|it| !chunk_terms(it).is_empty()).unwrap();
+    let (stored, folder) = (fs::read(chunk).unwrap(), cluster.data(0).join("damaged"));
+    let path = folder.join(FileId { job: JobId(1 << 50), number: 0 }.to_string());
+    fs::create_dir_all(folder).unwrap();
+    fs::write(&path, &stored[..stored.len() - 1]).unwrap();
+    path
+}
+
+#[test]
+fn a_lost_chunk_with_a_high_id_holds_up_a_purge_even_without_its_trailer() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "base", &["kept"]);
+    cluster.kill(0);
+    let path = add_cut_chunk(&cluster);
+    cluster.start_all();
+    cluster.wait_ready();
+    let purge = purge_until(&cluster, &cluster.address(0));
+    fs::remove_file(path).unwrap();
+    wait_until("the purge is done", || is_done(&cluster, &purge));
+}
+
+#[test]
+fn a_lost_chunk_is_older_than_a_purge_of_0_2_unless_its_node_has_seen_that() {
+    for has_seen in [true, false] {
+        let mut cluster = Cluster::stopped(TESSERA, 1);
+        copy_folder(Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data-0.2")), &cluster.data(0));
+        let path = add_cut_chunk(&cluster);
+        if !has_seen {
+            for copy in ["history", "catalog/history.copy"] {
+                fs::remove_file(cluster.data(0).join(copy)).unwrap();
+            }
+        }
+        cluster.start_all();
+        if !has_seen {
+            await_refusal(&cluster, 0);
+            fs::remove_file(path).unwrap();
+        }
+        cluster.wait_ready();
+    }
 }
 
 /// The others take its being up as its word that it has no record left to report.

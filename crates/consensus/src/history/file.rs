@@ -8,7 +8,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Event, JobId, Label, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Catalog, Event, JobId, Label, LastPurge, Rules, RulesId, Version};
 
 use super::end::End;
 use crate::checked;
@@ -117,8 +117,16 @@ impl HistoryFile {
         labels.map(|label| label.id.job).collect()
     }
 
-    /// The purges that it tells of.
-    pub fn purges(&self) -> Vec<Event> {
+    /// The purges that it tells of. Release 0.2 recorded none, so if the last of `now` is one of those, its version stands for it.
+    pub fn purges(&self, now: &Catalog) -> Vec<Event> {
+        let LastPurge { version, next_job } = now.last_purge;
+        let published = now.version(version).map(Event::of_version);
+        let has_version = || {
+            let is_it = |it: &Version| it.version == version && Some(Event::of_version(it)) == published;
+            self.catalog.version(version).is_some_and(is_it)
+                || self.earlier.iter().any(|it| matches!(&it.item, Item::Version(it) if is_it(it)))
+        };
+        let old = Some(Event::Purged { version, next_job }).filter(|last| now.lacks(last) && has_version());
         let changes = self.earlier.iter().filter_map(|record| match &record.item {
             Item::Change(event) => Some(event),
             _ => None,
@@ -127,6 +135,7 @@ impl HistoryFile {
             .chain(self.catalog.changes())
             .filter(|it| matches!(it, Event::Purged { .. }))
             .cloned()
+            .chain(old)
             .collect()
     }
 

@@ -114,7 +114,8 @@ impl Consensus {
         if let Some(recorded_jobs) = recorded_jobs {
             let unknown_chunks = self.0.config.unknown_chunks.clone();
             let chunks = blocking(move || unknown_chunks(&catalog)).await??;
-            let jobs = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job));
+            let ours = chunks.iter().filter(|(_, has_trailer)| *has_trailer);
+            let jobs = BTreeSet::from_iter(ours.map(|(chunk, _)| chunk.job));
             events.extend(jobs.difference(&recorded_jobs).map(|&job| Event::Uploaded { job }));
         }
         Ok(events)
@@ -123,11 +124,11 @@ impl Consensus {
     /// A purge tells what is older than itself by the ids of jobs, but those of a lost history may be of any height.
     /// This comes before the comparison, after which the history file no longer shows which purges the node has missed.
     async fn date_unknown_chunks(&self, catalog: Arc<Catalog>) -> Result<(), Error> {
-        let unknown_chunks = self.0.config.unknown_chunks.clone();
-        let chunks = blocking(move || unknown_chunks(&catalog)).await?.unwrap_or_default();
-        let jobs = Vec::from_iter(BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.job)));
+        let (unknown_chunks, listed) = (self.0.config.unknown_chunks.clone(), catalog.clone());
+        let chunks = blocking(move || unknown_chunks(&listed)).await?.unwrap_or_default();
+        let jobs = Vec::from_iter(BTreeSet::from_iter(chunks.iter().map(|(chunk, _)| chunk.job)));
         if !jobs.is_empty() {
-            let known = self.with_history(|file| file.purges()).await?;
+            let known = self.with_history(move |file| file.purges(&catalog)).await?;
             self.propose_after(self.position(), Command::PassOver { jobs, known }).await?;
         }
         Ok(())

@@ -21,6 +21,7 @@ use std::{fs, io};
 use tessera_catalog::{Catalog, Content, Event, FileId, JobId, NodeId};
 use tessera_store::disk;
 
+use super::damage::is_damage;
 use super::store::{DAMAGED, FILES, UNCLAIMED, remove_if_present};
 use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore, between_listings};
@@ -159,17 +160,24 @@ pub(super) fn collect(
 
 impl FileStore {
     /// The chunks here, set aside or not, that were written for this cluster by jobs that its catalog knows nothing of.
-    pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<FileId>> {
+    /// Each with whether its trailer says so. One that has lost that may be this cluster's too.
+    pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<(FileId, bool)>> {
         let mut unknown = Vec::new();
         for folder in [FILES, DAMAGED].into_iter().filter(|it| *it == FILES || self.folder(it).exists()) {
-            let is_ours = |id: &FileId| {
-                let path = self.path(folder, *id);
-                let trailer = disk::open(&path).and_then(|file| read_trailer(*id, &file));
-                trailer.ok().flatten().is_some_and(|(_, cluster)| cluster == catalog.cluster)
-                    && may_be_chunk(&path)
+            let if_ours = |id: FileId| {
+                let path = self.path(folder, id);
+                let has_trailer = match disk::open(&path).and_then(|file| read_trailer(id, &file)) {
+                    Ok(Some((_, cluster))) if cluster == catalog.cluster => true,
+                    Ok(None) => false,
+                    Err(error) if is_damage(&error) && error.kind() != io::ErrorKind::PermissionDenied => {
+                        false
+                    }
+                    _ => return None,
+                };
+                may_be_chunk(&path).then_some((id, has_trailer))
             };
             let ids = self.list_folder(folder)?.into_iter();
-            unknown.extend(ids.filter(|id| catalog.is_of_other_history(id.job) && is_ours(id)));
+            unknown.extend(ids.filter(|id| catalog.is_of_other_history(id.job)).filter_map(if_ours));
         }
         Ok(unknown)
     }

@@ -209,7 +209,7 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
     node.store.discard_corrupt(id);
     collect().unwrap();
     assert!(node.store.path("damaged", id).exists());
-    assert_eq!(node.store.unknown_chunks(&catalog).unwrap(), [id]);
+    assert_eq!(node.store.unknown_chunks(&catalog).unwrap(), [(id, true)]);
 
     // It holds up a purge even without its trailer.
     let mut purged = catalog.clone();
