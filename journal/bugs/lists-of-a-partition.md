@@ -15,6 +15,6 @@ An audit of those cliques took 271 MiB, with up to 90 bytes for each clique of a
 A range index reads each portion when its turn comes.
 
 **Tests.** `cliques_that_are_looked_up_count_like_those_that_are_kept`, `the_cliques_of_a_partition_may_be_hashed_in_portions` and the random suites with small budgets check the results.
-No test measures these peaks: they stand out only with tens of millions of triples.
+`members_are_handed_on_before_all_cliques_are_listed` counts the entries that an audit holds. The peaks of counts, reports and range indexes were measured by hand.
 
 **Cost.** A version's first expanded count reads the cliques twice. An audit reads them again for each 2 million in a partition.

@@ -76,3 +76,35 @@ fn cliques_that_are_looked_up_count_like_those_that_are_kept() {
         }
     }
 }
+
+/// Counts the entries that scans have brought.
+struct Scanned(LocalShards, AtomicU64);
+
+impl Shards for Scanned {
+    fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        let replies = self.0.ask(requests)?;
+        for reply in &replies {
+            if let Reply::Scan(entries, _) = reply {
+                self.1.fetch_add(entries.len() as u64, Relaxed);
+            }
+        }
+        Ok(replies)
+    }
+}
+
+#[test]
+fn members_are_handed_on_before_all_cliques_are_listed() {
+    const CLIQUES: u64 = 300_000;
+    // Each has two aliases, or one, so that some reach from one page into the next.
+    let line = |n| format!(":a{n} owl:sameAs :b{n}, :{}{n} .\n", if n % 3 == 0 { 'b' } else { 'c' });
+    let local = Metered::versions(&[chunk(&String::from_iter((0..CLIQUES).map(line)))], 1, 1 << 20).remove(0);
+    let shards = Arc::new(Scanned(local, AtomicU64::new(0)));
+    let (mut aliases, mut cliques, mut held) = (0, 0, 0);
+    let take = |_, member: &[u8], canonical: &[u8]| {
+        held = held.max(shards.1.load(Relaxed).saturating_sub(aliases));
+        *(if member == canonical { &mut cliques } else { &mut aliases }) += 1;
+    };
+    Closure::new(shards.0.layout.clone(), shards.clone()).for_each_member_in(0, take).unwrap();
+    assert_eq!((cliques, aliases), (CLIQUES, CLIQUES / 3 * 5));
+    assert!(held < aliases / 2, "{held} of {aliases}");
+}
