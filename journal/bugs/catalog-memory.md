@@ -14,5 +14,11 @@ The weight is six times the records' size. At 64 MiB of weight, 17,200 small bat
 **Mended later.** `tessera erase` was refused too, since it saves a patch. An admin's patch whose id begins with `erase-` is now taken, up to 100 between purges. The first test above shows it,
 with `only_a_few_patches_between_purges_are_taken_for_erasures`. The only warning was one line in a log: there are now two metrics and an alert.
 
-**Cost.** A cluster [stops taking batches](../../docs/operations.md#a-full-catalog), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have a field more.
-A node that is down has no say, and may come back to more than its room (`memory-small-node-was-away`). With a say, a dead node would stop uploads. A purge is never refused, and each adds the record of a version.
+A node that was down had no say, and came back to more than its room (`memory-small-node-was-away`). Now the heartbeats tell each member's room, and every process remembers it until that member is removed.
+`a_small_node_that_is_down_limits_the_catalog_until_it_is_removed` shows it. In a copy of the script whose node is small from the start, it comes back to 22 MiB of its 128, where it took 294.
+
+**Still open.** That script's node comes back with less memory than it had, which nobody can foresee, so it remains as `memory-node-smaller-than-catalog`. Refusing to start would keep the node's copies and vote
+from the cluster. The rooms are not stored, as that would change a node's record in the catalog, so a restart of all nodes at once forgets one that is down.
+
+**Cost.** A cluster [stops taking batches](../../docs/operations.md#a-full-catalog), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have about 7 bytes more for each member.
+A dead node that was small stops uploads as early as if it were up, until it is removed. A purge is never refused, and each adds the record of a version.

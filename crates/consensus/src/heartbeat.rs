@@ -1,6 +1,6 @@
 //! What the leader sends to every node several times a second, and what each answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,8 @@ pub struct Heartbeat {
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,
-    /// The least of the nodes that answer.
-    pub catalog_room_bytes: u64,
+    /// What each member last said of its room for the catalog, as far as the leader knows.
+    pub catalog_rooms: BTreeMap<NodeId, u64>,
 }
 
 /// Whom a node can call. The leader can call it in any case.

@@ -27,7 +27,7 @@ impl Request for Heartbeat {
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
-        *node.0.catalog_room_bytes.lock() = self.catalog_room_bytes;
+        node.0.catalog_rooms.lock().extend(self.catalog_rooms);
         let instance = node.instance().filter(|instance| instance.epoch == epoch);
         // A founder has the whole catalog already, and the leader shows that it is committed.
         if let Some(instance) = instance.as_ref().filter(|_| node.position().epoch < epoch) {

@@ -84,7 +84,7 @@ impl Consensus {
             fitness: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),
-            catalog_room_bytes: u64::MAX.into(),
+            catalog_rooms: Default::default(),
             heartbeat_replies: Default::default(),
             working_relay: Default::default(),
             copy: Default::default(),

@@ -7,7 +7,7 @@ use tessera_catalog::{Catalog, JobId, Scales, Weight};
 
 use crate::{Error, MemoryShares, Node};
 
-const FULL: &str = "the catalog is full: restart the nodes, one by one, with more --memory";
+const FULL: &str = "the catalog is full: restart the nodes, one by one, with more --memory, and remove those that are down for good";
 const HAS_GROWN: &str =
     "the catalog can grow no more until the run lends it memory, once its attempt has ended";
 

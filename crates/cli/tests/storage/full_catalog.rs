@@ -71,3 +71,32 @@ fn a_full_catalog_refuses_new_batches_and_nothing_else() {
     cluster.start_node(1, &[]);
     wait_until("there is room again", || save(&cluster, 0, BATCHES_MAX));
 }
+
+#[test]
+fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
+    let mut cluster = Cluster::stopped(TESSERA, 4);
+    (0..3).for_each(|node| cluster.start_node(node, &[]));
+    cluster.start_node(3, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.init();
+    let room = |cluster: &Cluster, node| {
+        let metrics = cluster.get(node, "/metrics").text;
+        metrics.split_once("\ntessera_catalog_room_bytes ")?.1.lines().next()?.parse::<u64>().ok()
+    };
+    let mut small = None;
+    wait_until("all know of the small node", || {
+        small = room(&cluster, 3);
+        small.is_some() && (0..3).all(|node| room(&cluster, node) == small)
+    });
+
+    cluster.kill(3);
+    for node in 0..3 {
+        wait_until("it is known to be down", || {
+            let status = cluster.status(node);
+            let nodes = status["nodes"].as_array().unwrap();
+            nodes.iter().any(|it| it["address"] == cluster.address(3) && it["live"] == false)
+        });
+        wait_until("it still has a say", || room(&cluster, node) == small);
+    }
+    cluster.tessera(&["admin", "remove", &cluster.address(3)]);
+    wait_until("it has no say", || (0..3).all(|node| room(&cluster, node) > small));
+}

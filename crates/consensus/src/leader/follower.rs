@@ -103,10 +103,11 @@ impl LeaderState {
 
     async fn send(&self, address: &str, news: CatchUp, limit: Duration) -> Answer {
         let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
-        let least = self.node.0.heartbeat_replies.borrow().values().map(|it| it.catalog_room_bytes).min();
-        let catalog_room_bytes = least.unwrap_or(u64::MAX);
-        let heartbeat =
-            Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow, catalog_room_bytes };
+        let mut catalog_rooms = self.node.catalog_rooms();
+        for (node, reply) in self.node.0.heartbeat_replies.borrow().iter() {
+            catalog_rooms.insert(*node, reply.catalog_room_bytes);
+        }
+        let heartbeat = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow, catalog_rooms };
         self.node.deliver(address, heartbeat, limit).await
     }
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A node with less --memory than the others goes past it, if the catalog has outgrown it while it was down.
+"""A node goes past its --memory if it is started with less than the catalog already takes.
 
-Promised (docs/operations.md, "Memory"): --memory covers the node, and batches are refused once the smallest node's room for the catalog is full.
-Instead: only nodes that are up have a say, and one that returns takes a catalog of any size.
+Promised (docs/operations.md, "Memory"): --memory covers the node.
+Instead: a node takes a catalog of any size. Only what a member had when it was last heard from limits the catalog, and
+that is forgotten if all nodes are restarted at once while it is down.
 Meanwhile: give all nodes the same --memory, or restart that one with more. Its log warns.
 Here the records are as long as they may be, so that fewer will do.
 """
@@ -23,4 +24,9 @@ for start in range(0, 4 * STEP, STEP):
     scene(wait(lambda: is_ready() or max(sizes) > MEMORY_MIB, 300), "the node did not come back")
     size = max(*sizes, cluster.resident_mib(3))
     check(size <= MEMORY_MIB, f"{start + STEP} batches took a node with --memory {MEMORY_MIB}MiB to {size} MiB")
+    cluster.kill(3)
+    cluster.start(3)
+    cluster.healthy()
+    # This waits until the others know that it is large again.
+    cluster.put(f"after-{start}", "")
 print(f"ok: {size} MiB")
