@@ -38,6 +38,9 @@ while large changes are kept; three backups at a time; copies of a disk that sta
 - **P53** broke only where a checkpoint's holders stayed away for 50 s, and **P63** only in the scene of several old disks, in the known ways below.
 - **P17**, once in 160, at 5b4eb02. The check found a chunk on two disks, but took 5.4 s to read them one after another. The status just after the acknowledgement shows the batch's 5 MB on nodes 3, 4 and 5.
   Then node 2's disk ceased to be full, and the next status has them there and less on node 4. So the copy most likely moved to a disk that had been read. The judge was not changed.
+  A second reader agrees: **a race of the check's look, not a breach.** The check reads the disks in the order of their numbers, so node 2 before node 4, and all its requests stalled for nearly 4 s just after node 2 had room again.
+  A spare copy goes after 2 s, once the others have been read back. Node 4 logged no damage, and no fault touched a disk's files then. The record has only the catalog's word for the copy on node 2, so the move was staged again
+  with 40 batches, of which 20 moved. In 10,246 looks that read the receiving disk last, each batch was on three disks or more. One that read nodes 0 to 2 before the move, and the rest after it, found 17 on only two.
 - **`erase`** held with 15 faults aimed at its list, its patch, its purge and its check, just after 28bca6d and at 5b4eb02. If all nodes are killed amid the list it fails with nothing deleted, and a repetition succeeds.
   Three flaws were new, and are [fixed](bugs/erase-needs-one-answer.md): a large node's list took a small node past its memory (P87), an alias of over 1 MiB gave 413 after the purge, and with a [full catalog](bugs/catalog-memory.md) nobody could be erased.
   Of a datatype's literals it still takes 4 MiB at a time, and says so only after its purge.
