@@ -11,8 +11,7 @@ neither checksum of the file on record, is no other file on record, and was not 
 That fix read the whole file, and then deleted by name. A repair could put a good copy there meanwhile, which was deleted although it counted. Now writes are held off
 for a moment, and the name goes only if it still stands for the file that was read.
 
-**Left** (`storage-stray-sectors-outlast-purge`). Stray sectors within a live file are still found only by the scrub, or by a reader, and so is a misnamed file that a purge fails to read. That breaks promise 6.
-To find them, a node would have to read its whole disk before it is ready, at each start unless it stores that it has. Then it would have to delete a damaged copy, which may be the best there is. That was judged riskier than the bug, and not tried.
+Stray sectors within a live file, and a misnamed file that this fails to read, are found by [reading all files](purge-missed-stray-sectors.md).
 
 **Tests.** `a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another`, `only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed`
 and `a_good_copy_that_replaces_a_misnamed_file_is_not_erased_in_its_stead`.

@@ -75,6 +75,7 @@ impl Reads {
 impl Readers for Reads {
     fn stop_before(&self, version: u64) {
         self.queries.running.stop_before(version);
+        self.versions.close_segments();
     }
 
     fn release_dropped(&self) -> bool {

@@ -1,10 +1,11 @@
 //! An erasure takes just what was meant, and succeeds only if that is gone.
 
 use std::io::{BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use super::TESSERA;
 use super::purge::files_with;
@@ -195,6 +196,99 @@ fn a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another() {
     let left = Vec::from_iter((0..3).flat_map(|node| files_with(&cluster.data(node), "donor-7")));
     assert_eq!(left, [] as [PathBuf; 0]);
     assert!(cluster.tessera(&["export"]).contains("Charles"));
+}
+
+/// A stopped cluster whose scrub finds nothing in time.
+fn unscrubbed(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::stopped(TESSERA, nodes);
+    cluster.environment.push(("TESSERA_SCRUB_EVERY".into(), "1h".into()));
+    cluster
+}
+
+/// The chunk of a new batch, by its name.
+fn chunk_of_new_batch(cluster: &Cluster, word: &str) -> PathBuf {
+    save(cluster, word, &format!("<x:donor-6> <x:name> \"{word}\" ."));
+    let mut found = files_with(&cluster.data(0).join("files"), word);
+    found.pop().unwrap().file_name().unwrap().into()
+}
+
+/// Leaves the file's beginning and its trailer as they are.
+fn write_stray_sector(path: &Path) {
+    std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"donor-7", 8).unwrap();
+}
+
+#[test]
+fn a_purge_erases_what_has_strayed_into_files_that_stay() {
+    let mut cluster = unscrubbed(3);
+    cluster.start_all();
+    cluster.init();
+    save(&cluster, "goes", "<x:donor-7> <x:name> \"Ada\" .");
+    let words = Vec::from_iter((0..9).map(|number| format!("stays-{number}")));
+    for (number, word) in words.iter().enumerate() {
+        let name = chunk_of_new_batch(&cluster, word);
+        write_stray_sector(&cluster.data(number % 3).join("files").join(name));
+    }
+    cluster.tessera(&["withdraw", "goes"]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.wait_ready();
+    let left = Vec::from_iter((0..3).flat_map(|node| files_with(&cluster.data(node), "donor-7")));
+    assert_eq!(left, [] as [PathBuf; 0]);
+    let export = cluster.tessera(&["export"]);
+    assert!(words.iter().all(|word| export.contains(word)));
+}
+
+#[test]
+fn a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_has_yet_to_erase() {
+    let mut cluster = unscrubbed(1);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "purge-before-erasing=sleep:1000000")]);
+    cluster.init();
+    let name = chunk_of_new_batch(&cluster, "Charles");
+    let [live, set_aside] = ["files", "damaged"].map(|folder| cluster.data(0).join(folder).join(&name));
+    let good = cluster.data(0).join("good");
+    std::fs::copy(&live, &good).unwrap();
+    retried(|| cluster.send(0, "POST", "/admin/purge", "text/plain", ""));
+    wait_until("the node is about to erase", || cluster.log(0).contains("failpoint"));
+    cluster.kill(0);
+    write_stray_sector(&live);
+    cluster.start_node(0, &[]);
+    wait_until("the node says why it waits", || cluster.log(0).contains("damaged copies"));
+    assert_eq!(files_with(&cluster.data(0), "donor-7"), std::slice::from_ref(&set_aside));
+
+    std::fs::rename(good, &live).unwrap();
+    wait_until("the damaged copy is gone", || !set_aside.exists());
+    cluster.wait_ready();
+    wait_until("the node has noted that", || {
+        cluster.data(0).join("checked").metadata().is_ok_and(|it| it.len() > 0)
+    });
+    cluster.kill(0);
+    write_stray_sector(&live);
+    cluster.start_node(0, &[]);
+    cluster.wait_ready();
+}
+
+#[test]
+fn a_damaged_segment_is_erased_and_computed_again() {
+    let mut cluster = unscrubbed(1);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "purge-before-erasing=stop@1")]);
+    cluster.init();
+    let chunk = chunk_of_new_batch(&cluster, "Charles");
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "text/plain", "")).json()["run"].clone();
+    wait_until("the node is about to erase", || cluster.log(0).contains("failpoint"));
+    let files = files_with(&cluster.data(0).join("files"), "TSEG");
+    assert!(!files.is_empty() && !files.iter().any(|it| it.ends_with(&chunk)));
+    files.iter().for_each(|it| write_stray_sector(it));
+    // It may have yet to stop.
+    wait_until("the node goes on", || {
+        cluster.signal(0, Signal::CONT);
+        cluster.log(0).contains("reading all files")
+    });
+    wait_until("the purge is done", || {
+        cluster.get(0, &format!("/runs/{run}")).text.contains("\"published\"")
+    });
+    assert_eq!(files_with(&cluster.data(0), "donor-7"), [] as [PathBuf; 0]);
+    wait_until("the closure is back", || {
+        String::from_utf8_lossy(&cluster.command(&["export"]).output().unwrap().stdout).contains("Charles")
+    });
 }
 
 #[test]

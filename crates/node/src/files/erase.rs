@@ -3,7 +3,8 @@
 //! Any restart may be an old disk, so every process of a cluster that has ever been purged does this before it is ready.
 //! Work from before the purge may still be on its way, such as a paused node's copy of a segment. The store refuses such files.
 //! The chunks of an upload are spared only if its node says that it is still under way.
-//! A chunk that may be the last of a lost batch is spared too, and then the node has not erased.
+//! A chunk that may be the last of a lost batch is spared too, and then the node has not erased. Nor has it while it
+//! keeps a damaged copy, into which erased sectors may have strayed.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -15,8 +16,8 @@ use tessera_catalog::{Catalog, Command, FileId, Holder, JobId};
 use tessera_failpoints::{failpoint, planted};
 use tessera_peer::Call;
 
-use super::between_listings;
 use super::collect::{GarbageSince, collect, may_another_report};
+use super::{between_listings, stray};
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -34,7 +35,7 @@ impl Call for IsUnderWay {
 
 /// Those on this node who read versions, and so may keep what a purge has dropped.
 pub trait Readers: Send + Sync {
-    /// Stops the queries on the versions before this one.
+    /// Stops the queries on the versions before this one, and closes the segments that are kept open, as some may be damaged.
     fn stop_before(&self, version: u64);
 
     /// Lets go of what has been kept of dropped versions and files, and says whether some of that is still on the disk.
@@ -65,6 +66,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     failpoint("purge-before-erasing");
     let before = node.consensus.local();
     close_broken_uploads(node, &before).await?;
+    let was_read = stray::read_through(node, &before).await?;
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;
     let is_due = |me: &Holder| catalog.must_erase(me.node) && catalog.last_purge == before.last_purge;
@@ -100,10 +102,11 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     while readers.release_dropped() || is_purged_file_in_use(node) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    if spared.is_empty() {
+    let damaged = if was_read { stray::erase_damaged(node, &catalog).await? } else { Vec::new() };
+    if spared.is_empty() && damaged.is_empty() {
         return node.propose(Command::Erased { holder, version }).await.map(drop);
     }
-    let files = Vec::from_iter(spared.iter().map(FileId::to_string)).join(" ");
+    let files = Vec::from_iter(spared.iter().chain(&damaged).map(FileId::to_string)).join(" ");
     tracing::error!(
         files,
         folders = "files damaged unclaimed",
@@ -116,7 +119,10 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
         tokio::time::sleep(between_listings(LOOK_EVERY, &catalog)).await;
         let now = node.consensus.local();
         let is_same = now.has_spared(holder.node) && state(&now) == state(&catalog);
-        if !is_same || spared_chunks(node, &now).await? != spared {
+        if !is_same
+            || spared_chunks(node, &now).await? != spared
+            || !damaged.is_empty() && stray::erase_damaged(node, &catalog).await?.is_empty()
+        {
             return Ok(());
         }
     }

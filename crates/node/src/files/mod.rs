@@ -16,6 +16,7 @@ mod repair;
 mod scrub;
 mod store;
 mod stored;
+mod stray;
 mod tasks;
 #[cfg(test)]
 mod tests;

@@ -65,6 +65,11 @@ impl Versions {
         version.alias_counts[partition].lock().get_or_insert_with(new).clone()
     }
 
+    /// Each is opened again when it is needed.
+    pub(crate) fn close_segments(&self) {
+        self.segments.write().clear();
+    }
+
     /// Lets go of the segments and versions that the catalog has dropped, so that their space is freed.
     pub(crate) fn release_dropped(&self) {
         let catalog = self.node.consensus.local();

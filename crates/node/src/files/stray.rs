@@ -1,0 +1,119 @@
+//! A faulty disk may have written sectors of what a purge erases into a file that stays. So after each purge a node reads all
+//! its files, and gets rid of the damaged ones.
+//!
+//! Invariant: a damaged chunk goes only once a good copy is on this disk. A segment can be computed again, and so need not wait.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::{fs, io};
+
+use tessera_catalog::{Catalog, Content, FileId, Label, LastPurge};
+use tessera_store::disk;
+
+use super::store::{DAMAGED, FILES, remove_if_present};
+use super::stored::{has_content, read_label};
+use super::{FileError, FileStore, is_damage};
+use crate::Node;
+
+/// Names the last purge after which this disk had no damaged file. Later damage holds nothing that it erased, so a restart
+/// neither reads all again nor waits for a good copy.
+const CHECKED: &str = "checked";
+
+/// Sets aside the damaged ones among the files that stay. Returns false if this disk is past that for the last purge.
+pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<bool, FileError> {
+    let known = catalog.clone();
+    let listed = node.files.on_disk(move |store| {
+        let noted = disk::watched(|| fs::read(store.root.join(CHECKED)));
+        let is_checked = noted.is_ok_and(|noted| noted == note(&known).as_bytes());
+        Ok((!is_checked).then(|| store.list()).transpose()?)
+    });
+    let Some(ids) = listed.await? else { return Ok(false) };
+    tracing::info!(files = ids.len(), "reading all files, as after each purge");
+    for id in ids.into_iter().filter(|id| !catalog.is_purged(*id)) {
+        match node.files.verify_local(id).await {
+            Ok(_) | Err(FileError::Corrupt(_) | FileError::Missing(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(true)
+}
+
+/// Follows [`read_through`] for the same catalog. Returns the damaged copies that must stay for now.
+pub(super) async fn erase_damaged(node: &Node, checked: &Catalog) -> Result<Vec<FileId>, FileError> {
+    let (catalog, mut left) = (node.consensus.local(), Vec::new());
+    let known = catalog.clone();
+    for label in node.files.on_disk(move |store| Ok(store.damaged_copies(&known)?)).await? {
+        let is_chunk = catalog.files[&label.id].content == Content::Chunk;
+        let mut outcome = if is_chunk { replace(node, &catalog, label).await } else { Ok(()) };
+        if outcome.is_ok() {
+            outcome = node.files.on_disk(move |store| Ok(store.remove_damaged(label.id, is_chunk)?)).await;
+        }
+        left.extend(outcome.is_err().then_some(label.id));
+    }
+    if left.is_empty() {
+        let note = note(checked);
+        let noted = node.files.on_disk(move |store| {
+            store.sync_names()?;
+            disk::sync_folder(&store.folder(DAMAGED))?;
+            // If it is lost or cut short, the files are only read again.
+            _ = disk::watched(|| fs::write(store.root.join(CHECKED), note));
+            Ok(())
+        });
+        noted.await?;
+    }
+    Ok(left)
+}
+
+fn note(catalog: &Catalog) -> String {
+    let LastPurge { version, next_job } = catalog.last_purge;
+    format!("{:x} {version} {}\n", catalog.cluster, next_job.0)
+}
+
+/// Makes a good copy durable here. It asks even holders that are not up, since they may be waiting for this node in turn.
+async fn replace(node: &Node, catalog: &Catalog, label: Label) -> Result<(), FileError> {
+    let mut outcome = node.files.on_disk(move |store| store.verify(label)).await;
+    let mut holders = catalog.files[&label.id].holders.clone();
+    holders.sort_by_key(|holder| !catalog.is_up(*holder));
+    for holder in holders {
+        let source = node.consensus.latest_addressee(catalog, holder);
+        if outcome.is_err() && !node.network.is_own_name(source.name) {
+            outcome = node.files.fetch(&source, label).await;
+        }
+    }
+    outcome?;
+    node.files.on_disk(|store| Ok(store.sync_names()?)).await
+}
+
+impl FileStore {
+    /// The files on record of which a copy has been found bad. One that is as it was written has no stray sectors, and is left
+    /// out: its fault was a passing one, or it is of another history.
+    fn damaged_copies(&self, catalog: &Catalog) -> io::Result<Vec<Label>> {
+        let stuck = Vec::from_iter(self.stuck.lock().iter().map(|id| (FILES, *id)));
+        let set_aside = self.list_folder(DAMAGED)?.into_iter().map(|id| (DAMAGED, id));
+        let mut damaged = BTreeSet::new();
+        for (folder, id) in set_aside.chain(stuck).filter(|(_, id)| catalog.files.contains_key(id)) {
+            let is_whole = |file| read_label(id, &file)?.map_or(Ok(false), |own| has_content(&file, own));
+            match disk::open(&self.path(folder, id)).and_then(is_whole) {
+                Ok(true) => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if !is_damage(&error) => return Err(error),
+                Ok(false) | Err(_) => _ = damaged.insert(id),
+            }
+        }
+        Ok(damaged.into_iter().filter_map(|id| catalog.label(id)).collect())
+    }
+
+    /// Even one that could not be set aside. If it `is_replaced`, it goes only while the good copy is still here.
+    fn remove_damaged(&self, id: FileId, is_replaced: bool) -> io::Result<()> {
+        let _no_writes = self.writes.write();
+        if is_replaced && !self.has(id) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let is_stuck = self.stuck.lock().contains(&id);
+        for folder in [DAMAGED].into_iter().chain(is_stuck.then_some(FILES)) {
+            self.make_way(folder, id)?;
+            remove_if_present(&self.path(folder, id))?;
+        }
+        Ok(())
+    }
+}
