@@ -283,10 +283,12 @@ fn a_purge_ends_only_when_no_erased_segment_is_open() {
 fn no_scratch_file_outlives_a_purge() {
     let mut site = Site::start(1);
     site.restart(|_| vec![("TESSERA_MEMORY", "384MiB"), ("TESSERA_WORKERS", "1")]);
-    for batch in ["kept", "erased"] {
+    let save = |batch: &str| {
         let text = String::from_iter((0..120_000).map(|n| format!("<x:s> <x:{batch}-{n}> <x:o> .\n")));
         site.save(batch, text.as_bytes());
-    }
+    };
+    let erased = ["first", "second"];
+    erased.into_iter().for_each(save);
     long_run(&site);
     let scratch_files = || {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", site.family(0)[0].id)).unwrap().flatten();
@@ -303,7 +305,11 @@ fn no_scratch_file_outlives_a_purge() {
         before = scratch_files();
         !before.is_empty()
     });
-    site.tessera(&["withdraw", "erased"]);
+    // Only now, as the summary of its chunk is a scratch file too, and rightly stays.
+    save("kept");
+    for batch in erased {
+        site.tessera(&["withdraw", batch]);
+    }
     await_long_run(&site, site.start_purge());
     wait_until("they are closed", || scratch_files().iter().all(|it| before.iter().all(|old| old.0 != it.0)));
 }
