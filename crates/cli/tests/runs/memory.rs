@@ -25,11 +25,11 @@ pub fn long_run(site: &Site) -> Run {
 }
 
 /// Reasoning has a low priority, and may get little of a busy machine. So the usual wait is for each second of its work, and it
-/// has as many of those as two workers would have in that wait.
+/// has as many of those as that wait has.
 pub fn await_long_run(site: &Site, run: u64) -> Run {
     let has_ended = || site.report(run).state != RunState::Running;
     let ticks = || site.family(0)[1..].iter().map(|child| child.cpu_ticks).sum::<u64>();
-    for _ in 0..240 {
+    for _ in 0..120 {
         let before = ticks();
         wait_until("the run has ended, or worked on", || has_ended() || ticks().abs_diff(before) >= 100);
         if has_ended() {
