@@ -63,8 +63,9 @@ fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle
     })
 }
 
+/// On a new connection a call may come in one piece with the greeting.
 fn is_call(piece: &[u8], name: &str) -> bool {
-    piece.get(5..).is_some_and(|it| it.starts_with(name.as_bytes()))
+    piece.windows(name.len()).any(|it| it == name.as_bytes())
 }
 
 fn rules_of(bytes: usize) -> Rules {
