@@ -17,3 +17,4 @@ round of the wait, with and without tables, and renames the predicate meanwhile.
 Other transitive properties are [mended in another way](clique-by-links-both-ways.md).
 
 **Cost.** One more exchange in a round that closes such a predicate. If a large component is not merged after all, the run takes more rounds: those before its pairs, and those after.
+The wait [has a limit](clique-wait-takes-many-rounds.md).

@@ -6,7 +6,7 @@
 
 **Fix.** The rule waits, whatever way the equality takes. With equality on, a round first counts the paths through terms that have 32 or more links both in and out (`engine/equality/paths`).
 If they are over 128,000, and over four for each triple of the predicate, its transitive rule is not joined until a round adds nothing. It stays unsettled meanwhile, and then meets all
-triples (`engine/plan/program/waiting`). So the closure cannot depend on the count, and a checkpoint needs nothing new. A rule waits at most once in a changeset.
+triples (`engine/plan/program/waiting`). So the closure cannot depend on the count, and a checkpoint needs nothing new. After that it does not wait again in that changeset.
 
 If the table of transitive properties is lost, there is no predicate to count. The rule is then tried with a limit on its work, and waits if it reaches that.
 
@@ -16,7 +16,6 @@ If the table of transitive properties is lost, there is no predicate to count. T
 **Cost.** Two more exchanges, and one more reading of the new links, in a round in which a transitive predicate has over about 180 new triples. Without its table, the rule is joined twice in such a round.
 If it waits and nothing merges, the run takes more rounds, and joins that rule once with all its triples. No stored format changed.
 
-While it waits, no paths are doubled. So another recursive rule that follows the same predicate takes a round for each link. Beside a term with 500 links each way, 300 restrictions along a path of
-600 links took 619 rounds instead of 19, and on three nodes 15 s instead of 1. The wait has no limit, since a clique that is merged late would then cost its square again. Real ontologies took the same rounds as before.
+At first the wait had no limit, which [could take a round for each link of a path](clique-wait-takes-many-rounds.md).
 
 **Also tried**, with no wrong closure: random rules of odd shapes against the reference, and clusters against clingo, with negation, counts, kills, batches and withdrawals during the wait.

@@ -21,6 +21,17 @@ fn waiting(case: &Case, rng: &mut Rng) -> Setting {
     setting
 }
 
+/// The waits are reviewed from their first round on, and some of them end that way.
+fn impatient(case: &Case, rng: &mut Rng) -> Setting {
+    let mut setting = waiting(case, rng);
+    (setting.tuning.round_cost_triples, setting.tuning.rounds_before_doubling) = (1 << rng.u8(..7), 0);
+    setting
+}
+
+fn check_impatient_history(case: &Case) -> Result<(), String> {
+    check_nights_under(impatient, case, 5, take_a_few_steps)
+}
+
 fn check_history(case: &Case) -> Result<(), String> {
     check_nights_under(waiting, case, 5, take_a_few_steps)
 }
@@ -145,6 +156,11 @@ fn check_long_keys(seeds: Range<u64>) {
 #[test]
 fn a_transitive_rule_that_waits_misses_nothing() {
     check_both_ways(transitive, 0..24);
+}
+
+#[test]
+fn a_transitive_rule_whose_wait_is_cut_short_misses_nothing() {
+    check_cases(transitive, 0..24, check_impatient_history);
 }
 
 #[test]

@@ -73,6 +73,7 @@ pub(crate) struct Worker<'a> {
     sent: SentFilter,
     /// The symmetric and transitive predicates that are not to be closed before a round adds nothing.
     postponed: Vec<Id>,
+    waited: waiting::Waited,
     upper: UpperProgress,
     allowance: Allowance,
     /// Whether the run has done nothing before the present changeset, so that a rebuild would throw away only work on that.
@@ -122,6 +123,7 @@ impl<'a> Worker<'a> {
             run_ahead,
             sent,
             postponed: Vec::new(),
+            waited: waiting::Waited::default(),
             upper: execution.start.upper.clone(),
             allowance,
             is_first_changeset: execution.first_round == 0,
@@ -249,7 +251,7 @@ impl<'a> Worker<'a> {
     }
 
     fn load(&mut self, changeset: Option<Changeset>) -> Result<Loaded, Error> {
-        (self.doubling, self.run_ahead) = Default::default();
+        (self.doubling, self.run_ahead, self.waited) = Default::default();
         self.program.begin_changeset();
         self.allowance = Allowance::new(InputSize::default(), &self.store, &self.replicated.cardinalities);
         let has_input = changeset.is_some();

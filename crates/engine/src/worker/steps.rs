@@ -142,8 +142,10 @@ impl Worker<'_> {
         }
         let Self { execution, store, replicated, exchange, statistics, .. } = self;
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
-        let pairs_max =
-            may_merge.then_some(|it| execution.tuning.pairs_max(replicated.cardinalities.get(it).all()));
+        let more = self.waited.pairs;
+        let pairs_max = may_merge.then_some(|it| {
+            execution.tuning.pairs_max(replicated.cardinalities.get(it).all()).saturating_add(more)
+        });
         let (pairs, postponed) = equivalence::close(
             &equivalences,
             pairs_max,

@@ -93,6 +93,57 @@ fn a_transitive_rule_waits_for_equalities_that_follow_only_indirectly() {
 }
 
 #[test]
+fn a_wait_that_merges_nothing_does_not_take_a_round_for_each_link_of_a_path() {
+    let statements = |count, text: &str| {
+        let statement = |it: u64| text.replace('#', &it.to_string()).replace('+', &(it + 1).to_string());
+        String::from_iter((0..count).map(statement))
+    };
+    let (hub, path) = (statements(120, ":a# :in :hub . :hub :in :b# ."), statements(150, ":n# :in :n+ ."));
+    let follows = "{ ?x <x:in> ?y . ?y a ?c . ?c <x:spreads> true } => { ?x a ?c } .";
+    let mut files = RuleFile::resolve_all(&["owl-horst"]).unwrap();
+    files.push(RuleFile { name: "own.n3".into(), text: follows.into() });
+    let rules = RuleSet::parse(&files).unwrap();
+    let mut setting = Setting::usual(2);
+    (setting.tuning.round_cost_triples, setting.tuning.rounds_before_running_ahead) = (2000, u64::MAX);
+    let others = statements(20, ":p# a owl:TransitiveProperty .");
+    let mut taken = Vec::new();
+    for (case, more, schema_triples_min) in [
+        ("transitive", &*hub, u64::MAX),
+        ("without its table", &format!("{hub} {others}"), 0),
+        ("symmetric too", ":in a owl:SymmetricProperty .", u64::MAX),
+    ] {
+        setting.tuning.schema_triples_min = schema_triples_min;
+        let text = format!(":in a owl:TransitiveProperty . :n150 a :C . :C :spreads true . {path} {more}");
+        let rounds = setting.run(&rules, &Checkpoint::empty(4), &[vec![turtle(&text)]]).unwrap();
+        let lines = rounds.last().unwrap().sorted_lines(tessera_query::Form::Canonical);
+        assert_eq!(lines.iter().filter(|it| it.contains("#type> <x:C>")).count(), 151, "{case}");
+        taken.push((case, rounds.len()));
+    }
+    assert!(taken.iter().all(|&(_, rounds)| rounds < 75), "{taken:?}");
+}
+
+#[test]
+fn a_large_clique_is_not_joined_in_pairs_however_late_it_comes_or_is_merged() {
+    let steps = String::from_iter((0..40).map(|it| format!(":s{it} :next :s{} . ", it + 1)));
+    let hub = String::from_iter((0..95).map(|it| format!(":a{it} :match :hub . :hub :match :b{it} . ")));
+    let mut setting = Setting::usual(2);
+    setting.tuning.round_cost_triples = 2000;
+    // In the second case the wait for the hub is over before the clique has its links.
+    for (links_from, hub) in [(0, ""), (30, &*hub)] {
+        let own = format!(
+            "@prefix : <x:> . {{ ?s :is :reached ; :next ?t }} => {{ ?t :is :reached }} .
+            {{ :s{links_from} :is :reached . ?x a :Donor }} => {{ ?x :match :m0 . :m0 :match ?x }} .
+            {{ :s40 :is :reached . ?x a :Donor ; :match ?y }} => {{ ?x = ?y }} ."
+        );
+        let mut files = RuleFile::resolve_all(&["owl-horst"]).unwrap();
+        files.push(RuleFile { name: "own.n3".into(), text: own });
+        let things = each(|it| format!(":m{it} a :Donor"));
+        let text = format!(":match a owl:TransitiveProperty . :s0 :is :reached . {steps} {hub} {things}");
+        assert_work_under(&files, &[text], &setting, THINGS * THINGS / 2);
+    }
+}
+
+#[test]
 fn a_clique_under_a_key_of_any_length_is_merged_before_its_pairs_are_listed() {
     // After `owl-el`, the helper relation is made of tuples.
     for (sets, length) in [(&["owl-rl"][..], 7), (&["owl-rl"], 12), (&["owl-el", "owl-rl"], 8)] {

@@ -3,7 +3,7 @@
 //! A waiting row is fresh, and is neither joined nor settled. So there is no fixpoint while it waits, it meets all triples afterwards, and a
 //! checkpoint needs nothing more than its rule among the unsettled ones. Which rows wait, and for how long, cannot change the closure.
 //!
-//! Meeting all triples has its price. So a row waits at most once in a changeset.
+//! Meeting all triples has its price. So a row that has been [released](Program::release) does not wait again in that changeset.
 
 use std::{mem, rc::Rc};
 
@@ -99,6 +99,18 @@ impl Program {
         for &position in &self.with_waiting_rows {
             let released = mem::take(&mut self.states[position].waiting.rows);
             self.with_stale_instances.extend((!released.is_empty()).then_some(position));
+        }
+    }
+
+    /// Ends the wait of the transitive rules, but lets them begin another. Their rows stay fresh.
+    pub fn review_transitives(&mut self) {
+        for &position in &self.with_waiting_rows {
+            let state = &mut self.states[position];
+            if matches!(state.written.shape, Shape::Chain { .. }) && !state.waiting.rows.is_empty() {
+                let rows = mem::take(&mut state.waiting.rows);
+                state.waiting.so_far.retain(|row| !rows.contains(row));
+                self.with_stale_instances.insert(position);
+            }
         }
     }
 
