@@ -43,7 +43,7 @@ while large changes are kept; three backups at a time; copies of a disk that sta
   with 40 batches, of which 20 moved. In 10,246 looks that read the receiving disk last, each batch was on three disks or more. One that read nodes 0 to 2 before the move, and the rest after it, found 17 on only two.
 - **`erase`** held with 15 faults aimed at its list, its patch, its purge and its check, just after 28bca6d and at 5b4eb02. If all nodes are killed amid the list it fails with nothing deleted, and a repetition succeeds.
   Three flaws were new, and are [fixed](bugs/erase-needs-one-answer.md): a large node's list took a small node past its memory (P87), an alias of over 1 MiB gave 413 after the purge, and with a [full catalog](bugs/catalog-memory.md) nobody could be erased.
-  Of a datatype's literals it still takes 4 MiB at a time, and says so only after its purge.
+  Of a datatype's literals it still took 4 MiB at a time, and said so only after its purge. That has [since been fixed](bugs/erase-many-literals.md).
 
 ## 66464b9
 The same selection as at ed5b709, with the seeds 7401 to 7411. P53 and P63 broke only in the known ways below.

@@ -10,5 +10,4 @@ the others. The check finds such a datatype in chunks and in rules.
 
 **Test.** `a_term_is_erased_where_it_is_a_datatype_too` in `cli/tests/runs/erase.rs`.
 
-**Cost.** Every erasure reads all chunks twice. A node names some 4 MiB of such literals at a time. If there are more, the command fails
-after its purge, and must be repeated.
+**Cost.** Every erasure reads all chunks twice. At first it took [only 4 MiB of such literals](erase-many-literals.md).

@@ -144,7 +144,7 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
     );
     ensure!(
         left.only_in_batches.is_empty(),
-        "purged, but a batch still has {}: it is the datatype of too many literals for one go, or {again}",
+        "purged, but a batch still has {}: {again}",
         left.only_in_batches.join(", ")
     );
     ensure!(

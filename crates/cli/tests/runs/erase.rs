@@ -114,6 +114,37 @@ fn a_term_is_erased_where_it_is_a_datatype_too() {
 }
 
 #[test]
+fn all_literals_of_a_datatype_are_erased_at_once() {
+    for nodes in [1, 3] {
+        let cluster = Cluster::start(TESSERA, nodes);
+        // Each batch has more than a node sends at once, and a part of them is in both.
+        let long = "a".repeat(100 << 10);
+        for (batch, numbers) in [("spring", 0..90), ("autumn", 80..130)] {
+            let text = numbers.map(|n| format!("<x:s{n}> <x:p> '{n}{long}'^^<x:donor> ."));
+            save(&cluster, batch, &String::from_iter(text));
+        }
+        save(&cluster, "other", "<x:s> <x:p> 'kept'^^<x:kept> . [] <x:p> '1'^^<x:donor> ; <x:note> 1 .");
+        let output = erase(&cluster, &["<x:donor>"]).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(str::from_utf8(&output.stdout).unwrap().lines().count(), 132);
+        assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "kept"^^<x:kept> ."#);
+    }
+}
+
+#[test]
+fn a_datatype_with_too_many_triples_is_refused_before_anything_is_deleted() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let literal = |n| format!("'{n:040}'^^<x:donor>");
+    save(
+        &cluster,
+        "many",
+        &String::from_iter((0..=100_000).map(|n| format!("<x:s> <x:p> {} .", literal(n)))),
+    );
+    assert_ends(&cluster, &["<x:donor>"], 2, "over 100000 triples");
+    assert_eq!(cluster.tessera(&["export"]).lines().count(), 100_001);
+}
+
+#[test]
 fn more_is_erased_than_a_node_holds_at_once() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     cluster.start_node(0, &[("TESSERA_MEMORY", "1GiB")]);

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tessera_rdf::Kind;
+use tessera_rdf::{Kind, Terms};
 use tessera_store::Id;
 
 use super::names::REPLIES_BYTES_MAX;
@@ -38,13 +38,23 @@ impl Closure {
         Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
     }
 
-    /// The asserted triples that name any of `terms`, with those of the blank nodes that hang from them.
-    pub fn mentions(&self, terms: &[String]) -> Result<Mentioned> {
+    /// The asserted triples that name any of `terms` or `literals`, with those of the blank nodes that hang from them.
+    /// The literals come in portions, of which only one is held at a time.
+    pub fn mentions(
+        &self,
+        terms: &[String],
+        literals: impl IntoIterator<Item = Result<Terms>>,
+    ) -> Result<Mentioned> {
         let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
         let mut seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
         let as_resource = seen.iter().filter(|term| term.is_resource());
         let patterns = as_resource.flat_map(|&term| [at(0, term), at(1, term)]);
         let mut new = self.held(patterns.chain(seen.iter().map(|&term| at(2, term))).collect())?;
+        for portion in literals {
+            let keys = self.keys(View::Asserted, &Vec::from_iter(portion?.iter()))?;
+            new.extend(self.held(keys.into_iter().flatten().map(|literal| at(2, literal)).collect())?);
+            check_size(new.len())?;
+        }
 
         let is_blank = |term: &Id| term.kind() == Kind::Blank;
         let mut roots = BTreeSet::from_iter(new.iter().map(|(triple, _)| triple[0]).filter(is_blank));

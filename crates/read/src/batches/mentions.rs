@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::iter;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
@@ -15,7 +15,7 @@ use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
 use tessera_query::{Closure, Error as QueryError, Mentioned};
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, Terms};
 use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
@@ -25,8 +25,10 @@ use crate::scatter::scatter;
 use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions};
 
-/// A node names no further literal of a datatype after this much. The check after an erasure then still finds the rest.
-const LITERALS_BYTES_MAX: usize = 4 << 20;
+/// A portion of the literals of a datatype ends when it has this much.
+const PORTION_BYTES_MAX: usize = 4 << 20;
+/// What it takes to look up a literal, beside its text.
+const BYTES_PER_LITERAL: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindTerms {
@@ -36,8 +38,22 @@ pub(super) struct FindTerms {
 
 impl Call for FindTerms {
     const NAME: &'static str = "read.find_terms";
-    /// For each file, those of the terms that it has, also as a datatype, and the literals of such a datatype.
-    type Reply = Result<Vec<Vec<String>>, FileError>;
+    /// For each file, those of the terms that it has, and those that are the datatype of one of its literals.
+    type Reply = Result<Vec<[BTreeSet<String>; 2]>, FileError>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListLiterals {
+    file: FileId,
+    datatypes: BTreeSet<String>,
+    /// A position among the file's terms. It is the same in all copies.
+    from: usize,
+}
+
+impl Call for ListLiterals {
+    const NAME: &'static str = "read.list_literals";
+    /// One portion, and where the next begins if there is one.
+    type Reply = Result<(Terms, Option<usize>), FileError>;
 }
 
 impl Batches {
@@ -54,17 +70,17 @@ impl Batches {
         let mut wanted = absent.clone();
         wanted.extend(self.versions.open(None).await?.run(names.clone()).await?);
         let (catalog, wanted) = (node.consensus.local(), Arc::new(wanted));
-        let in_batches = in_any_batch(node, &catalog, wanted.clone()).await?;
-        let literals = Vec::from_iter(in_batches.difference(&wanted).cloned());
+        let (in_batches, lists) = in_any_batch(node, &catalog, wanted).await?;
 
         let reader = self.versions.open(None).await?;
         let (version, node) = (reader.version, node.clone());
         reader.mark_heavy();
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
+            let literals = literals(&node, &reader, lists);
             let (found, terms) = in_background(|| {
                 let terms = names(&closure)?;
-                Ok::<_, QueryError>((closure.mentions(&[terms.clone(), literals].concat())?, terms))
+                Ok::<_, QueryError>((closure.mentions(&terms, literals)?, terms))
             })?;
             terms.iter().for_each(|term| _ = absent.remove(term));
 
@@ -112,12 +128,12 @@ fn write_quads(
     Ok(senders)
 }
 
-/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and the literals of which they are the datatype.
+/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and where to ask for the literals of which they are the datatype.
 async fn in_any_batch(
     node: &Node,
     catalog: &Catalog,
     terms: Arc<BTreeSet<String>>,
-) -> Result<BTreeSet<String>, Error> {
+) -> Result<(BTreeSet<String>, Vec<ListLiterals>), Error> {
     let mut files = Vec::new();
     for (id, batch) in catalog.batches.iter().filter(|_| !terms.is_empty()) {
         for chunk in &batch.chunks {
@@ -132,8 +148,38 @@ async fn in_any_batch(
         let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
-    let found: Result<_, FileError> = scatter(files, search).await;
-    Ok(found?.into_iter().flatten().collect())
+    let found: Result<_, FileError> = scatter(files.iter().copied(), search).await;
+    let (mut all, mut lists) = (BTreeSet::new(), Vec::new());
+    for (&(_, file), [terms, datatypes]) in files.iter().zip(found?) {
+        all.extend(terms.into_iter().chain(datatypes.iter().cloned()));
+        lists.extend((!datatypes.is_empty()).then_some(ListLiterals { file, datatypes, from: 0 }));
+    }
+    Ok((all, lists))
+}
+
+/// All the literals of these `lists`. Each portion is fetched only when it is wanted, which blocks.
+fn literals(
+    node: &Node,
+    reader: &VersionReader,
+    mut lists: Vec<ListLiterals>,
+) -> impl Iterator<Item = Result<Terms, QueryError>> {
+    let (runtime, cancelled) = (Handle::current(), &reader.replicas.cancelled);
+    let fetch = move |request: &ListLiterals| {
+        let catalog = node.consensus.local();
+        let lost = || QueryError::Unavailable(format!("no node that is up has file {}", request.file));
+        let holder = finder(&catalog, request.file).ok_or_else(lost)?;
+        let to = node.consensus.latest_addressee(&catalog, holder);
+        let call = async { node.while_up(holder, node.network.call(&to, request, TIME_MAX)).await?? };
+        let reply = runtime.block_on(cancelled.run_until_cancelled(call)).ok_or(QueryError::Cancelled)?;
+        reply.map_err(|error: FileError| QueryError::Unavailable(error.to_string()))
+    };
+    iter::from_fn(move || {
+        let request = lists.pop()?;
+        Some(fetch(&request).map(|(portion, next)| {
+            lists.extend(next.map(|from| ListLiterals { from, ..request }));
+            portion
+        }))
+    })
 }
 
 pub(super) async fn find_terms(
@@ -141,26 +187,40 @@ pub(super) async fn find_terms(
     FindTerms { terms, files }: FindTerms,
 ) -> <FindTerms as Call>::Reply {
     let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
-    let literal_bytes = &Arc::new(AtomicUsize::new(0));
     let search = |file| async move {
         let _permit = admission.owner_permit(Weight::Wide).await;
-        let (wanted, literal_bytes) = (terms.clone(), literal_bytes.clone());
+        let wanted = terms.clone();
         let within = move |chunk: Chunk| {
-            let mut found = BTreeSet::new();
+            let [mut terms, mut datatypes] = [BTreeSet::new(), BTreeSet::new()];
             for term in chunk.terms.iter().filter_map(|term| str::from_utf8(term).ok()) {
-                found.extend(wanted.get(term).map(String::as_str));
-                if let Some(datatype) = datatype_of(term).and_then(|it| wanted.get(it)) {
-                    found.insert(datatype);
-                    if literal_bytes.fetch_add(term.len(), Ordering::Relaxed) < LITERALS_BYTES_MAX {
-                        found.insert(term);
-                    }
-                }
+                terms.extend(wanted.get(term));
+                datatypes.extend(datatype_of(term).and_then(|it| wanted.get(it)));
             }
-            found.into_iter().map(str::to_owned).collect()
+            [terms, datatypes].map(|found| found.into_iter().cloned().collect())
         };
         with_chunk(node, file, within).await
     };
     stream::iter(files).map(search).buffered(node.config.workers).try_collect().await
+}
+
+pub(super) async fn list_literals(
+    versions: Arc<Versions>,
+    ListLiterals { file, datatypes, from }: ListLiterals,
+) -> <ListLiterals as Call>::Reply {
+    let _permit = versions.admission.owner_permit(Weight::Wide).await;
+    let list = move |chunk: Chunk| {
+        let mut portion = Terms::default();
+        for (position, term) in chunk.terms.iter().enumerate().skip(from) {
+            if str::from_utf8(term).ok().and_then(datatype_of).is_some_and(|it| datatypes.contains(it)) {
+                if portion.text_bytes() + portion.len() * BYTES_PER_LITERAL >= PORTION_BYTES_MAX {
+                    return (portion, Some(position));
+                }
+                portion.push(term);
+            }
+        }
+        (portion, None)
+    };
+    with_chunk(&versions.node, file, list).await
 }
 
 /// No IRI has a quote, so the last one ends a literal's text.

@@ -65,6 +65,8 @@ impl Batches {
         versions.node.network.handle(move |request| find(holder.clone(), request));
         let holder = versions.clone();
         versions.node.network.handle(move |request| super::mentions::find_terms(holder.clone(), request));
+        let holder = versions.clone();
+        versions.node.network.handle(move |request| super::mentions::list_literals(holder.clone(), request));
         versions.node.spawn("summarising batches", keep_summarising(batches.clone()));
         batches
     }
