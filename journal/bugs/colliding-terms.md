@@ -32,7 +32,8 @@ each time, and refuses it if this release reads it otherwise. Of two first tries
 And all blank nodes of its replacements counted as one. Now the rows go to a scratch file (`ingest/sums`), which takes 32 bytes a row. If that has no room, or the batch has changed meanwhile, the answer is 503.
 The tests are `what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory` and `a_replacement_of_0_2_is_compared_in_what_it_says_of_each_blank_node`.
 
-The 503 is tested by `a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again`.
+The 503 is tested by `a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again`. Each of the two checks in `has_rows` was taken out in turn, and it failed:
+with 200 for the forgery without the one for a new keyed hash, and with 409 without the one for a batch that has lost rows.
 
 **A purge by this release** first reads each batch of 0.2 that is to lose rows, and records the keyed hash that its upload would have (`NoteKeyedHashes`). It does so only if the rows
 that it has read have the batch's old hash, so a true retry is not refused. A batch that cannot be read is passed over, since erasing must not wait for it.

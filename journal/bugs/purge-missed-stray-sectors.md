@@ -19,4 +19,27 @@ and `a_damaged_segment_is_erased_and_computed_again`.
 of a purged cluster at its first start with this release. Such a node is not ready while it has a damaged chunk for which there is no good copy, or no room.
 The first reads after a purge open their segments again. The data directory has one more file, which may be lost.
 
-**Not covered.** A request or merge that is under way may keep a deleted, damaged segment open until it ends. A damaged file that is put back after `checked` was written waits for the scrub.
+Closing the segments that are kept open is tested by `a_purge_closes_the_segments_that_are_kept_open`, which fails without it.
+
+## A damaged segment that was open
+A request, merge or run kept it, without a name, past the purge. Now whoever opens a segment takes a shared `flock` on it, which shows across processes, and the purge waits until nothing in `damaged/` is locked.
+Meanwhile the collector leaves such a file its name. Emptying the file instead would have made its readers set aside the good copy that has taken its place.
+
+**Tests.** `a_purge_waits_for_a_run_that_has_a_damaged_segment_open` and `a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_erase`.
+
+**Cost.** One more system call for each segment that is opened. The purge may wait as long as that run lasts, or a run for which that merge pauses.
+
+## A damaged file that was put back
+An old disk has an old note. But the note stayed if only `files/` was put back, or an old copy was written over the directory, and the node was ready with the sectors.
+Now the note bears the time that `files/` had (`node/files/checked`). If the folder is older than that at a start, the note goes, and all is read as on any old disk.
+Otherwise the node reads, before it is ready, the files from before the purge whose `ctime` is later, and replaces the damaged ones.
+
+**Tests.** `a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready` and `a_check_does_not_count_for_what_has_been_put_back`.
+
+**Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. A directory that was copied, or whose clock was set back, may be read once in full.
+
+**What remains** is `storage-damaged-file-put-back`. A node that is running learns of such a file only by reading it, which is what the scrub does, so no program can keep the promise at that moment.
+And if no good copy of a single chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
+
+## The message
+A node that waited for a good copy began with the text for lost batches. Now its log says which of the two its chunks are, and the common text begins with neither.

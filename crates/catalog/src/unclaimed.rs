@@ -49,7 +49,7 @@ impl Catalog {
             false => format!("{others}, which may know of them"),
         };
         format!(
-            "{name} to be rid of chunks that may be the last of a lost batch. Start {of_others}, or take away the files that its log names. If those are damaged copies, it waits for good ones: start a node that has them, or put them into its folder `files`"
+            "{name} to be rid of the chunks that its log names. Damaged copies go once it has good ones: start a node that has them, or put them into its folder `files`. For any that may be the last of a lost batch, start {of_others}. Or take the files away"
         )
     }
 

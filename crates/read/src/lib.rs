@@ -75,6 +75,9 @@ impl Reads {
 impl Readers for Reads {
     fn stop_before(&self, version: u64) {
         self.queries.running.stop_before(version);
+    }
+
+    fn close_segments(&self) {
         self.versions.close_segments();
     }
 

@@ -10,7 +10,7 @@ use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 use super::TESSERA;
 use super::purge::files_with;
 
-fn save(cluster: &Cluster, target: &str, text: &str) {
+pub fn save(cluster: &Cluster, target: &str, text: &str) {
     let answer = retried(|| cluster.send(0, "PUT", &format!("/batches/{target}"), "text/turtle", text));
     assert_eq!(answer.status / 100, 2, "{answer:?}");
 }
@@ -230,21 +230,21 @@ fn a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another() {
 }
 
 /// A stopped cluster whose scrub finds nothing in time.
-fn unscrubbed(nodes: usize) -> Cluster {
+pub fn unscrubbed(nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);
     cluster.environment.push(("TESSERA_SCRUB_EVERY".into(), "1h".into()));
     cluster
 }
 
 /// The chunk of a new batch, by its name.
-fn chunk_of_new_batch(cluster: &Cluster, word: &str) -> PathBuf {
+pub fn chunk_of_new_batch(cluster: &Cluster, word: &str) -> PathBuf {
     save(cluster, word, &format!("<x:donor-6> <x:name> \"{word}\" ."));
     let mut found = files_with(&cluster.data(0).join("files"), word);
     found.pop().unwrap().file_name().unwrap().into()
 }
 
 /// Leaves the file's beginning and its trailer as they are.
-fn write_stray_sector(path: &Path) {
+pub fn write_stray_sector(path: &Path) {
     std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"donor-7", 8).unwrap();
 }
 
@@ -282,7 +282,7 @@ fn a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_has_yet_to_erase() 
     cluster.kill(0);
     write_stray_sector(&live);
     cluster.start_node(0, &[]);
-    wait_until("the node says why it waits", || cluster.log(0).contains("damaged copies"));
+    wait_until("the node says why it waits", || cluster.log(0).contains("no good copy"));
     assert_eq!(files_with(&cluster.data(0), "donor-7"), std::slice::from_ref(&set_aside));
 
     std::fs::rename(good, &live).unwrap();

@@ -15,6 +15,7 @@ mod nights;
 mod purge;
 mod random_rules;
 mod stopping;
+mod stray_sectors;
 mod upkeep;
 
 use std::collections::BTreeSet;

@@ -49,7 +49,7 @@ fn assert_erased(path: &Path) {
     }
 }
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
@@ -112,7 +112,7 @@ impl Site {
         self.tessera(&["query", "SELECT * { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g ?s ?p ?o"])
     }
 
-    fn start_purge(&self) -> u64 {
+    pub fn start_purge(&self) -> u64 {
         self.ask("POST", "/admin/purge", &[])["run"].as_u64().unwrap()
     }
 

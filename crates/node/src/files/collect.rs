@@ -150,6 +150,8 @@ pub(super) fn collect(
             || store.is_unknown_chunk(catalog, DAMAGED, id)
             || may_be_reported(DAMAGED, id)
             || is_unclaimed(DAMAGED, id)
+            // Without its name, the purge would not know to wait for it.
+            || (catalog.must_erase(me) && !catalog.is_purged(id) && store.is_open(DAMAGED, id))
     };
     store.clear_unclaimed(is_claimed_and_purged)?;
     store.clear_incoming(STALLED_AFTER)?;

@@ -16,8 +16,9 @@ use tessera_catalog::{Catalog, Command, FileId, Holder, JobId};
 use tessera_failpoints::{failpoint, planted};
 use tessera_peer::Call;
 
+use super::between_listings;
 use super::collect::{GarbageSince, collect, may_another_report};
-use super::{between_listings, stray};
+use super::stray::{self, Reading};
 use crate::{Error, Node};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -35,8 +36,11 @@ impl Call for IsUnderWay {
 
 /// Those on this node who read versions, and so may keep what a purge has dropped.
 pub trait Readers: Send + Sync {
-    /// Stops the queries on the versions before this one, and closes the segments that are kept open, as some may be damaged.
+    /// Stops the queries on the versions before this one.
     fn stop_before(&self, version: u64);
+
+    /// Closes the segments that are kept open, as some may be damaged.
+    fn close_segments(&self);
 
     /// Lets go of what has been kept of dropped versions and files, and says whether some of that is still on the disk.
     fn release_dropped(&self) -> bool;
@@ -66,7 +70,11 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     failpoint("purge-before-erasing");
     let before = node.consensus.local();
     close_broken_uploads(node, &before).await?;
-    let was_read = stray::read_through(node, &before).await?;
+    let reading = stray::read_through(node, &before).await?;
+    if reading != Reading::None {
+        readers.stop_before(before.last_purge.version);
+        wait_until_damaged_are_closed(node, readers).await?;
+    }
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;
     let is_due = |me: &Holder| catalog.must_erase(me.node) && catalog.last_purge == before.last_purge;
@@ -102,17 +110,21 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     while readers.release_dropped() || is_purged_file_in_use(node) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    let damaged = if was_read { stray::erase_damaged(node, &catalog).await? } else { Vec::new() };
+    let damaged = stray::erase_damaged(node, &catalog, reading).await?;
     if spared.is_empty() && damaged.is_empty() {
         return node.propose(Command::Erased { holder, version }).await.map(drop);
     }
-    let files = Vec::from_iter(spared.iter().chain(&damaged).map(FileId::to_string)).join(" ");
-    tracing::error!(
-        files,
-        folders = "files damaged unclaimed",
-        "the purge waits for {}",
-        catalog.why_unerased(holder.node)
-    );
+    for (ids, which) in [(&damaged, "are damaged, with no good copy"), (&spared, "may be of a lost batch")] {
+        if !ids.is_empty() {
+            let files = Vec::from_iter(ids.iter().map(FileId::to_string)).join(" ");
+            let why = catalog.why_unerased(holder.node);
+            tracing::error!(
+                files,
+                folders = "files damaged unclaimed",
+                "these chunks {which}, so the purge waits for {why}"
+            );
+        }
+    }
     node.propose(Command::Spared { holder, version }).await?;
     let state = |catalog: &Catalog| (catalog.last_purge, may_another_report(catalog, holder.node));
     loop {
@@ -121,10 +133,25 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
         let is_same = now.has_spared(holder.node) && state(&now) == state(&catalog);
         if !is_same
             || spared_chunks(node, &now).await? != spared
-            || !damaged.is_empty() && stray::erase_damaged(node, &catalog).await?.is_empty()
+            || !damaged.is_empty() && stray::erase_damaged(node, &catalog, reading).await?.is_empty()
         {
             return Ok(());
         }
+    }
+}
+
+/// A request, a merge or a run that is under way would keep such a segment, with its stray sectors, after it is deleted.
+async fn wait_until_damaged_are_closed(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
+    let mut is_said = false;
+    loop {
+        readers.close_segments();
+        if !node.files.on_disk(|store| Ok(store.is_any_damaged_open()?)).await? {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut is_said, true) {
+            tracing::warn!("the purge waits for a request, merge or run that has a damaged segment open");
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
     }
 }
 

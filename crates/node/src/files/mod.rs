@@ -4,6 +4,7 @@
 //! Invariant: a file's [`Label`](tessera_catalog::Label) is computed once, from the memory that made it. A copy is
 //! checked against that label before it counts, and again whenever it is opened.
 
+mod checked;
 mod collect;
 mod damage;
 mod erase;
@@ -73,6 +74,7 @@ impl Files {
         copies_bytes: u64,
     ) -> Self {
         store.refuse_purged(catalog.clone());
+        _ = store.forget_check_of_newer_folder();
         let sending = Arc::new(Semaphore::new(copies_bytes.max(stored::PART_BYTES_MAX) as usize));
         let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);

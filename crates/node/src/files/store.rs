@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use super::FileError;
 use super::foreign::FOREIGN;
+use super::in_use::mark_open;
 use super::stored::{Labelling, Part, has_content, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
@@ -117,7 +118,8 @@ impl FileStore {
 
     /// Opens a segment, which checks each block as it is read. A corrupt or foreign file is discarded.
     pub fn open_segment(&self, label: Label) -> Result<Arc<Segment>, FileError> {
-        match Segment::from_file(self.open_file(label)?, &self.path(FILES, label.id), label.bytes) {
+        match Segment::from_file(mark_open(self.open_file(label)?), &self.path(FILES, label.id), label.bytes)
+        {
             Ok(segment) => self.track(label.id, segment),
             Err(tessera_store::Error::Corrupt { .. }) => Err(self.discard_corrupt(label.id)),
             Err(other) => Err(FileError::Io(other.to_string())),

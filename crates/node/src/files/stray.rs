@@ -4,10 +4,10 @@
 //! Invariant: a damaged chunk goes only once a good copy is on this disk. A segment can be computed again, and so need not wait.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
-use std::{fs, io};
 
-use tessera_catalog::{Catalog, Content, FileId, Label, LastPurge};
+use tessera_catalog::{Catalog, Content, FileId, Label};
 use tessera_store::disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
@@ -15,31 +15,54 @@ use super::stored::{has_content, read_label};
 use super::{FileError, FileStore, is_damage};
 use crate::Node;
 
-/// Names the last purge after which this disk had no damaged file. Later damage holds nothing that it erased, so a restart
-/// neither reads all again nor waits for a good copy.
-const CHECKED: &str = "checked";
+/// Which files were read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reading {
+    /// This disk was checked after the last purge, and no older file has come since.
+    None,
+    /// Those that have come since. Other damage may be mere decay, and so must not keep the node from being ready.
+    Changed,
+    All,
+}
 
-/// Sets aside the damaged ones among the files that stay. Returns false if this disk is past that for the last purge.
-pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<bool, FileError> {
+/// Sets aside the damaged ones among the files that stay.
+pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<Reading, FileError> {
     let known = catalog.clone();
     let listed = node.files.on_disk(move |store| {
-        let noted = disk::watched(|| fs::read(store.root.join(CHECKED)));
-        let is_checked = noted.is_ok_and(|noted| noted == note(&known).as_bytes());
-        Ok((!is_checked).then(|| store.list()).transpose()?)
+        let Some(time) = store.checked_at(&known) else {
+            return Ok((Reading::All, Vec::from_iter(store.list()?)));
+        };
+        let changed = store.changed_since(FILES, time, &known)?;
+        // A reader may have found the damage first.
+        let is_same = changed.is_empty() && store.changed_since(DAMAGED, time, &known)?.is_empty();
+        Ok((if is_same { Reading::None } else { Reading::Changed }, changed))
     });
-    let Some(ids) = listed.await? else { return Ok(false) };
-    tracing::info!(files = ids.len(), "reading all files, as after each purge");
+    let (reading, ids) = listed.await?;
+    match reading {
+        Reading::None => {}
+        Reading::Changed => {
+            tracing::info!(files = ids.len(), "reading the files that have come since the purge")
+        }
+        Reading::All => tracing::info!(files = ids.len(), "reading all files, as after each purge"),
+    }
     for id in ids.into_iter().filter(|id| !catalog.is_purged(*id)) {
         match node.files.verify_local(id).await {
             Ok(_) | Err(FileError::Corrupt(_) | FileError::Missing(_)) => {}
             Err(error) => return Err(error),
         }
     }
-    Ok(true)
+    Ok(reading)
 }
 
-/// Follows [`read_through`] for the same catalog. Returns the damaged copies that must stay for now.
-pub(super) async fn erase_damaged(node: &Node, checked: &Catalog) -> Result<Vec<FileId>, FileError> {
+/// Follows [`read_through`] for the same catalog. Returns the damaged copies that must stay for now, and for which the purge waits.
+pub(super) async fn erase_damaged(
+    node: &Node,
+    checked: &Catalog,
+    reading: Reading,
+) -> Result<Vec<FileId>, FileError> {
+    if reading == Reading::None {
+        return Ok(Vec::new());
+    }
     let (catalog, mut left) = (node.consensus.local(), Vec::new());
     let known = catalog.clone();
     for label in node.files.on_disk(move |store| Ok(store.damaged_copies(&known)?)).await? {
@@ -51,22 +74,10 @@ pub(super) async fn erase_damaged(node: &Node, checked: &Catalog) -> Result<Vec<
         left.extend(outcome.is_err().then_some(label.id));
     }
     if left.is_empty() {
-        let note = note(checked);
-        let noted = node.files.on_disk(move |store| {
-            store.sync_names()?;
-            disk::sync_folder(&store.folder(DAMAGED))?;
-            // If it is lost or cut short, the files are only read again.
-            _ = disk::watched(|| fs::write(store.root.join(CHECKED), note));
-            Ok(())
-        });
-        noted.await?;
+        let purge = (checked.cluster, checked.last_purge);
+        node.files.on_disk(move |store| Ok(store.note_checked(purge)?)).await?;
     }
-    Ok(left)
-}
-
-fn note(catalog: &Catalog) -> String {
-    let LastPurge { version, next_job } = catalog.last_purge;
-    format!("{:x} {version} {}\n", catalog.cluster, next_job.0)
+    Ok(if reading == Reading::All { left } else { Vec::new() })
 }
 
 /// Makes a good copy durable here. It asks even holders that are not up, since they may be waiting for this node in turn.
