@@ -18,11 +18,34 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 107fee6 | 4 | 188 | 34,261 | 2,080 | 211 (194) | 24 | 23 | 82 | none | P6, P13, P63, P64, P66, P71, P88, P89 |
 | 931016b and two fixes | 6 | 341 | 73,320 | 3,565 | 560 (522) | 35 | 34 | 87 | P53, P63 | P89 |
 | 5b4eb02 | 1 | 67 | 9,547 | 635 | 121 (105) | 3 | 9 | 80 | P17 by the judge, see below | P6, P8, P32, P63, P69, P83, P84, P88, P89 |
+| 3af2d0b | 33 | 1,305 | 308,756 | 18,819 | 3,357 (3,122) | 207 | 176 | 84 | P53, P63, P87; P60 and P90 by the judge, see below | P89 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 3af2d0b
+Three full checks of the release build, each with every profile. The seeds were 10101 to 10122, 10201 to 10225, and 10501 to 10525. The last two had every scene.
+No answer was wrong, no batch that a disk still had was lost, nothing purged stayed, and no process panicked. `erase` held with 45 faults aimed at it.
+
+- **P53** broke only where a checkpoint's holders stayed away for 50 s, and once where two disks were emptied. **P63** broke only in the scene of several old disks. Both in the known ways below.
+- **P87**, by a script that a scene suggested. A small node that is down is [forgotten](bugs/catalog-memory.md) not only if all others restart, but already if three of five voters do and one of them then leads.
+  A leader does not learn what its followers remember. In three tries 20,000 batches were taken where 1,300 fit, and the node came back to 161, 121 and 143 MiB of its 128. New.
+- **P60 and P90**, once by the judge, and the same stopped a scene in the first check. After `admin recover` a purge did not end, since a chunk of the lost side had come late and without its record.
+  It named the nodes to start, as [documented](../docs/operations.md#lost-history). The scene now accepts that wait only if a node has, byte for byte, a chunk that only the lost side wrote,
+  which was so in 15 of 28 further forks. It still demands the exact closure and the erasure after the restore.
+- **A needless refusal**, in 6 of 76 further forks, which the row does not count. The side that went on had purged, and the nodes that returned knew of that, but lacked a rewritten chunk. With a salvage of only their
+  directories, `restore` said that the cluster "would still lack what a purge left" of a batch that it had. The first two ended their scene, as breaches of P90. It now does what the message says, and the other four
+  gave the exact closure: three with a salvage of all directories, and one with `--accept-data-loss`. New.
+
+**Changed in the check.** P73 no longer excuses a file that the check has overwritten. The copies for P17 and P26 are counted at one instant: the disks are listed until two lists in a row agree,
+and the files are held open. With a copy that moves all the time, the old look counted too few in 84 of 300 tries and the new one in none of 1,000. Ten batches that were saved with two copies were all caught.
+The judge catches all 22 doctored records. One doctoring had changed nothing, as its `If-Match` happened to have that value already, and was corrected.
+
+**Added as scenes,** amid load and faults: sectors of an erased chunk in files that stay, on nodes that run, miss the purge, crash in it or return with that disk; lost chunks without a trailer, before a purge,
+after it, and after one by 0.2; a small node that is down while the catalog fills; a chunk that crosses a fork. All held. The first two fail at c78b474, as they should.
+Their first drafts are not counted: a client cancelled the purge, or the scene waited for a purge while it kept a voter away from a cluster without a quorum.
 
 ## d20121f, 107fee6, 931016b and 5b4eb02
 The seeds were 8011 to 8016, 8021 to 8026, 8101 to 8118, and 8201 to 8206. The third is the full check, with every scene. Its binary also had the fixes for
