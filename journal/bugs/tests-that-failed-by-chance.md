@@ -11,3 +11,6 @@ These showed when each test with a cluster was repeated on a busy machine, some 
 
 `purge::no_scratch_file_outlives_a_purge` failed about once in 400 runs. It demanded that all of a node's scratch files go, but one could be the summary of the chunk that the purge keeps,
 which is made on a timer. The batch that stays is now saved after those files are listed, so all of them belong to what is erased. The demand is as it was.
+
+`late::a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left` failed once beside the other tests. It closed its socket while a child that another test was starting
+still had a copy, so the client had not left. With children that are slow to start it failed in 4 runs of 10, and in none once it shuts the socket down. The demand is as it was.

@@ -1,7 +1,7 @@
 //! Requests that a node gets to only after their client has given up.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 
 use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
@@ -16,6 +16,8 @@ fn a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left() {
         wait_until("the node has stopped", || cluster.family(0)[0].is_stopped);
         let mut client = TcpStream::connect(cluster.address(0)).unwrap();
         client.write_all(b"POST /admin/purge HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        // Closing alone would leave it open in a child that another test is just starting.
+        client.shutdown(Shutdown::Both).unwrap();
         drop(client);
         cluster.signal(0, Signal::CONT);
         assert_eq!(retried(|| cluster.get(0, "/runs/1")).status, 404);
