@@ -186,20 +186,19 @@ fn list(
     }
 }
 
-/// The subjects in `stored` that may start no later than `latest` and end no sooner than `earliest`, or else have a text that
+/// Hands `take` the subjects in `stored` that may start no later than `latest` and end no sooner than `earliest`, or else have a text that
 /// begins with `latest`. A subject can come more than once.
 pub(crate) fn search(
     index: RangeIndex,
     stored: &Partition,
     group: Option<Id>,
     [latest, earliest]: [&Operand; 2],
-) -> Vec<Id> {
-    let (mut reader, mut found) = (Reader::new(stored.segments.iter().map(|it| &it.ranges)), Vec::new());
+    mut take: impl FnMut(Id),
+) {
+    let mut reader = Reader::new(stored.segments.iter().map(|it| &it.ranges));
     let mut read = |group: u64, level: u64, [first, last]: [u64; 2]| {
         let key = |key| Span::key(predicate(index, group, level), Id::from_bits(key));
-        reader.for_each(Span { start: key(first).start, end: key(last).end }, |entry| {
-            found.push(entry.value())
-        });
+        reader.for_each(Span { start: key(first).start, end: key(last).end }, |entry| take(entry.value()));
     };
     if index.is_by_prefix {
         let prefix = text(latest);
@@ -212,7 +211,6 @@ pub(crate) fn search(
         });
     }
     read(GROUPS, 0, [0, 0]);
-    found
 }
 
 /// What the entries of one level have in place of a predicate.
@@ -247,4 +245,23 @@ fn prefix_key(text: &[u8], level: u64, rest: u8) -> u64 {
 /// The first eight of `bytes` as a number, filled up with the byte `rest`.
 fn first_bytes(bytes: &[u8], rest: u8) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(rest)))
+}
+
+#[test]
+fn no_more_subjects_are_listed_than_a_portion_needs() {
+    const SUBJECTS: u64 = 200_000;
+    let [start, end] = [1, 2].map(Id::from_bits);
+    // Every second has a start, and every third an end.
+    let triples = [(start, 2), (end, 3)].into_iter().flat_map(|(predicate, step)| {
+        (0..SUBJECTS).step_by(step).map(move |subject| Entry::new(predicate, Id::from_bits(subject), start))
+    });
+    let segment = Segment { by_subject: triples.collect(), ..Segment::default() };
+    let index = RangeIndex { ends: [start, end], group: None, is_by_prefix: false };
+    for from in [0, 77_777, SUBJECTS - 10] {
+        let portion = subjects(index, Reader::new([&segment.by_subject]), Id::from_bits(from), 100);
+        let expected = (from..SUBJECTS).filter(|it| it % 2 == 0 || it % 3 == 0).take(100);
+        assert_eq!(portion, Vec::from_iter(expected.map(Id::from_bits)));
+        // A list keeps the room that it once needed.
+        assert!(portion.capacity() < SUBJECTS as usize / 8, "{}", portion.capacity());
+    }
 }

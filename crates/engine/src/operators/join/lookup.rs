@@ -46,6 +46,8 @@ pub(super) struct JoinProgress<'a> {
     /// Entries read, look-ups made and rows taken up.
     pub work: Cell<u64>,
     pub bucket: Cell<Bucket>,
+    /// How many keys a seek takes at a time. It holds up to twice as many.
+    pub seek_keys: usize,
     /// A join that finds nothing may go on for hours without an exchange, so it looks at this too.
     abandoned: &'a AtomicBool,
 }
@@ -55,6 +57,7 @@ impl<'a> JoinProgress<'a> {
         Self {
             work: Cell::new(0),
             bucket: Cell::new(Bucket::first_of(buckets)),
+            seek_keys: (exchange.budget.sorted_entries / 2).max(SEEK_KEYS_MIN),
             abandoned: exchange.abandoned,
         }
     }
@@ -93,6 +96,9 @@ const LONG_LIST: usize = 64;
 
 /// A step keeps the readers of at most so many predicates. Each holds a block of every segment.
 const READERS_MAX: usize = 256;
+
+/// A seek reads all its range again for each portion, so those must not be tiny.
+const SEEK_KEYS_MIN: usize = 1 << 16;
 
 /// `None` if nothing can match.
 #[inline(always)]

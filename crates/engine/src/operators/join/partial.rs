@@ -130,12 +130,13 @@ impl<'a> PartialMatch<'a> {
             }
             Operator::Seek(probe, seek) if at.has_arrived => {
                 let text = |literal| sink.text(literal).expect("it came with the row");
-                let keys = seek::keys(self.site, probe, seek, &self.registers, text);
+                let bounds = seek.bounds.map(|bound| text(self.registers[bound.given]));
+                let keys = seek::keys(self.site, probe, seek, &self.registers, bounds);
                 let try_key = |key| {
                     self.registers[probe.registers[1]] = key;
                     go_on(self, sink)
                 };
-                until_enough(step, at.step, keys.into_iter().map(try_key))
+                until_enough(step, at.step, keys.map(try_key))
             }
             Operator::MakeTuple { columns, rule } if at.has_arrived => {
                 if self.plan.head_flags.is_live() {
