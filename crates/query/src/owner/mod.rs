@@ -4,6 +4,8 @@ mod cliques;
 mod counts;
 mod literals;
 mod matching;
+#[cfg(all(test, target_os = "linux"))]
+mod peaks;
 mod quads;
 mod scanner;
 mod totals;
