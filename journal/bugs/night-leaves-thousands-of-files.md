@@ -10,4 +10,7 @@ for at most half its limit of open files (`read/versions/owner`). With that, a c
 **Tests.** `a_night_under_many_rules_leaves_few_segments` in `engine/tests/upper_costs.rs` has 109 segments in a partition without the fix.
 `upkeep::a_node_with_more_segments_than_it_may_open_still_answers` in `cli/tests/runs` gets no answer without the bound.
 
+**Mended later.** A segment with over 30,000 blocks in a table, for which the node has no room, [takes a scratch file](tables-held-whole.md) too. So 64 segments with 3 million predicates used up a limit of 128,
+and the node took no connection. It now keeps segments open for a quarter of the limit, and answers. The second test above counts them; one with such segments would be too large.
+
 **Cost.** A node with more segments than that opens some again for each read.

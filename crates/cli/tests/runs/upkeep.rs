@@ -40,6 +40,7 @@ fn a_node_with_more_segments_than_it_may_open_still_answers() {
     assert!(site.segments(0).len() >= 256);
     site.restart(|_| vec![("OPEN_FILES", "256")]);
     site.assert_exact(1, 1);
+    wait_until("half would be left if each had a scratch file", || site.open_files(0).len() <= 256 / 4);
     site.save_night(1);
 }
 

@@ -52,11 +52,11 @@ pub struct Files {
     sending: Arc<Semaphore>,
 }
 
-/// How many segments a node may keep open for reads to come. That is half its limit of open files, since a node without a free
-/// descriptor could take no connection, and could not merge the segments either.
+/// How many segments a node may keep open for reads to come. A large one may have a scratch file too, so they take up to half its
+/// limit of open files. A node without a free descriptor could take no connection, and could not merge the segments either.
 pub fn open_segments_max() -> usize {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    limit.current.map_or(usize::MAX, |files| files as usize / 2)
+    limit.current.map_or(usize::MAX, |files| files as usize / 4)
 }
 
 /// Each batch is at least one file. So the pause between two listings of the disk is longer after very many batches.

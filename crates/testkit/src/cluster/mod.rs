@@ -138,12 +138,17 @@ impl Cluster {
         peak.and_then(|kibibytes| kibibytes.trim().parse::<u64>().ok()).expect("a peak") << 10
     }
 
-    /// The chunks and segments that have been deleted, but that a node's own process still has open.
-    pub fn deleted_but_open(&self, node: usize) -> Vec<PathBuf> {
+    /// The chunks and segments that a node's own process has open.
+    pub fn open_files(&self, node: usize) -> Vec<PathBuf> {
         let process = self.processes[node].as_ref().expect("a running node");
         let descriptors = fs::read_dir(format!("/proc/{}/fd", process.id())).expect("our own child");
         let paths = descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok());
-        paths.filter(|path| path.starts_with(self.data(node).join("files")) && !path.exists()).collect()
+        paths.filter(|path| path.starts_with(self.data(node).join("files"))).collect()
+    }
+
+    /// Those of them that have been deleted.
+    pub fn deleted_but_open(&self, node: usize) -> Vec<PathBuf> {
+        self.open_files(node).into_iter().filter(|path| !path.exists()).collect()
     }
 
     /// A node's own process, and then its children.
