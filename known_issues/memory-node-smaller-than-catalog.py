@@ -2,8 +2,7 @@
 """A node goes past its --memory if it is started with less than the catalog already takes.
 
 Promised (docs/operations.md, "Memory"): --memory covers the node.
-Instead: a node takes a catalog of any size. Only what a member had when it was last heard from limits the catalog, and
-that is forgotten if all nodes are restarted at once while it is down.
+Instead: a node takes a catalog of any size. Only what a member had when it was last heard from limits the catalog.
 Meanwhile: give all nodes the same --memory, or restart that one with more. Its log warns.
 Here the records are as long as they may be, so that fewer will do.
 """

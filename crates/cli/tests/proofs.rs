@@ -278,6 +278,7 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
         machine: "machine-0".into(),
         workers: 2,
         catalog_room_bytes: u64::MAX,
+        rooms: None,
         gone_after: Duration::from_secs(60),
         holds: Arc::new(|_| true),
         unknown_chunks: Arc::new(|_| Ok(Vec::new())),

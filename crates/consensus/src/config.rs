@@ -23,6 +23,8 @@ pub struct Config {
     pub workers: u32,
     /// How much memory it has for the catalog. All nodes hear of the [least](crate::Consensus::catalog_room_bytes).
     pub catalog_room_bytes: u64,
+    /// Where to note what the members have said of theirs, if anywhere. That file may be lost.
+    pub rooms: Option<PathBuf>,
     /// After how long a silence a node's copies and vote are given to others.
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.

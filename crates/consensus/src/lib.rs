@@ -45,6 +45,7 @@ mod record_file;
 pub mod recovery;
 mod relay;
 mod replica;
+mod rooms;
 mod scrub;
 mod seeds;
 mod slow;

@@ -92,7 +92,7 @@ pub(crate) struct Shared {
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
-    /// The last that this process has heard of each node's room for the catalog.
+    /// The last that this node has heard of each node's room for the catalog.
     pub catalog_rooms: Mutex<BTreeMap<NodeId, u64>>,
     pub working_relay: Mutex<Option<String>>,
     pub copy: watch::Sender<Applied>,

@@ -53,6 +53,7 @@ impl Node {
             machine: config.machine.clone(),
             workers: config.workers.try_into()?,
             catalog_room_bytes: config.memory().catalog(),
+            rooms: Some(config.data.join(data_directory::ROOMS)),
             gone_after: config.gone_after,
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),

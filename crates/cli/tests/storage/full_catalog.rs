@@ -72,22 +72,28 @@ fn a_full_catalog_refuses_new_batches_and_nothing_else() {
     wait_until("there is room again", || save(&cluster, 0, BATCHES_MAX));
 }
 
-#[test]
-fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
+fn room(cluster: &Cluster, node: usize) -> Option<u64> {
+    let metrics = cluster.get(node, "/metrics").text;
+    metrics.split_once("\ntessera_catalog_room_bytes ")?.1.lines().next()?.parse().ok()
+}
+
+/// Four nodes, and the room of the last, by which all go.
+fn with_a_small_node() -> (Cluster, Option<u64>) {
     let mut cluster = Cluster::stopped(TESSERA, 4);
     (0..3).for_each(|node| cluster.start_node(node, &[]));
     cluster.start_node(3, &[("TESSERA_MEMORY", "256MiB")]);
     cluster.init();
-    let room = |cluster: &Cluster, node| {
-        let metrics = cluster.get(node, "/metrics").text;
-        metrics.split_once("\ntessera_catalog_room_bytes ")?.1.lines().next()?.parse::<u64>().ok()
-    };
     let mut small = None;
     wait_until("all know of the small node", || {
         small = room(&cluster, 3);
         small.is_some() && (0..3).all(|node| room(&cluster, node) == small)
     });
+    (cluster, small)
+}
 
+#[test]
+fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
+    let (mut cluster, small) = with_a_small_node();
     cluster.kill(3);
     for node in 0..3 {
         wait_until("it is known to be down", || {
@@ -99,4 +105,24 @@ fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
     }
     cluster.tessera(&["admin", "remove", &cluster.address(3)]);
     wait_until("it has no say", || (0..3).all(|node| room(&cluster, node) > small));
+}
+
+#[test]
+fn a_small_node_that_is_down_still_counts_after_a_restart_of_all() {
+    let (mut cluster, small) = with_a_small_node();
+    let noted = postcard::to_stdvec(&small.unwrap()).unwrap();
+    for node in 0..3 {
+        wait_until("its room is on the disk", || {
+            let rooms = std::fs::read(cluster.data(node).join("rooms")).unwrap_or_default();
+            rooms.windows(noted.len()).any(|bytes| bytes == noted)
+        });
+    }
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start_node(node, &[]));
+    cluster.go_on_without(3);
+    wait_until("it still has a say", || (0..3).all(|node| room(&cluster, node) == small));
+
+    // What it says itself takes the place of the note.
+    cluster.start_node(3, &[]);
+    wait_until("it has grown", || (0..4).all(|node| room(&cluster, node) > small));
 }

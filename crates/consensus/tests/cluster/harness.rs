@@ -148,6 +148,7 @@ impl Cluster {
             machine: self.machine.map_or(format!("machine-{index}"), String::from),
             workers: 1,
             catalog_room_bytes: u64::MAX,
+            rooms: None,
             gone_after: Duration::from_secs(3),
             holds: Arc::new(|_| true),
             unknown_chunks: Arc::new(|_| Ok(Vec::new())),
