@@ -9,4 +9,6 @@ Together they peaked at 517 MiB, but their peaks may coincide.
 
 **Tests.** `checks_go_one_at_a_time_on_a_small_node_and_beside_an_attempt`. `large::two_audits_fit_beside_a_run` holds real ones to `--memory`; it is too small to fail without the fix.
 
-**Cost.** Two audits at once may each take twice as long. A check beside an attempt that has lent nothing relies on the other shares not being full too.
+**Cost.** Two audits at once may each take twice as long.
+
+**Still open.** A check beside an attempt that has lent nothing relies on the other shares not being full too (`memory-audit-beside-attempt`). To wait for the attempt would hold up `verify` for as long as a rebuild takes.

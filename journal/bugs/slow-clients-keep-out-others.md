@@ -14,4 +14,4 @@ Nobody is cut off while nobody waits.
 
 **Several senders together** could still take all turns, at over 1,000 bytes a second each. Now a sender's first upload queues ahead of others' further ones. Once it has waited for 10 s,
 the sender with the most uploads that wait for their client loses its newest, with a 503. A sender's only upload is never ended for this, or slow senders could end each other's for ever. So with as many senders
-as turns, the next waits its turn. **Test:** `senders_with_all_the_turns_give_one_up`.
+as turns, the next waits its turn, which is still open (`uploads-many-slow-senders`). **Test:** `senders_with_all_the_turns_give_one_up`.
