@@ -349,3 +349,22 @@ Each of the twelve planted bugs was caught nine times of nine, with the seeds 1 
 
 The known issues `run-holders-stay-away` and `storage-all-copies-rolled-back` had left 1.5 s for a kill, and had slept a second for a record. The first now leaves ten, and the second waits for the record.
 Each showed its bug 32 times of 32, eight at once on five cores.
+
+### Two failures on overloaded cores
+Of 65 more runs (0fd698c, dev, seeds 39001 to 39065, six at once on five cores), two failed. We measured their scenes beside busy loops on four cores, with and without the fault, and read the
+threads' times from `schedstat`. Both were starved: audits and exports have a low priority on purpose, and wait for a core after each round trip. No scenario was changed.
+
+**`wrong-files`, 39036:** `verify` missed its 20 s six times. The pipes had been gone for 19 s, no node was reported to hang, and 20 versions were published meanwhile. An export of 16,000 triples took up to 12 s.
+Each `verify` below finished and found no problem, and no thread was seen waiting for a pipe.
+
+| busy loops | `verify` after pipes | with no fault | its threads worked / waited for a core, with no fault |
+|---|---|---|---|
+| 0 | 0.6 and 3.2 s | 0.9 and 3.1 s | 2.1 / 19 s, the second time |
+| 12 | 5.6 s | 7.4 s | 0.7 / 25 s |
+| 40 | 63 s | 54 s | 2.5 / 296 s |
+
+**`heavy-1`, 39033:** a job beside a slow node took 39 s of 20. The node was left out of every attempt from 11 s after the fault on. Of the 39 s, 13 went to the run, 10 to the export, and 16 to the suite itself,
+which sorts and packs what it has received. The three jobs before that fault had taken 36 to 78 s. Measured again, a job took 7 and 8 s with no fault and 11 and 17 s beside the slow node, by when the graph had grown by three quarters.
+With 30 busy loops it took 133 and 148 s with no fault, and 149 s beside the slow node.
+
+The search did find that [pipes in other places](bugs/pipes-for-small-files.md) stopped a node.

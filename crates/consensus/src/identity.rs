@@ -30,7 +30,7 @@ impl Identity {
     pub fn load_or_create(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         for name in FILES {
-            match fs::read(dir.join(name)).and_then(|bytes| checked::decode(&bytes)) {
+            match record_file::read_uncached(&dir.join(name)).and_then(|bytes| checked::decode(&bytes)) {
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {}
                 loaded => return loaded,
@@ -51,7 +51,7 @@ impl Identity {
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         let draft = dir.join("identity.draft");
         for name in FILES {
-            let file = disk::watched(|| File::create(&draft))?;
+            let file = disk::watched(|| disk::create(File::options().truncate(true), &draft))?;
             disk::Watched(&file).write_all(&checked::encode(self))?;
             disk::sync(&file)?;
             disk::watched(|| fs::rename(&draft, dir.join(name)))?;

@@ -30,9 +30,7 @@ impl RecordFile {
     /// Durably replaces whatever is at `path`, all at once.
     pub fn create<T: Serialize>(path: &Path, records: &[T]) -> io::Result<Self> {
         let draft = path.with_extension(DRAFT);
-        let file = disk::watched(|| {
-            File::options().read(true).write(true).create(true).truncate(true).open(&draft)
-        })?;
+        let file = disk::watched(|| disk::create(File::options().read(true).truncate(true), &draft))?;
         let mut created = Self { path: path.to_owned(), file, bytes: 0, hash: Xxh3::new() };
         created.append(records).inspect_err(|_| drop(fs::remove_file(&draft)))?;
         disk::watched(|| fs::rename(draft, path))?;

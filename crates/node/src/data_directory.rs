@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::bail;
+use tessera_store::disk;
 
 use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 
@@ -28,7 +29,7 @@ pub const CATALOG: &str = "catalog";
 pub fn claim(directory: &Path) -> anyhow::Result<File> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     set_aside_if(&directory.join("FORMAT"), Path::is_dir)?;
-    let mut file = File::options().read(true).append(true).create(true).open(directory.join("FORMAT"))?;
+    let mut file = disk::create(File::options().read(true).append(true), &directory.join("FORMAT"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {
             bail!("another node is using it. Stop that one, or give this one a --data of its own")

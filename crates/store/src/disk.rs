@@ -5,9 +5,9 @@
 //! seconds, so that a process that was paused does not blame its disk.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::{
         Arc, Mutex, PoisonError, Weak,
@@ -15,6 +15,8 @@ use std::{
     },
     time::Duration,
 };
+
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -57,7 +59,9 @@ pub fn sync(file: &File) -> io::Result<()> {
 
 /// Makes the names in a folder durable.
 pub fn sync_folder(path: &Path) -> io::Result<()> {
-    watched_for(SYNC_LOOKS_MAX, || File::open(path)?.sync_all())
+    watched_for(SYNC_LOOKS_MAX, || {
+        File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(path)?.sync_all()
+    })
 }
 
 fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
@@ -72,9 +76,32 @@ fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::R
 /// Opens a file for reading. Anything else under its name, such as a pipe, is [`io::ErrorKind::InvalidData`].
 pub fn open(path: &Path) -> io::Result<File> {
     watched(|| match fs::metadata(path)?.is_file() {
-        true => File::open(path),
-        false => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not a regular file")),
+        true => open_regular(File::options().read(true), path),
+        false => Err(not_regular()),
     })
+}
+
+/// Opens a file for writing, and makes it if need be. A pipe or a device under its name is deleted first. This is not [`watched`].
+pub fn create(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    if fs::metadata(path).is_ok_and(|found| !found.is_file() && !found.is_dir()) {
+        fs::remove_file(path)?;
+    }
+    open_regular(options.write(true).create(true), path)
+}
+
+/// Does not wait for the other end of a pipe, even if that has taken the name just now.
+fn open_regular(options: &OpenOptions, path: &Path) -> io::Result<File> {
+    let file = match options.clone().custom_flags(OFlags::NONBLOCK.bits() as i32).open(path) {
+        // It is a regular file, on which another process has a lease.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => options.open(path)?,
+        opened => opened?,
+    };
+    fcntl_setfl(&file, fcntl_getfl(&file)? - OFlags::NONBLOCK)?;
+    if file.metadata()?.is_file() { Ok(file) } else { Err(not_regular()) }
+}
+
+fn not_regular() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "it is not a regular file")
 }
 
 /// Without this a check would read the page cache, and not the disk. It is only advice, so a failure is no error.
@@ -103,5 +130,34 @@ impl<W: Write> Write for Watched<W> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
+    }
+}
+
+#[test]
+fn a_pipe_that_takes_a_name_at_any_moment_is_not_waited_for() {
+    use std::sync::mpsc::{TryRecvError, channel};
+
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    let folder = tempfile::tempdir().unwrap();
+    let [file, pipe, next, name] = ["file", "pipe", "next", "name"].map(|name| folder.path().join(name));
+    fs::write(&file, "").unwrap();
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+
+    let ((done, outcome), opened, no_folder) = (channel(), name.clone(), pipe.clone());
+    std::thread::spawn(move || {
+        assert!(sync_folder(&no_folder).is_err());
+        let mut files = (0..50_000).flat_map(|_| open(&opened));
+        done.send(files.all(|file| file.metadata().unwrap().is_file()))
+    });
+    let deadline = std::time::Instant::now() + Duration::from_secs(120);
+    for source in [file, pipe].iter().cycle() {
+        match outcome.try_recv() {
+            Err(TryRecvError::Empty) => {
+                assert!(std::time::Instant::now() < deadline, "it waits for the pipe")
+            }
+            are_files => return assert_eq!(are_files, Ok(true)),
+        }
+        fs::hard_link(source, &next).and_then(|()| fs::rename(&next, &name)).unwrap();
     }
 }

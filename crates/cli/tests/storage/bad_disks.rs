@@ -1,9 +1,10 @@
 //! A copy that is bad or out of reach does not count, and nothing in a data directory keeps its node from mending it.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileTypeExt, symlink};
 use std::path::Path;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::{TESSERA, await_three_copies, copies_on_disk, lines, save_batches};
@@ -95,5 +96,31 @@ fn a_node_starts_with_files_in_the_place_of_folders_and_the_reverse() {
             entries.iter().all(|(path, is_folder)| path.exists() && path.is_dir() == *is_folder)
         });
         await_three_copies(&cluster, 1);
+    }
+}
+
+#[test]
+fn no_pipe_in_the_place_of_a_file_holds_up_a_node() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "batch", 1);
+    let (disk, pipe) = (cluster.data(2), cluster.directory().join("pipe"));
+    let all = [
+        "FORMAT probe checked history.end history.draft catalog/identity catalog/identity.draft",
+        "history checked.new catalog/identity.copy",
+    ];
+    for names in all {
+        cluster.kill(2);
+        let paths = Vec::from_iter(names.split(' ').map(|name| disk.join(name)));
+        for path in &paths {
+            mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+            fs::rename(&pipe, path).unwrap();
+        }
+        cluster.start_all();
+        cluster.wait_ready();
+        // Only a purge makes a node read and write `checked`.
+        cluster.tessera(&["admin", "purge"]);
+        wait_until(names, || {
+            !paths.iter().any(|path| path.metadata().is_ok_and(|it| it.file_type().is_fifo()))
+        });
     }
 }

@@ -69,7 +69,7 @@ impl End {
     fn write(&self, note: Note) -> io::Result<File> {
         let bytes = checked::encode(&note);
         disk::watched(|| {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
+            let file = disk::create(&mut File::options(), &self.0)?;
             file.write_all_at(&bytes, 0)?;
             file.set_len(bytes.len() as u64)?;
             Ok(file)

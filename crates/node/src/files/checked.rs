@@ -28,7 +28,7 @@ impl FileStore {
         disk::sync_folder(&self.folder(DAMAGED))?;
         let (path, new) = (self.root.join(CHECKED), self.root.join(CHECKED).with_extension("new"));
         _ = disk::watched(|| {
-            let mut file = File::create(&new)?;
+            let mut file = disk::create(File::options().truncate(true), &new)?;
             file.write_all(note(purge).as_bytes())?;
             file.set_modified(time)?;
             fs::rename(&new, path)
@@ -49,8 +49,8 @@ impl FileStore {
     /// `None` unless this disk has been checked after the last purge.
     pub(super) fn checked_at(&self, catalog: &Catalog) -> Option<Time> {
         let path = self.root.join(CHECKED);
-        let noted = disk::watched(|| fs::read(&path)).ok()?;
-        modified(&path).ok().filter(|_| noted == note((catalog.cluster, catalog.last_purge)).as_bytes())
+        let noted = disk::open(&path).and_then(|file| disk::watched(|| io::read_to_string(file))).ok()?;
+        modified(&path).ok().filter(|_| noted == note((catalog.cluster, catalog.last_purge)))
     }
 
     /// The files from before the last purge that have been put into `folder`, or written to, since `time`.

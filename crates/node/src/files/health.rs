@@ -43,7 +43,7 @@ pub(super) async fn keep_watching(node: Arc<Node>) {
 /// Writes in place, which needs no room, and does not make the file system commit other files.
 fn probe(path: &Path) -> io::Result<()> {
     disk::watched(|| {
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let file = disk::create(&mut File::options(), path)?;
         // After a failure the next probe takes another sector.
         file.write_all_at(b"\n", 0).and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(path))
     })

@@ -94,7 +94,8 @@ impl FileStore {
     ) -> Result<Label, FileError> {
         let _writing = self.begin_writing([id])?;
         self.check_room(bytes)?;
-        let file = Labelling::new(id, disk::Watched(disk::watched(|| File::create(self.path(STAGING, id)))?));
+        let file = disk::watched(|| disk::create(File::options().truncate(true), &self.path(STAGING, id)))?;
+        let file = Labelling::new(id, disk::Watched(file));
         let mut out = BufWriter::with_capacity(bytes.clamp(4 << 10, 1 << 20) as usize, file);
         write(&mut out)?;
         out.flush()?;
