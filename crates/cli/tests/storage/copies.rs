@@ -174,9 +174,15 @@ fn a_node_that_loses_its_disk_while_it_runs_stops_and_its_copies_are_restored() 
 #[test]
 fn uploads_pass_over_a_node_that_keeps_being_stopped_and_it_fetches_its_share_later() {
     let cluster = Cluster::start(TESSERA, 5);
+    let status = cluster.status(0);
+    let victim = status["nodes"].as_array().unwrap().iter().find(|it| it["address"] == cluster.address(4));
+    let name = format!("NodeId({})", victim.unwrap()["id"]);
+    let names_it = |line: &str| line.contains("nodes to work around") && line.contains(&name);
     std::thread::scope(|scope| {
         let uploads = scope.spawn(|| {
             wait_until("it has noticed", || cluster.log(4).contains("keeps being stopped"));
+            // No node is worked around while most of them stall, as on a very busy machine.
+            wait_until("a leader has noticed", || (0..5).any(|node| cluster.log(node).lines().any(names_it)));
             // These give the news time to spread.
             save_batches(&cluster, "early", 10);
             save_batches(&cluster, "late", 30);
