@@ -1,7 +1,7 @@
 # A pipe in the place of one of a node's small files stopped it for good
 
-**How it showed.** By reading every place that opens a file in the data directory, and then by trying. With a pipe as `FORMAT` or `catalog/identity`, a node never started, and said nothing.
-With one as `probe`, `history.end` or `checked`, it said that its disk hangs. No restart could have helped. No data was lost.
+**How it showed.** By reading every place that opens a file in the data directory, and then by trying. With a pipe as `FORMAT`, `rooms` or `catalog/identity`, a node never started, and said nothing.
+With one as `probe`, `history.end` or `checked`, it said that its disk hangs. With one as `rooms.draft`, it silently ceased to note the members' rooms. No restart could have helped. No data was lost.
 
 **Cause.** Only chunks, segments and files of records were refused if they were no regular files. And that check came before the open, so a pipe that took the name between the two was waited for all the same.
 

@@ -4,14 +4,16 @@
 //! The file is only a hint, and so is neither synced nor scrubbed. If it is lost or damaged, the node knows what the heartbeats tell.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use tessera_catalog::NodeId;
+use tessera_store::disk;
 use tokio::time::sleep;
 
-use crate::record_file::DRAFT;
+use crate::record_file::{DRAFT, read_uncached};
 use crate::system::blocking;
 use crate::{Consensus, checked};
 
@@ -24,13 +26,13 @@ type Note = (Option<u64>, Rooms);
 
 /// Those that were noted for this `cluster`, if any.
 pub(crate) fn load(path: &Path, cluster: Option<u64>) -> Rooms {
-    let note = fs::read(path).and_then(|bytes| checked::decode::<Note>(&bytes)).ok();
+    let note = read_uncached(path).and_then(|bytes| checked::decode::<Note>(&bytes)).ok();
     note.filter(|note| cluster.is_some() && note.0 == cluster).unwrap_or_default().1
 }
 
 fn save(path: &Path, note: &Note) -> std::io::Result<()> {
     let draft = path.with_extension(DRAFT);
-    fs::write(&draft, checked::encode(note))?;
+    disk::create(File::options().truncate(true), &draft)?.write_all(&checked::encode(note))?;
     fs::rename(draft, path)
 }
 
