@@ -27,7 +27,11 @@ Meanwhile the collector leaves such a file its name. Emptying the file instead w
 
 **Tests.** `a_purge_waits_for_a_run_that_has_a_damaged_segment_open` and `a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_erase`.
 
-**Cost.** One more system call for each segment that is opened. The purge may wait as long as that run lasts, or a run for which that merge pauses.
+**Cost.** One more system call for each segment that is opened. The purge may wait as long as that run lasts.
+
+**A merge that paused for a run** kept its parts open meanwhile. If its node had been called down, it was not up again before they were closed, and a run that needed that node waited in turn.
+The same could happen with parts that the purge had dropped. Now a merge does not pause while its node has yet to erase, which may slow that run.
+The test is `a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase`.
 
 ## A damaged file that was put back
 An old disk has an old note. But the note stayed if only `files/` was put back, or an old copy was written over the directory, and the node was ready with the sectors.

@@ -61,8 +61,10 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
 }
 
 /// Whether a merge that has begun may go on. It would take a core from one of a run's workers, and all wait for the slowest.
+///
+/// But a node that has yet to erase waits for the merge to close its parts, and the run may be waiting for that node.
 pub fn may_go_on(catalog: &Catalog, me: NodeId) -> bool {
-    catalog.run.is_none() || !next_merges(catalog, me, 0).is_empty()
+    catalog.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0).is_empty()
 }
 
 /// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only
@@ -183,4 +185,17 @@ fn a_large_merge_waits_until_the_last_one_has_been_collected() {
     for (case, sizes, uncollected, is_urgent, expected) in cases {
         assert_eq!(affordable(sizes.into_iter(), 100, uncollected, is_urgent), expected, "{case}");
     }
+}
+
+#[test]
+fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
+    use tessera_catalog::{Command, Profile};
+
+    let (mut catalog, me) = (Catalog::default(), NodeId(0));
+    let node = Profile { address: "a".into(), machine: "a".into(), workers: 1, disk: 1, incarnation: 1 };
+    catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
+    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+    assert!(!may_go_on(&catalog, me));
+    catalog.last_purge.version = 1;
+    assert!(may_go_on(&catalog, me));
 }
