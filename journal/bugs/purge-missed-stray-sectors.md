@@ -35,15 +35,18 @@ The test is `a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase`.
 
 ## A damaged file that was put back
 An old disk has an old note. But the note stayed if only `files/` was put back, or an old copy was written over the directory, and the node was ready with the sectors.
-Now the note bears the time that `files/` had (`node/files/checked`). If the folder is older than that at a start, the note goes, and all is read as on any old disk.
-Otherwise the node reads, before it is ready, the files from before the purge whose `ctime` is later, and replaces the damaged ones.
+Now the note bears the time that `files/` had (`node/files/checked`). Before it is ready, the node reads the files from before the purge whose `ctime` is later, and replaces the damaged ones.
+If the folder is older than the note, it reads all from before the purge. At first such a folder counted as an old disk. But a clock that was set back, or a copy
+without times, looks the same, and a chunk that had merely decayed then kept the node from being ready.
 
-**Tests.** `a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready` and `a_check_does_not_count_for_what_has_been_put_back`.
+**Tests.** `a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready`, `a_check_does_not_count_for_what_has_been_put_back`,
+and the last step of `a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_has_yet_to_erase`.
 
-**Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. A directory that was copied, or whose clock was set back, may be read once in full.
+**Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. If the clock was set back, all from before the purge may be read once.
+After a copy or a `chown` they are read at each start, up to and with the first after `files/` has changed.
 
 **What remains** is `storage-damaged-file-put-back`. A node that is running learns of such a file only by reading it, which is what the scrub does, so no program can keep the promise at that moment.
-And if no good copy of a single chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
+And if no good copy of a chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
 
 ## The message
 A node that waited for a good copy began with the text for lost batches. Now its log says which of the two its chunks are, and the common text begins with neither.

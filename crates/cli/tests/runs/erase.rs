@@ -295,6 +295,13 @@ fn a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_has_yet_to_erase() 
     write_stray_sector(&live);
     cluster.start_node(0, &[]);
     cluster.wait_ready();
+
+    // As if the clock had been set back, or the directory copied without its times.
+    cluster.kill(0);
+    std::fs::File::open(live.parent().unwrap()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    cluster.start_node(0, &[]);
+    cluster.wait_ready();
+    assert!(set_aside.exists());
 }
 
 #[test]

@@ -2,12 +2,14 @@
 //! erased, so a restart neither reads all again nor waits for a good copy.
 //!
 //! That holds only for the files that were here then. So the note bears the time that the folder `files` had. A folder with an
-//! earlier time is an old one that has been put back, and a file that has changed since may be. A wrong clock is taken for that too.
+//! earlier time is an old one that has been put back, and a file that has changed since may be. A wrong clock or a copied directory
+//! looks the same, so such files are read, but their damage does not keep the node from being ready.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use tessera_catalog::{Catalog, FileId, LastPurge};
 use tessera_store::disk;
@@ -36,11 +38,13 @@ impl FileStore {
         Ok(())
     }
 
-    /// To be called before anything changes the folder.
-    pub(super) fn forget_check_of_newer_folder(&self) -> io::Result<()> {
+    /// Makes all files of an old folder count as changed. To be called before anything changes the folder.
+    pub(super) fn backdate_check_of_newer_folder(&self) -> io::Result<()> {
         let path = self.root.join(CHECKED);
         if modified(&self.folder(FILES))? < modified(&path)? {
-            disk::watched(|| fs::remove_file(path))?;
+            let backdate = |file: File| disk::watched(|| file.set_modified(UNIX_EPOCH).and(file.sync_all()));
+            // Only its owner may set a file's time.
+            disk::open(&path).and_then(backdate).or_else(|_| disk::watched(|| fs::remove_file(&path)))?;
             disk::sync_folder(&self.root)?;
         }
         Ok(())
@@ -86,11 +90,11 @@ fn a_check_does_not_count_for_what_has_been_put_back() {
     catalog.last_purge = LastPurge { version: 1, next_job: new.job };
     store.note_checked((catalog.cluster, catalog.last_purge)).unwrap();
     let time_after_restart = || {
-        store.forget_check_of_newer_folder().unwrap();
+        store.backdate_check_of_newer_folder().unwrap();
         store.checked_at(&catalog)
     };
     let time = time_after_restart().unwrap();
-    let age = |path: &Path| File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let age = |path: &Path| File::open(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
 
     for path in [old, new].map(|id| store.path(FILES, id)) {
         fs::write(&path, "").unwrap();
@@ -101,5 +105,5 @@ fn a_check_does_not_count_for_what_has_been_put_back() {
     assert_eq!(store.changed_since(FILES, (time.0 + 1_000_000, 0), &catalog).unwrap(), []);
 
     age(&store.folder(FILES));
-    assert_eq!(time_after_restart(), None);
+    assert_eq!(time_after_restart(), Some((0, 0)));
 }

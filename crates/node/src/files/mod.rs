@@ -74,7 +74,7 @@ impl Files {
         copies_bytes: u64,
     ) -> Self {
         store.refuse_purged(catalog.clone());
-        _ = store.forget_check_of_newer_folder();
+        _ = store.backdate_check_of_newer_folder();
         let sending = Arc::new(Semaphore::new(copies_bytes.max(stored::PART_BYTES_MAX) as usize));
         let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);
