@@ -35,13 +35,18 @@ No answer was wrong, no batch that a disk still had was lost, nothing purged sta
 - **P60 and P90**, once by the judge, and the same stopped a scene in the first check. After `admin recover` a purge did not end, since a chunk of the lost side had come late and without its record.
   It named the nodes to start, as [documented](../docs/operations.md#lost-history). The scene now accepts that wait only if a node has, byte for byte, a chunk that only the lost side wrote,
   which was so in 15 of 28 further forks. It still demands the exact closure and the erasure after the restore.
+  A second reader agrees that **the wait is right**: to delete the chunk could lose a saved batch (P15), to call the purge done could break P73, and three nodes were still away, so P60 did not apply.
+  But **the changed scene was not as strict**: it no longer demanded that a run publishes meanwhile, or that the purge ends once all is restored. With both put back, in four forks with such a wait
+  runs did publish, but one purge never ended (seed 10904). That breaks P60, and is [still open](bugs/purges-around-a-fork.md).
 - **A needless refusal**, in 6 of 76 further forks, which the row does not count. The side that went on had purged, and the nodes that returned knew of that, but lacked a rewritten chunk. With a salvage of only their
   directories, `restore` said that the cluster "would still lack what a purge left" of a batch that it had. The first two ended their scene, as breaches of P90. It now does what the message says, and the other four
-  gave the exact closure: three with a salvage of all directories, and one with `--accept-data-loss`. New.
+  gave the exact closure: three with a salvage of all directories, and one with `--accept-data-loss`. New, and [still open](bugs/purges-around-a-fork.md).
 
 **Changed in the check.** P73 no longer excuses a file that the check has overwritten. The copies for P17 and P26 are counted at one instant: the disks are listed until two lists in a row agree,
 and the files are held open. With a copy that moves all the time, the old look counted too few in 84 of 300 tries and the new one in none of 1,000. Ten batches that were saved with two copies were all caught.
 The judge catches all 22 doctored records. One doctoring had changed nothing, as its `If-Match` happened to have that value already, and was corrected.
+A second reader finds these as strict: the new look can count no copy that was not there, excuses faults for a shorter time, and again caught just the ten. So is the test that
+[now shuts its socket down](bugs/tests-that-failed-by-chance.md): the node sees the same hang-up, and 0.2 carries out such a purge at the first try.
 
 **Added as scenes,** amid load and faults: sectors of an erased chunk in files that stay, on nodes that run, miss the purge, crash in it or return with that disk; lost chunks without a trailer, before a purge,
 after it, and after one by 0.2; a small node that is down while the catalog fills; a chunk that crosses a fork. All held. The first two fail at c78b474, as they should.
