@@ -13,6 +13,9 @@ use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually, retry};
 
+/// The greeting is a piece of its own. If it were held up with the first call, the node would hang up.
+const GREETING_BYTES: usize = 9;
+
 /// How long these bytes take to reach the node. `None` if they never do.
 type Delay = fn(&[u8]) -> Option<Duration>;
 
@@ -25,8 +28,10 @@ async fn pass_on(
     let (queue, mut queued) = tokio::sync::mpsc::channel::<Vec<u8>>(1);
     let take = async {
         let mut buffer = vec![0; 64 << 10];
+        let mut bytes_max = GREETING_BYTES;
         loop {
-            let bytes = from.read(&mut buffer).await.ok().filter(|bytes| *bytes > 0)?;
+            let bytes = from.read(&mut buffer[..bytes_max]).await.ok().filter(|bytes| *bytes > 0)?;
+            bytes_max = buffer.len();
             queue.send(buffer[..bytes].to_vec()).await.ok()?;
         }
     };
@@ -63,7 +68,6 @@ fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle
     })
 }
 
-/// On a new connection a call may come in one piece with the greeting.
 fn is_call(piece: &[u8], name: &str) -> bool {
     piece.windows(name.len()).any(|it| it == name.as_bytes())
 }
