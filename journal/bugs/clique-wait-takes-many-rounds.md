@@ -19,3 +19,6 @@ A fixed limit would have made a clique that is merged late cost its square again
 `a_large_clique_is_not_joined_in_pairs_however_late_it_comes_or_is_merged` the work. `a_transitive_rule_whose_wait_is_cut_short_misses_nothing` in `conformance/tests/graphs` checks closures.
 
 **Cost.** At each review the pairs are counted again. A rule that then goes on and waits again meets all triples once more. The count of rounds begins anew when a run is resumed.
+A clique that is merged only after its wait has ended gets its pairs, as in 0.2: 2,000 members merged after 300 rounds took 9 s instead of 2, and 8 s in 0.2.
+
+**Also tried**, with no wrong closure: 600 random histories whose links, equalities and schema come around the reviews, against the reference, and clusters against clingo, with kills in mid-wait.
