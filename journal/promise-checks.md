@@ -31,7 +31,8 @@ No answer was wrong, no batch that a disk still had was lost, nothing purged sta
 
 - **P53** broke only where a checkpoint's holders stayed away for 50 s, and once where two disks were emptied. **P63** broke only in the scene of several old disks. Both in the known ways below.
 - **P87**, by a script that a scene suggested. A small node that is down is [forgotten](bugs/catalog-memory.md) not only if all others restart, but already if three of five voters do and one of them then leads.
-  A leader does not learn what its followers remember. In three tries 20,000 batches were taken where 1,300 fit, and the node came back to 161, 121 and 143 MiB of its 128. New.
+  A leader does not learn what its followers remember. In three tries 20,000 batches were taken where 1,300 fit, and the node came back to 161, 121 and 143 MiB of its 128. New, and since fixed:
+  each node notes the rooms on its disk and tells the leader the least, and the script's 30 restarts no longer make any forget.
 - **P60 and P90**, once by the judge, and the same stopped a scene in the first check. After `admin recover` a purge did not end, since a chunk of the lost side had come late and without its record.
   It named the nodes to start, as [documented](../docs/operations.md#lost-history). The scene now accepts that wait only if a node has, byte for byte, a chunk that only the lost side wrote,
   which was so in 15 of 28 further forks. It still demands the exact closure and the erasure after the restore.

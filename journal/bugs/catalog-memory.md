@@ -17,12 +17,13 @@ with `only_a_few_patches_between_purges_are_taken_for_erasures`. The only warnin
 A node that was down had no say, and came back to more than its room (`memory-small-node-was-away`). Now the heartbeats tell each member's room, and every process remembers it until that member is removed.
 `a_small_node_that_is_down_limits_the_catalog_until_it_is_removed` shows it. In a copy of the script whose node is small from the start, it comes back to 22 MiB of its 128, where it took 294.
 
-A restart of all nodes at once forgot one that was down. Each node now notes the rooms in a file of its own, `rooms` (`consensus/rooms`). It is only a hint: no other file changes, 0.2 does not read it,
+A restart of all nodes at once forgot one that was down. So did one of three voters among five, if one of those then led (`memory-small-node-forgotten`, which now passes). Each node now notes the rooms in a file of its own, `rooms` (`consensus/rooms`). It is only a hint: no other file changes, 0.2 does not read it,
 and one that is damaged or another cluster's counts as none. It holds nothing that a purge would erase. Tests: `a_small_node_that_is_down_still_counts_after_a_restart_of_all` and `only_a_sound_note_of_the_same_cluster_counts`.
+A leader that had lost its note did not learn what its followers knew. Their replies now name the smallest member, and the first of those tests leaves a note on only one disk.
 
 **Still open.** That script's node comes back with less memory than it had, which nobody can foresee, so it remains as `memory-node-smaller-than-catalog`. Refusing to start would keep the node's copies and vote
 from the cluster. A purge or an erasure is never refused, and each adds records (`memory-records-of-erasures`). No limit on them would be safe: a full catalog
 must not keep anybody's data from being erased.
 
-**Cost.** A cluster [stops taking batches](../../docs/operations.md#a-full-catalog), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have about 7 bytes more for each member.
+**Cost.** A cluster [stops taking batches](../../docs/operations.md#a-full-catalog), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have about 7 bytes more for each member, and their replies about 7 in all.
 A dead node that was small stops uploads as early as if it were up, until it is removed.

@@ -59,4 +59,6 @@ pub struct HeartbeatReply {
     pub is_relayed: bool,
     pub fitness: Fitness,
     pub catalog_room_bytes: u64,
+    /// The member with the least such room that it knows of. The leader may never have heard from that one.
+    pub least_room: Option<(NodeId, u64)>,
 }

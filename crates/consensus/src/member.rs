@@ -35,6 +35,7 @@ impl Request for Heartbeat {
             node.take_from(&self.leader, CatchUp::Replica(replica))?;
         }
         node.take_from(&self.leader, self.news)?;
+        let least_room = node.catalog_rooms().into_iter().min_by_key(|&(_, room)| room);
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             host: boot_id(),
@@ -45,6 +46,7 @@ impl Request for Heartbeat {
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
             catalog_room_bytes: node.0.config.catalog_room_bytes,
+            least_room,
         })
     }
 }

@@ -118,6 +118,8 @@ fn a_small_node_that_is_down_still_counts_after_a_restart_of_all() {
         });
     }
     (0..4).for_each(|node| cluster.kill(node));
+    // One note will do, whoever leads.
+    (0..2).for_each(|node| std::fs::remove_file(cluster.data(node).join("rooms")).unwrap());
     (0..3).for_each(|node| cluster.start_node(node, &[]));
     cluster.go_on_without(3);
     wait_until("it still has a say", || (0..3).all(|node| room(&cluster, node) == small));
