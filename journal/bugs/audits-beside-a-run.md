@@ -11,4 +11,15 @@ Together they peaked at 517 MiB, but their peaks may coincide.
 
 **Cost.** Two audits at once may each take twice as long.
 
-**Still open.** A check beside an attempt that has lent nothing relies on the other shares not being full too (`memory-audit-beside-attempt`). To wait for the attempt would hold up `verify` for as long as a rebuild takes.
+## An audit that began during an attempt had no share
+**Shown by** `memory-audit-beside-attempt`. **Cause:** the attempt had all of reasoning's share, and the audit's check went ahead all the same. And what an attempt did lend, 128 MiB of 1 GiB, was less than a check takes.
+
+**Fix** (`node/loan`). If reasoning's share is 2 GiB or more, every attempt leaves room for one check. Otherwise the checks wait until that attempt's process has ended. The audit holds its permit meanwhile, so the next
+attempt leaves it room, and runs that follow each other cannot starve it. An attempt leaves the tables and one check, up to half of the share, as it did for two audits; on a small node the tables shrink to fit.
+
+**Tests.** `an_audit_waits_for_an_attempt_that_has_left_it_no_memory`, `an_audit_waits_for_one_attempt_at_most`, `an_attempt_leaves_audits_their_tables_and_a_check`.
+
+**Cost.** With under about 3 GiB on any node, `verify` may wait for as long as a rebuild takes, and an attempt beside one audit has up to a quarter of the share less than before. Larger nodes' attempts have 256 MiB less.
+With 1 GiB an audit's tables have 13 MiB and had 64, and with less they are all in scratch files.
+
+**Still open** (`memory-audit-on-tiny-node`). A check still takes what its partition needs. With under 1 GiB, that of a large one may be more than half of the share.

@@ -13,5 +13,9 @@ Nobody is cut off while nobody waits.
 **Cost.** On a crowded node an honest client that is so slow gets a 503 or a broken answer, and must try again. One sender has 48 uploads at once, and had 64.
 
 **Several senders together** could still take all turns, at over 1,000 bytes a second each. Now a sender's first upload queues ahead of others' further ones. Once it has waited for 10 s,
-the sender with the most uploads that wait for their client loses its newest, with a 503. A sender's only upload is never ended for this, or slow senders could end each other's for ever. So with as many senders
-as turns, the next waits its turn, which is still open (`uploads-many-slow-senders`). **Test:** `senders_with_all_the_turns_give_one_up`.
+the sender with the most uploads that wait for their client loses its newest, with a 503. **Test:** `senders_with_all_the_turns_give_one_up`.
+
+**As many senders as turns** (`uploads-many-slow-senders`) still kept the next one out, since a sender's only upload was never ended, lest slow senders end each other's for ever. Now the newest
+that is 10 s behind 64 kB a second goes, but only if older slow ones have three quarters of the turns. Those are never ended for this, so they finish, and the others move up.
+**Tests:** `as_many_slow_senders_as_turns_give_one_up`, `of_senders_with_one_upload_each_only_the_newest_slow_ones_go`.
+**Cost:** on a full node, an honest slow upload in the last quarter gets a 503 and must begin again. A node whose turns are held by faster uploads, or that has a long queue, is still busy, and says so.

@@ -92,21 +92,26 @@ impl Turns {
             }
             if self.kept_out.load(Relaxed) > 0 && self.next_to_go().is_some_and(|next| next.is(pace)) {
                 return Error::unavailable(
-                    "this sender has several uploads, and another is waiting for its first",
+                    "the upload is slow or one of several from its sender, and another sender is waiting for its first",
                 );
             }
         }
     }
 
-    /// Of the uploads that wait for their clients, the newest of the sender with the most. A sender's only one never goes, so
-    /// senders cannot break off each other's by turns.
+    /// Of the uploads that wait for their clients, the newest of the sender with the most. If none has several, the newest slow
+    /// one, but only if older slow ones have as many turns as one sender may. Those go on, so senders cannot break off each
+    /// other's for ever.
     fn next_to_go(&self) -> Option<Pace> {
         let (texts, mut counts) = (self.texts.lock(), HashMap::new());
         let waiting = texts.iter().filter(|(_, pace)| pace.0.lock().waiting_since.is_some());
         let numbered = waiting
             .map(|(sender, pace)| (*counts.entry(sender).and_modify(|it| *it += 1).or_insert(1), pace));
         let (count, pace) = numbered.max_by_key(|(count, _)| *count)?;
-        (count > 1).then(|| pace.clone())
+        if count > 1 {
+            return Some(pace.clone());
+        }
+        let slow = texts.iter().filter(|(_, pace)| matches!(pace.0.lock().are_behind(), [_, true]));
+        slow.skip(self.each_max).last().map(|(_, pace)| pace.clone())
     }
 }
 
@@ -170,5 +175,23 @@ fn one_sender_leaves_turns_to_others() {
     let take_all = |sender| Vec::from_iter(std::iter::from_fn(|| turns.take(sender).now_or_never()));
     for _ in 0..2 {
         assert_eq!(["a", "a", "b"].map(take_all).each_ref().map(Vec::len), [6, 0, 2]);
+    }
+}
+
+#[test]
+fn of_senders_with_one_upload_each_only_the_newest_slow_ones_go() {
+    // (the uploads from the oldest on, each slow or fast; which is next to go)
+    let cases = [("ssssssss", Some(7)), ("sssssssf", Some(6)), ("ffssssss", None), ("fffffffs", None)];
+    for (uploads, expected) in cases {
+        let turns = Turns::new(8);
+        let paces = Vec::from_iter(uploads.chars().map(|speed| {
+            let behind = [Duration::ZERO, if speed == 's' { 2 * LAG_MAX } else { Duration::ZERO }];
+            // A wait that has not begun adds no lag, however long this takes.
+            let waiting_since = Some(Instant::now() + Duration::from_secs(3600));
+            Pace(Arc::new(Mutex::new(Lags { behind, waiting_since })))
+        }));
+        turns.texts.lock().extend((0..).map(|sender: u8| sender.to_string()).zip(paces.clone()));
+        let next = turns.next_to_go().and_then(|next| paces.iter().position(|it| it.is(&next)));
+        assert_eq!(next, expected, "{uploads}");
     }
 }

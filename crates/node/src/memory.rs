@@ -10,6 +10,8 @@ use tessera_peer::Call;
 const SHARE_BYTES_MIN: u64 = 256 << 20;
 /// A page of triples, and the lines that wait for the client.
 const EXPORT_PAGE_BYTES: u64 = 8 << 20;
+/// The most that an audit's check has been seen to take, and the same with some slack.
+const AUDIT_CHECK_PEAK_BYTES: u64 = 230 << 20;
 const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 /// What reasoning keeps for itself before it shares the rest with the catalog.
 const WORKER_BYTES_MIN: u64 = 192 << 20;
@@ -135,23 +137,37 @@ impl MemoryShares {
     }
 
     /// For the tables of one audit, and as much again for its checks.
-    pub fn audit_tables(self) -> u64 {
+    fn audit_part(self) -> u64 {
         self.reasoning / 8
+    }
+
+    /// For the tables of one audit. On a small node they make way for a check, since reasoning lends at most half.
+    pub fn audit_tables(self) -> u64 {
+        self.audit_part().min((self.reasoning / 2).saturating_sub(AUDIT_CHECK_PEAK_BYTES) / AUDITS_MAX as u64)
     }
 
     /// How many checks of one audit may be made at once.
     pub fn audit_checks(self) -> u64 {
-        (self.audit_tables() / AUDIT_CHECK_BYTES).max(1)
+        (self.audit_part() / AUDIT_CHECK_BYTES).max(1)
     }
 
     /// The same for all audits together.
     pub fn checks_of_all_audits(self) -> u64 {
-        (AUDITS_MAX as u64 * self.audit_tables() / AUDIT_CHECK_BYTES).max(1)
+        (AUDITS_MAX as u64 * self.audit_part() / AUDIT_CHECK_BYTES).max(1)
     }
 
     /// For the reasoning process, while this many `audits` are under way.
     pub(crate) fn reasoning_beside(self, audits: usize) -> u64 {
-        self.reasoning - audits as u64 * 2 * self.audit_tables()
+        self.reasoning - audits as u64 * 2 * self.audit_part()
+    }
+
+    /// What an attempt leaves to audits if it starts beside this many. A large node always leaves enough for one check.
+    pub(crate) fn left_to_audits(self, audits: usize) -> u64 {
+        if audits == 0 && self.audit_part() < AUDIT_CHECK_BYTES {
+            return 0;
+        }
+        let with_one_check = audits as u64 * self.audit_tables() + AUDIT_CHECK_BYTES;
+        with_one_check.min(self.reasoning / 2).max(self.reasoning - self.reasoning_beside(audits))
     }
 }
 
@@ -182,5 +198,17 @@ fn what_may_happen_at_once_fits() {
         let exports = shares.export_threads() * (EXPORT_PAGE_BYTES + 2 * shares.export_names());
         let upkeep = exports + shares.merge() + shares.cliques() + shares.copies() + shares.query_bodies();
         assert!(upkeep <= shares.upkeep || memory < 1024, "{memory} MiB");
+    }
+}
+
+#[test]
+fn an_attempt_leaves_audits_their_tables_and_a_check() {
+    for memory in [1024, 1536, 2048, 3072, 12 << 10] {
+        let shares = MemoryShares::of(memory << 20);
+        assert_eq!(shares.left_to_audits(0), if memory < 3072 { 0 } else { AUDIT_CHECK_BYTES });
+        for audits in 1..=AUDITS_MAX {
+            let needed = audits as u64 * shares.audit_tables() + AUDIT_CHECK_PEAK_BYTES;
+            assert!((needed..=shares.reasoning / 2).contains(&shares.left_to_audits(audits)), "{memory} MiB");
+        }
     }
 }

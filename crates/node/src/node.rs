@@ -17,7 +17,7 @@ use crate::catalog_room::Weighings;
 use crate::counters::Counters;
 use crate::files::{FileError, FileStore, Files};
 use crate::memory::{AUDITS_MAX, RoomForHistories};
-use crate::{Config, Error, data_directory};
+use crate::{Config, Error, Loans, data_directory};
 
 /// A running node.
 pub struct Node {
@@ -31,6 +31,8 @@ pub struct Node {
     pub files: Files,
     /// One permit for each audit that it may take part in. An audit borrows its memory from reasoning.
     pub audits: Arc<Semaphore>,
+    /// What its attempt has left to those.
+    pub loans: Loans,
     /// What it has done so far.
     pub counters: Counters,
     /// Cancelled when it stops.
@@ -69,6 +71,7 @@ impl Node {
             consensus,
             files,
             audits,
+            loans: Loans::default(),
             counters,
             stopped: CancellationToken::new(),
             weighings: Mutex::default(),

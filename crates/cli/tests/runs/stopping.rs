@@ -61,6 +61,32 @@ fn a_run_can_be_cancelled_at_any_stage_until_it_has_published() {
 }
 
 #[test]
+fn an_audit_waits_for_an_attempt_that_has_left_it_no_memory() {
+    for (memory, has_room) in [("1GiB", false), ("4GiB", true)] {
+        let mut site = Site::start(1);
+        site.ask("PUT", "/batches/data", b"<e:s> <e:p> <e:o> .");
+        site.run(false);
+        let fingerprint = site.tessera(&["verify"]);
+        site.restart(|_| {
+            vec![("TESSERA_MEMORY", memory), ("TESSERA_FAILPOINTS", "worker-after-round=sleep:600000")]
+        });
+        let run = site.start_run(true);
+        wait_until("the workers are held up", || site.log(0).contains("failpoint worker-after-round"));
+        let mut audit = site.command(&["verify"]).stdout(Stdio::piped()).spawn().unwrap();
+        if has_room {
+            wait_until("the audit ends beside the attempt", || audit.try_wait().unwrap().is_some());
+        } else {
+            // Time enough to go wrong. On a slow machine this shows less, but does not fail.
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            assert_eq!(audit.try_wait().unwrap(), None, "the audit has not waited");
+        }
+        assert_eq!(site.cancel(run), 200);
+        let audit = audit.wait_with_output().unwrap();
+        assert!(audit.status.success() && audit.stdout == fingerprint.as_bytes(), "{audit:?}");
+    }
+}
+
+#[test]
 fn cancelling_a_sealed_run_lets_changes_in_again() {
     let mut site = Site::start(1);
     site.restart(|_| vec![("TESSERA_FAILPOINTS", "before-publication=sleep:600000")]);

@@ -85,11 +85,21 @@ fn stalled_uploads_give_up_their_turns() {
 
 #[test]
 fn senders_with_all_the_turns_give_one_up() {
+    an_upload_gets_past_slow_ones_of(4);
+}
+
+#[test]
+fn as_many_slow_senders_as_turns_give_one_up() {
+    an_upload_gets_past_slow_ones_of(8);
+}
+
+/// They have all eight turns between them.
+fn an_upload_gets_past_slow_ones_of(senders: u8) {
     let cluster = small_cluster("256MiB");
     let node = TcpStream::connect(cluster.address(0)).unwrap().peer_addr().unwrap();
     let begin = |id: usize| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 254, 254, 1 + id as u8 % 4], 0)).into()).unwrap();
+        socket.bind(&SocketAddr::from(([127, 254, 254, 1 + id as u8 % senders], 0)).into()).unwrap();
         socket.connect(&node.into()).unwrap();
         stall_on(socket.into(), &cluster, id, "identity", b"\n")
     };

@@ -78,7 +78,7 @@ impl CheckTurns {
         Self { free: Arc::new(Semaphore::new(all as usize)), all }
     }
 
-    /// Beside an attempt, which may have lent nothing, a check goes alone.
+    /// Beside an attempt, which may have left room for only one, a check goes alone.
     async fn take(self, is_reasoning: bool) -> OwnedSemaphorePermit {
         self.free.acquire_many_owned(if is_reasoning { self.all } else { 1 }).await.expect("nobody closes it")
     }
@@ -117,9 +117,13 @@ async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -
     loop {
         let work = async {
             let check = |check| {
-                let (auditor, turn) = (auditor.clone(), audits.checks.clone().take(is_reasoning(node)));
-                let checked =
-                    async { auditor?.check(check, turn.await).await.map_err(|error| error.to_string()) };
+                let (auditor, turns) = (auditor.clone(), audits.checks.clone());
+                let checked = async {
+                    let auditor = auditor?;
+                    auditor.node.loans.room_for_check().await;
+                    let turn = turns.take(is_reasoning(&auditor.node)).await;
+                    auditor.check(check, turn).await.map_err(|error| error.to_string())
+                };
                 // In a task of its own, so that it keeps no turn while the coordinator is slow to take findings.
                 AbortOnDropHandle::new(tokio::spawn(checked))
                     .map(|done| done.map_err(|error| error.to_string())?)
@@ -140,7 +144,7 @@ async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -
     }
 }
 
-/// An attempt that is under way has lent nothing to an audit that begins now.
+/// An attempt that is under way has left no room for the tables of an audit that begins now, and at most for one check.
 fn is_reasoning(node: &Node) -> bool {
     node.consensus.local().attempt().is_some()
 }

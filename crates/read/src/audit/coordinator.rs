@@ -142,7 +142,11 @@ impl AuditCoordinator {
             channel.sender.send(&spec).await.map_err(Error::unavailable)?;
         }
         let checks = owners.iter().copied().zip((0..).map(Check::Terms)).collect();
-        self.step("hashing its terms", checks, &mut auditors).await?;
+        let name = match self.node.consensus.local().attempt() {
+            Some(_) => "hashing its terms (a small node first waits for the run's attempt to end)",
+            None => "hashing its terms",
+        };
+        self.step(name, checks, &mut auditors).await?;
         self.step("going through its triples", self.checks_of_triples(&owners), &mut auditors).await?;
         if sample.is_some() {
             let files = Vec::from_iter(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));

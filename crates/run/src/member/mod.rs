@@ -93,10 +93,11 @@ pub async fn take_part(node: Arc<Node>) {
         };
 
         is_wary = false;
+        let memory = node.loans.begin_attempt(node.memory(), &node.audits);
         tokio::select! {
             () = attempt_ended(&node, attempt) => {}
             never = async {
-                let Err(fault) = member.work(&mut process, pending).await;
+                let Err(fault) = member.work(&mut process, memory.bytes, pending).await;
                 is_wary = matches!(fault, Fault::Lacks(_));
                 member.give_up(fault).await
             } => match never {},
@@ -104,6 +105,7 @@ pub async fn take_part(node: Arc<Node>) {
         if let Some(process) = process {
             process.kill().await;
         }
+        drop(memory);
         member.note_last_round();
     }
 }
@@ -113,9 +115,10 @@ impl Member {
     async fn work(
         &self,
         process: &mut Option<Process>,
+        memory_bytes: u64,
         orders: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible, Fault> {
-        let spec = spec::prepare(&self.node, &self.catalog, self.id)?;
+        let spec = spec::prepare(&self.node, &self.catalog, self.id, memory_bytes)?;
         if spec.first_round > 0 {
             failpoint("attempt-resuming");
         }

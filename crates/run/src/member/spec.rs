@@ -18,7 +18,12 @@ pub fn start(catalog: &Catalog) -> &ClosureFiles {
     catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
 }
 
-pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<AttemptSpec, Fault> {
+pub fn prepare(
+    node: &Node,
+    catalog: &Catalog,
+    member: NodeId,
+    memory_bytes: u64,
+) -> Result<AttemptSpec, Fault> {
     let (attempt, closure) = (catalog.attempt().expect("an attempt is open"), start(catalog));
     let homes = &catalog.layouts[&closure.layout].homes;
     let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
@@ -41,7 +46,7 @@ pub fn prepare(node: &Node, catalog: &Catalog, member: NodeId) -> Result<Attempt
     start.fixpoint |= planted("resume-without-delta");
     Ok(AttemptSpec {
         config: node.config.clone(),
-        memory_bytes: node.reasoning_bytes(),
+        memory_bytes,
         cluster: catalog.cluster,
         attempt: attempt.id,
         members: attempt
