@@ -3,7 +3,8 @@
 
 Promised (docs/operations.md, "Memory"): --memory covers the node.
 Instead: a node takes a catalog of any size. Only what a member had when it was last heard from limits the catalog.
-That is kept in the file `rooms`, and is unknown while the member is down if no running node has such a note of it.
+That is kept in the file `rooms`, and is unknown while the member is down if no running node has such a note of it,
+or if the leader's note is from before its memory was changed.
 Meanwhile: give all nodes the same --memory, or restart that one with more. Its log warns.
 Here the records are as long as they may be, so that fewer will do.
 """

@@ -42,7 +42,7 @@ without times, looks the same, and a chunk that had merely decayed then kept the
 **Tests.** `a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready`, `a_check_does_not_count_for_what_has_been_put_back`,
 and the last step of `a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_has_yet_to_erase`.
 
-**Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. If the clock was set back, all from before the purge may be read once.
+**Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. If the clock was set back, all from before the purge may be read at each start, until it has caught up and no damaged chunk waits for a good copy.
 After a copy or a `chown` they are read at each start, up to and with the first after `files/` has changed.
 
 **What remains** is `storage-damaged-file-put-back`. A node that is running learns of such a file only by reading it, which is what the scrub does, so no program can keep the promise at that moment.
