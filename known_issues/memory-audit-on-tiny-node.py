@@ -4,7 +4,7 @@
 Promised (docs/operations.md, "Memory"): --memory covers the node and its reasoning process together.
 Instead: an attempt that starts during an audit leaves it at most half of reasoning's share. But a check takes what its partition
 needs, up to about 230 MiB, however little the node has. So the node passes its --memory if the other shares are full too.
-Meanwhile: give each node 1 GiB or more.
+Meanwhile: give each node 1 GiB or more, and 1.5 GiB if the catalog, which borrows from the same share, takes over 50 MiB.
 This fills no share. It shows that the audit takes more than an attempt would leave it.
 """
 from rig import *

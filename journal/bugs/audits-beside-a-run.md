@@ -21,5 +21,7 @@ attempt leaves it room, and runs that follow each other cannot starve it. An att
 
 **Cost.** With under about 3 GiB on any node, `verify` may wait for as long as a rebuild takes, and an attempt beside one audit has up to a quarter of the share less than before. Larger nodes' attempts have 256 MiB less.
 With 1 GiB an audit's tables have 13 MiB and had 64, and with less they are all in scratch files.
+While two audits wait, a third is refused. One that starts again because a node failed waits again.
 
 **Still open** (`memory-audit-on-tiny-node`). A check still takes what its partition needs. With under 1 GiB, that of a large one may be more than half of the share.
+A catalog of over 50 MiB borrows so much of the share that this goes for up to 1.5 GiB.
