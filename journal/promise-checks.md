@@ -19,11 +19,33 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 931016b and two fixes | 6 | 341 | 73,320 | 3,565 | 560 (522) | 35 | 34 | 87 | P53, P63 | P89 |
 | 5b4eb02 | 1 | 67 | 9,547 | 635 | 121 (105) | 3 | 9 | 80 | P17 by the judge, see below | P6, P8, P32, P63, P69, P83, P84, P88, P89 |
 | 3af2d0b | 33 | 1,305 | 308,756 | 18,819 | 3,357 (3,122) | 207 | 176 | 84 | P53, P63, P87; P60 and P90 by the judge, see below | P89 |
+| 111d3c9 | 23 | 1,058 | 244,307 | 14,116 | 2,236 (2,127) | 149 | 122 | 85 | P53, P63; P59 and P61 by the judge, see below | P89 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 111d3c9
+Two full checks of the release build after the last fixes, with the seeds 11101 to 11124 and 11201 to 11224. No answer was wrong, no batch that a disk still had was lost, and nothing purged stayed.
+`erase` held with 30 faults aimed at it, and the small node was remembered. They used the stricter scene of a fork, which demands that runs publish while a purge waits and that it ends after the restore.
+Its second reader (see 3af2d0b) wrote it, and a third has compared it with the one before. It held: the [purge that waits](bugs/purges-around-a-fork.md) did not strike, but is still open and still breaks P60 and P90.
+
+- **P63**, only with several old disks. Mostly in the known ways below. But once **an acknowledged batch was gone**, and its `sequence` was given again. It was sent 17 ms after the scene had begun to stop one node of five,
+  and was saved before the other four were stopped and rolled back. So no disk had its record, and nothing could tell that it was missing. No program can mend this. The judge saw only the number, since no later version was published.
+- **P53**, where a checkpoint's holders stayed away for 50 s, and twice where two disks were emptied. Known.
+- **P61**, once. With a wrong MTU on one node, nothing was published for 100 s. That takes [18 s to notice in an attempt](bugs/leader-that-could-not-be-called-stayed.md), and the check's own clients
+  ended every attempt sooner, by a withdrawal or by cancelling the run. So a steady stream of those can keep such a node in the runs. It is not new: with six more seeds the scene took 39 to 80 s, at 3af2d0b and here alike to within a second. It has no test among the known issues.
+- **P59**, twice, and both times most likely by the check. A node panicked as it read a frame from its reasoning process. The search for erased terms had been reading from that node for 165 s, from the start of the attempt, which hung meanwhile, to within 3 ms of the panic.
+  It reads deleted files by their descriptors' numbers, and one had probably gone to the new pipe. Staged at 3af2d0b and here alike, reading that pipe hung the run in 6 of 6 tries, and taking parts of frames aborted the node in 8 of 10.
+  The search now takes a handle of its own and checks that; nobody else has read this change. That run had no faults after its first 75 s, so one more was added (seed 11301), which held.
+  The other node got SIGKILL from outside, in the second in which that staging sent it to the ids of its own dead nodes. Ids were being reused, and memory had not run out.
+
+**The requests behind the last fixes** were sent apart from that, to five nodes of 1 GiB amid 54 kills, pauses and stops of all. The row does not count them. No node took over 177 MiB.
+- `erase` of a datatype with 60,000 literals left nothing, 17 times. Once it had to be repeated, as it asked after a stop of all nodes.
+- A transitive hub with 500 links each way, beside a recursive rule along 600 links, was added, rebuilt and withdrawn. All 68 versions were exact.
+- Of 36 audits beside 211 rebuilds, 22 passed with the right fingerprint. The others met a fault: 10 got 410 when they began again, as their version had been dropped, and 4 named copies on nodes that were away or had only just started.
+- 64 slow senders lost no acknowledged batch, but still kept a quick one out for 30 s, since such a node has only 32 turns. So that fix is partial, and the rest is [open](bugs/slow-clients-keep-out-others.md).
 
 ## 3af2d0b
 Three full checks of the release build, each with every profile. The seeds were 10101 to 10122, 10201 to 10225, and 10501 to 10525. The last two had every scene.
