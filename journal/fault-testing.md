@@ -368,3 +368,5 @@ which sorts and packs what it has received. The three jobs before that fault had
 With 30 busy loops it took 133 and 148 s with no fault, and 149 s beside the slow node.
 
 The search did find that [pipes in other places](bugs/pipes-for-small-files.md) stopped a node.
+
+At 111d3c9, with the release build, all 81 scenarios of the default suite passed with the new seed 43001, beside the check of the promises on the machine's other cores.
