@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use crate::recovery::Epoch;
 use crate::system::random;

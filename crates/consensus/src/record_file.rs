@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_store::disk;
+use tessera_disk as disk;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::checked;

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use tessera_catalog::NodeId;
-use tessera_store::disk;
+use tessera_disk as disk;
 use tokio::time::sleep;
 
 use crate::record_file::{DRAFT, read_uncached};

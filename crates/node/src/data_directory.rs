@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::bail;
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 

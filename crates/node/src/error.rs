@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use tessera_catalog::Refusal;
-use tessera_query::Error as QueryError;
+use tessera_query_error::Error as QueryError;
 use tessera_sandbox::Ended;
 
 /// A message may quote a term of many megabytes.

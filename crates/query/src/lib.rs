@@ -9,7 +9,6 @@
 mod closure;
 mod cluster;
 mod diff;
-mod error;
 mod owner;
 mod report;
 mod request;
@@ -27,3 +26,4 @@ pub use report::shortened;
 pub use request::pattern::{Pattern, View};
 pub use request::{Reply, Request, counts::Estimate, search::Texts};
 pub use shards::{LocalShards, ServiceCall, Shards, Upstream};
+use tessera_query_error as error;

@@ -16,7 +16,9 @@ use std::{
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents, disk};
+use tessera_disk as disk;
+
+use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents};
 
 /// The most blocks that are read at a time.
 const BLOCKS_AT_ONCE: usize = 32;

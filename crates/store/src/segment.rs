@@ -12,13 +12,14 @@ use std::{
 };
 
 use serde::Serialize;
+use tessera_disk as disk;
 
 use crate::{
     CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SortedRun, SortedRunWriter,
     Span,
     blocks::{Blocks, OpenFile},
     contents::{self, Contents},
-    disk, guarded,
+    guarded,
     sorted_run::births,
     with_own_scratch,
 };

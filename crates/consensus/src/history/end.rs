@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tessera_store::disk;
+use tessera_disk as disk;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checked;

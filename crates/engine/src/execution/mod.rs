@@ -1,7 +1,6 @@
 //! What the engine is asked to do, and what it needs from the process that it runs in.
 
 mod changeset;
-mod header;
 mod host;
 mod statistics;
 mod tuning;
@@ -9,10 +8,11 @@ mod tuning;
 use tessera_rules::RuleSet;
 use tessera_store::Entry;
 
-pub(crate) use self::header::{UpperPhase, UpperPosition};
+pub use tessera_store::{Header, UpperProgress};
+pub(crate) use tessera_store::{UpperPhase, UpperPosition};
+
 pub use self::{
     changeset::Changeset,
-    header::{Header, UpperProgress},
     host::{Error, Host, HostError, RoundEnd},
     statistics::{Phases, RuleStatistics, Statistics},
     tuning::Tuning,

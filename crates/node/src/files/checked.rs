@@ -12,7 +12,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use tessera_catalog::{Catalog, FileId, LastPurge};
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::FileStore;
 use super::store::{DAMAGED, FILES};

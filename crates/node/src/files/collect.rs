@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use tessera_catalog::{Catalog, Content, Event, FileId, JobId, NodeId};
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::damage::is_damage;
 use super::store::{DAMAGED, FILES, UNCLAIMED, remove_if_present};

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use rustix::io::Errno;
 use tessera_catalog::{Catalog, FileId, Label};
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_trailer};

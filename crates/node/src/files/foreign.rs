@@ -5,7 +5,7 @@
 use std::{fs, io};
 
 use tessera_catalog::FileId;
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::FileStore;
 use super::is_damage;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tessera_store::disk;
+use tessera_disk as disk;
 use tokio::time::sleep;
 
 use crate::Node;

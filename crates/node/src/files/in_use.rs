@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use tessera_catalog::FileId;
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES};
 use super::{FileError, FileStore};

@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessera_catalog::{Catalog, FileId, Label};
-use tessera_store::{Segment, disk};
+use tessera_disk as disk;
+use tessera_store::Segment;
 use tokio::sync::watch;
 
 use super::FileError;

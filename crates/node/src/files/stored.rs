@@ -12,8 +12,8 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Checksums, FileId, Label};
+use tessera_disk as disk;
 use tessera_rdf::Chunk;
-use tessera_store::disk;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 /// The most of a file that is in memory, or in one call, at a time.

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Content, FileId, Label};
-use tessera_store::disk;
+use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_label};

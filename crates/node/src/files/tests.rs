@@ -400,7 +400,7 @@ async fn chunks_and_segments_are_checked_on_the_disk_and_not_in_the_cache() {
         let labels = stage(&node.store, &[(label_of(id, &content), content)]);
         node.store.adopt(&labels).unwrap();
         let (path, at_first) = (directory.path().join(format!("files/{id}")), read_from_disk());
-        tessera_store::disk::forget_cached(&fs::File::open(&path).unwrap());
+        tessera_disk::forget_cached(&fs::File::open(&path).unwrap());
         fs::read(&path).unwrap();
         let when_cached = read_from_disk();
         node.store.verify(labels[0]).unwrap();

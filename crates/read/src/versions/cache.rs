@@ -103,7 +103,7 @@ impl CachedVersion {
     fn new(number: u64, files: &ClosureFiles, caches: &Caches) -> Arc<Self> {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
         let header = (number > 0)
-            .then(|| postcard::from_bytes::<tessera_engine::Header>(&files.header).expect("a run's header"));
+            .then(|| postcard::from_bytes::<tessera_store::Header>(&files.header).expect("a run's header"));
         let reads_named_nodes = header.as_ref().is_some_and(|header| header.upper.reads_named_nodes());
         let layout = header.map_or_else(|| Layout::new(1), |header| header.layout);
         let empty = (0..layout.partitions).map(|index| Partition::new(index, Vec::new())).collect();

@@ -8,8 +8,8 @@ use std::{hint, io, process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
+use tessera_disk as disk;
 use tessera_engine::Changeset;
-use tessera_store::disk;
 
 use crate::calls::Fault;
 use crate::pipe;

@@ -12,7 +12,9 @@ use std::{
 };
 
 use super::PAGE_ITEMS;
-use crate::{blocks::OpenFile, disk};
+use tessera_disk as disk;
+
+use crate::blocks::OpenFile;
 
 /// One part in so many of the memory is for the cache.
 const CACHE_PART: usize = 4;

@@ -29,9 +29,9 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
+use tessera_disk as disk;
 use tessera_node::data_directory::shut_out_others;
 use tessera_rdf::Chunk;
-use tessera_store::disk;
 use tokio::runtime::Runtime;
 
 use crate::exit::bad_input;

@@ -1,6 +1,6 @@
 //! `hangs` looks at every thread of the process, so this test shares its process with no other.
 
-use tessera_store::disk::{hangs, watched};
+use tessera_disk::{hangs, watched};
 
 /// The looks that a call may last.
 const LOOKS_MAX: u32 = 36;

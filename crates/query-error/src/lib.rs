@@ -1,4 +1,4 @@
-//! Why a read gave no whole answer.
+//! Why a read gave no whole answer. It is a crate of its own so that `node` can name it without waiting for `query` to compile.
 
 use std::io;
 
@@ -33,7 +33,8 @@ pub enum Error {
     Output(#[from] io::Error),
 }
 
-pub(crate) type Result<T> = std::result::Result<T, Error>;
+/// The outcome of a read.
+pub type Result<T> = std::result::Result<T, Error>;
 
 impl From<tessera_expression::OverLimit> for Error {
     fn from(limit: tessera_expression::OverLimit) -> Self {

@@ -115,7 +115,8 @@ pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
     read_into(file, offset, &mut buffer).map(|()| buffer)
 }
 
-pub(crate) fn read_into(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+/// Fills `buffer` from `offset` on.
+pub fn read_into(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     let mut pieces = buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX));
     pieces.try_for_each(|(piece, offset)| watched(|| file.read_exact_at(piece, offset)))
 }

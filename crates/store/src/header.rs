@@ -1,7 +1,8 @@
 //! What a checkpoint holds besides segments.
 
 use serde::{Deserialize, Serialize};
-use tessera_store::{Id, Layout};
+
+use crate::{Id, Layout};
 
 /// All the state of a closure that is not in its partitions' segments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub struct Header {
     pub range_indexes: Vec<u64>,
     /// While triples are being deleted: the generation of the last fixpoint. All later segments hold what has been retired.
     pub deleting_from: Option<u64>,
-    /// How much [work](super::Statistics::work) each stored triple took when the closure last doubled, or 0.
+    /// How much of the engine's work each stored triple took when the closure last doubled, or 0.
     pub work_per_triple: u64,
     /// How far the upper layer of rules has got.
     pub upper: UpperProgress,
@@ -52,35 +53,42 @@ pub struct UpperProgress {
     /// The generation in which it was last complete, unless it has to start from nothing.
     pub complete_in: Option<u64>,
     /// The positions of its constants that were aliases at that time, each with its representative.
-    pub(crate) aliases: Vec<(usize, Id)>,
+    pub aliases: Vec<(usize, Id)>,
     /// Where it is, while the lower layer is complete and this one is not.
-    pub(crate) next: Option<UpperPosition>,
+    pub next: Option<UpperPosition>,
 }
 
+/// What the upper layer does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct UpperPosition {
+pub struct UpperPosition {
+    /// The component's position in the order in which they run.
     pub component: usize,
+    /// How far that component has got.
     pub phase: UpperPhase,
 }
 
+/// The steps of one component of the upper layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum UpperPhase {
+pub enum UpperPhase {
+    /// It has done nothing yet.
     Starting,
     /// The delta is what the component has just retired. The number is the last generation before it began to retire.
     Retiring(u64),
+    /// The delta is what it has just derived.
     Deriving,
 }
 
 impl UpperProgress {
     /// Stands among the aliases while a rule may read a named node, so that it is noticed when that ends.
-    pub(crate) const NAMED_NODES: (usize, Id) = (usize::MAX, Id::MIN);
+    pub const NAMED_NODES: (usize, Id) = (usize::MAX, Id::MIN);
 
     /// Whether the data equates a node that a rule makes with another term, so that an atom may match a stratum that it must not read.
     pub fn reads_named_nodes(&self) -> bool {
         self.aliases.contains(&Self::NAMED_NODES)
     }
 
-    pub(crate) fn is_under_way(&self) -> bool {
+    /// Whether the lower layer is complete and this one is not.
+    pub fn is_under_way(&self) -> bool {
         self.next.is_some()
     }
 }
