@@ -1,0 +1,57 @@
+"""Runs the fault scenarios, the planted bugs and the known issues from one queue, the longest first.
+
+Its argument is the folder with the binaries `tessera` and `tessera-planted`. The order comes from `fault-seconds.json`
+beside this file; what is not listed there goes first. A newer such file is left in that folder.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
+CORES_PER_RUN = 2
+
+
+def commands(binaries: Path) -> dict[str, list[str]]:
+    sys.path.insert(0, str(ROOT))
+    from faults.scenarios import PLANTED, SUITE
+
+    def faults(verb: str, name: str, binary: str) -> list[str]:
+        return [sys.executable, "-m", "faults", verb, name, "--binary", str(binaries / binary)]
+
+    issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py")]
+    return (
+        {f"scenario {name}": faults("suite", name, "tessera") for name in SUITE}
+        | {f"planted {name}": faults("planted", name, "tessera-planted") for name in PLANTED}
+        | {f"known {name}": ["env", f"TESSERA={binaries / 'tessera'}", "known_issues/run", name] for name in issues}
+    )
+
+
+def main(binaries: Path) -> bool:
+    queue = commands(binaries)
+    expected: dict[str, float] = json.loads((HERE / "fault-seconds.json").read_text())
+    seconds: dict[str, int] = {}
+
+    def passes(name: str) -> bool:
+        began = time.monotonic()
+        done = subprocess.run(queue[name], cwd=ROOT, capture_output=True, text=True, errors="replace", check=False)
+        seconds[name] = round(time.monotonic() - began)
+        verdict, details = ("FAILED", f"\n{done.stdout}{done.stderr}") if done.returncode else ("ok", "")
+        print(f"{verdict:6} {name}, {seconds[name]} s{details}", flush=True)
+        return done.returncode == 0
+
+    names = sorted(queue, key=lambda name: expected.get(name, float("inf")), reverse=True)
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_RUN)) as pool:
+        failed = [name for name, passed in zip(names, pool.map(passes, names), strict=True) if not passed]
+    (binaries / "fault-seconds.json").write_text(json.dumps(seconds, indent=0, sort_keys=True) + "\n")
+    print(f"{len(names) - len(failed)} of {len(names)} went as they should", *failed, sep="\n  failed: ")
+    return not failed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main(Path(sys.argv[1]).resolve()) else 1)
