@@ -10,13 +10,13 @@ export async function request(path, options = {}) {
   throw Object.assign(new Error(problem.detail), { status: response.status });
 }
 
-export const get = async (path) => (await request(path)).json();
+export const get = async (path, options) => (await request(path, options)).json();
 
 /** The namespace of each prefix that the cluster knows. */
 export const prefixes = new Map();
 
-export async function learnPrefixes() {
-  for (const pair of Object.entries(await get("prefixes"))) prefixes.set(...pair);
+export async function learnPrefixes(options) {
+  for (const pair of Object.entries(await get("prefixes", options))) prefixes.set(...pair);
 }
 
 /** `query`, after declarations of the prefixes that it uses. */
@@ -28,11 +28,26 @@ export function declared(query) {
 export const ASSERTED = { infer: false };
 export const CANONICAL = { "same-as": "canonical" };
 
+/** A browser has six connections to a node. Slow queries must leave one for the status, or the node would seem to be silent. */
+let connectionsFree = 5;
+const waiting = [];
+
+async function withConnection(use) {
+  if (connectionsFree-- <= 0) await new Promise((resolve) => waiting.push(resolve));
+  try {
+    return await use();
+  } finally {
+    connectionsFree++;
+    waiting.shift()?.();
+  }
+}
+
 /** The rows of a SELECT, each a list of terms as N-Triples writes them, but for bare numbers and booleans. */
 export async function select(query, parameters = {}, signal = undefined) {
   const body = new URLSearchParams({ query: declared(query), ...parameters });
-  const response = await request("sparql", { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal });
-  return (await response.text()).split("\n").slice(1, -1).map((line) => line.split("\t"));
+  const options = { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal };
+  const text = await withConnection(async () => (await request("sparql", options)).text());
+  return text.split("\n").slice(1, -1).map((line) => line.split("\t"));
 }
 
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */

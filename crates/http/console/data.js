@@ -24,24 +24,33 @@ function frequent(title, headings, pattern, parameters, isHidden = isBlank) {
 /** Whether a class or a property is part of how OWL is written in triples, such as `owl:Axiom` or `rdf:rest`. */
 const isSyntax = (it) => isBlank(it) || (["owl:", "rdf:"].includes(shorten(it)[0]) && !PREDICATES.has(shorten(it).join("")));
 
-/** The front page. */
-export function browsePage({ version, triples }) {
-  if (!version) return [card("No data yet", note("Save some with tessera ingest, then start tessera run."))];
-  const canonical = { ...CANONICAL, version };
-  const counted = async (pattern) => count(Number((await select(`SELECT (COUNT(*) AS ?n) { ${pattern} }`, canonical))[0][0]));
+/** The top of the front page. */
+export async function figuresPart({ version, triples }) {
+  if (!version) return [];
+  const counted = async (pattern) => count(Number((await select(`SELECT (COUNT(*) AS ?n) { ${pattern} }`, { ...CANONICAL, version }))[0][0]));
+  const [classes, contradictions, unsatisfiable] = await Promise.all([
+    "?it a owl:Class FILTER isIRI(?it)",
+    "?it tessera:violates ?rule",
+    "?it rdfs:subClassOf owl:Nothing FILTER(isIRI(?it) && ?it != owl:Nothing)",
+  ].map(counted));
   const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
   const alarming = (number) => html("a", { href: "#contradictions", class: number === "0" ? "" : "alarming" }, number);
-  const trouble = (name, pattern) => figure(name, later(counted(pattern).then(alarming)));
+  return html("dl", {},
+    figure("triples", count(triples)),
+    figure("declared classes", classes),
+    figure("contradictions", alarming(contradictions)),
+    figure("classes that can have no member", alarming(unsatisfiable)),
+    figure("version", html("a", { href: "#versions" }, version)));
+}
+
+/** The rest of the front page. */
+export function browsePage({ version }) {
+  if (!version) return [card("No data yet", note("Save some with tessera ingest, then start tessera run."))];
+  const canonical = { ...CANONICAL, version };
   const ontologies = select(`SELECT ?it (MIN(?v) AS ?release) { ?it a owl:Ontology FILTER isIRI(?it) OPTIONAL { ?it owl:versionInfo ?v } } GROUP BY ?it ORDER BY STRLEN(STR(?it)) LIMIT ${ROWS_MAX}`, { ...ASSERTED, version });
   const ontologiesCard = (rows) =>
     rows.length > 0 && card("Ontologies", table(["ontology", "release"], rows.map(([it, release]) => [term(it), release && term(release)]), "", ONTOLOGIES_SHOWN));
   return [
-    html("dl", {},
-      figure("triples", count(triples)),
-      figure("declared classes", later(counted("?it a owl:Class FILTER isIRI(?it)"))),
-      trouble("contradictions", "?it tessera:violates ?rule"),
-      trouble("classes that can have no member", "?it rdfs:subClassOf owl:Nothing FILTER(isIRI(?it) && ?it != owl:Nothing)"),
-      figure("version", html("a", { href: "#versions" }, version))),
     html("div", { class: "beside" },
       wholeTree(version),
       html("div", { class: "stack" },
@@ -51,8 +60,7 @@ export function browsePage({ version, triples }) {
   ];
 }
 
-export async function graphsPage({ version }, iri) {
-  if (iri) return graphPage(version, iri);
+export async function graphsPage({ version }) {
   const { graphs, next } = await get(`graphs?version=${version}&limit=1000`);
   const rows = graphs.sort((one, other) => other.triples - one.triples).map(({ graph, triples, last_batch: batch }) => [
     html("a", { href: `#graphs/${encodeURIComponent(graph ?? UNNAMED)}` }, graph ?? "the unnamed graph"),
@@ -63,7 +71,7 @@ export async function graphsPage({ version }, iri) {
   return [card("Graphs", table(["graph", "last batch", "saved", "#triples"], rows, "None.", ROWS_MAX), next && note("There are more, which tessera graphs lists."))];
 }
 
-function graphPage(version, iri) {
+export function graphPage({ version }, iri) {
   const parameters = { version, "default-graph-uri": iri };
   const sample = select(`SELECT * { ?s ?p ?o } LIMIT ${ROWS_MAX}`, parameters);
   return [

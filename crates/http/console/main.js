@@ -2,8 +2,8 @@
 
 import { get, learnPrefixes } from "./api.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
-import { browsePage, changesPage, contradictionsPage, graphsPage } from "./data.js";
-import { html, note } from "./dom.js";
+import { browsePage, changesPage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
+import { badge, card, failure, html, note } from "./dom.js";
 import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
@@ -11,66 +11,127 @@ import { runSearchBox, searchPage } from "./search.js";
 import { termPage } from "./term.js";
 import { keepNaming } from "./terms.js";
 
-/** A page makes its elements from the cluster's status and the rest of the address. A live one is made again and again. */
+const always = (status) => status;
+const byVersion = ({ version }) => version;
+
+/**
+ * The parts of each page. A part makes its elements from the cluster's status and the rest of the address. A live part
+ * is made again when what it `follows` changes. One that `stays` at its version, so as not to disturb its reader, is said
+ * to be behind.
+ */
 const PAGES = new Map([
-  ["run", { make: runPage, isLive: true }],
-  ["nodes", { make: nodesPage, isLive: true }],
-  ["versions", { make: versionsPage, isLive: true }],
-  ["query", { make: queryPage }],
-  ["term", { make: termPage }],
-  ["search", { make: searchPage }],
-  ["browse", { make: browsePage }],
-  ["graphs", { make: graphsPage }],
-  ["contradictions", { make: contradictionsPage }],
-  ["batch", { make: batchPage }],
-  ["changes", { make: changesPage }],
+  ["run", [{ make: runPage, follows: always }]],
+  ["nodes", [{ make: nodesPage, follows: always }]],
+  ["versions", [{ make: versionsPage, follows: always }]],
+  ["contradictions", [{ make: contradictionsPage, follows: (it) => String([it.version, it.contradictions_version, it.rules]) }]],
+  ["graphs", [{ make: graphsPage, follows: byVersion }]],
+  ["graphs/", [{ make: graphPage, stays: true }]],
+  ["browse", [{ make: figuresPart, follows: byVersion }, { make: browsePage, stays: true }]],
+  ["term", [{ make: termPage, stays: true }]],
+  ["search", [{ make: searchPage, stays: true }]],
+  ["query", [{ make: queryPage }]],
+  ["batch", [{ make: batchPage }]],
+  ["changes", [{ make: changesPage }]],
 ]);
 
 const REFRESH_MS = { running: 400, idle: 2000 };
+/** A node that is paused or cut off refuses no connection, so only its silence shows it. */
+const SILENCE_MS_MAX = 5000;
 
-const [main, gist, trouble, outcome, signIn, signOut, find] =
-  ["main", "#health", "#trouble", "#outcome", "#sign-in", "#sign-out", "#find"].map((selector) => document.querySelector(selector));
+const [main, gist, trouble, outcome, news, signIn, signOut, find] =
+  ["main", "#health", "#trouble", "#outcome", "#news", "#sign-in", "#sign-out", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
 /** The version from which the prefixes are. */
 let named;
 
+/** Asks for the status until another page is visited. It never waits for the page, which may be slow to make. */
 async function visit() {
   const visit = ++visits;
   const [name, argument = ""] = (location.hash.slice(1) || "browse").replace(/=.*/, "").split("/");
-  const page = PAGES.get(name) ?? PAGES.get("browse");
+  const kinds = (argument && PAGES.get(`${name}/`)) || PAGES.get(name) || PAGES.get("browse");
+  const parts = kinds.map((kind) => new Part(kind, argument));
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
-  main.replaceChildren(note("Asking…"));
+  main.replaceChildren(...parts.map((part) => part.place));
   signOut.hidden = !sessionStorage.getItem("token");
-  let isDrawn = false;
+  news.hidden = true;
+  const takesNewLabels = name === "query" || kinds.every((kind) => kind.follows);
+  let labelled;
   while (visit === visits) {
     let status;
     try {
-      status = await get("status");
+      status = await get("status", { signal: AbortSignal.timeout(SILENCE_MS_MAX) });
+      if (named !== status.version) await learnPrefixes({ signal: AbortSignal.timeout(SILENCE_MS_MAX) });
+      named = status.version;
+      if (visit !== visits) return;
       update(gist, health(status));
-      const isNew = named !== status.version;
-      if (isNew) {
-        await learnPrefixes();
-        // Until there is a first version, a page has nothing to show.
-        if (named === 0 && name !== "query") isDrawn = false;
-        named = status.version;
-      }
-      if (visit !== visits) return;
-      // Other pages stay at the version that they were made from.
-      if (!isDrawn || (isNew && (page.isLive || name === "query"))) nameAsIn(status.version);
-      const content = (page.isLive || !isDrawn) && (await page.make(status, decodeURIComponent(argument)));
-      if (visit !== visits) return;
-      if (content) update(main, content);
-      isDrawn = true;
       trouble.hidden = signIn.hidden = true;
+      if (labelled !== status.version && (!labelled || takesNewLabels)) nameAsIn((labelled = status.version));
+      const tell = () => visit === visits && tellNews(parts);
+      parts.forEach((part) => part.show(status).then(tell));
+      tell();
     } catch (error) {
       if (visit !== visits) return;
       if (error.status === 401) return askForToken(error);
-      complain(error.status ? error.message : `The node cannot be reached: ${error.message}`);
-      if (error.status && error.status !== 503) return isDrawn || main.replaceChildren();
+      complain(reasonOf(error));
+      update(gist, badge("state unknown", "bad"));
+      parts.forEach((part) => part.forget());
     }
     await new Promise((resolve) => setTimeout(resolve, status?.run ? REFRESH_MS.running : REFRESH_MS.idle));
   }
+}
+
+const reasonOf = (error) => (error.status ? error.message : `The node does not answer: ${error.message}`);
+
+class Part {
+  place = html("div", { class: "part" }, note("Asking…"));
+  /** The latest status, unless the node has since failed to give one. */
+  status;
+  /** The status from which what is shown was made. */
+  shown;
+  isBusy = false;
+
+  constructor(kind, argument) {
+    Object.assign(this, kind, { argument });
+  }
+
+  /** Makes it, if that is due and is not under way. */
+  async show(status) {
+    this.status = status;
+    // Until there is a first version, there is nothing to stay at.
+    const isDue = !this.shown || this.follows?.(this.shown) !== this.follows?.(status) || (this.stays && !this.shown.version && status.version);
+    if (this.isBusy || !isDue) return;
+    this.isBusy = true;
+    try {
+      const content = await this.make(status, decodeURIComponent(this.argument));
+      if (this.place.isConnected && (this.status || !this.follows)) this.draw(content, status);
+    } catch (error) {
+      // The next status brings another try, unless the request was refused and would be the same.
+      const isFinal = error.status && error.status !== 503 && !this.follows;
+      this.draw(failure({ message: reasonOf(error) }), isFinal ? status : undefined);
+    }
+    this.isBusy = false;
+  }
+
+  /** What was live a moment ago may no longer be so. */
+  forget() {
+    this.status = undefined;
+    if (this.follows) this.draw(card("Unknown", note("This is shown again as soon as the node answers.")));
+  }
+
+  draw(content, status) {
+    update(this.place, content);
+    this.shown = status;
+  }
+}
+
+/** Says so if a part shows an earlier version than the latest. */
+function tellNews(parts) {
+  const behind = parts.find(({ stays, follows, shown, status }) => (stays || (follows && follows !== always)) && shown && status && shown.version !== status.version);
+  news.hidden = !behind;
+  if (!behind) return;
+  const refresh = html("button", { class: "link", onclick: visit }, "Show the latest");
+  update(news, [`This page is of version ${behind.shown.version}, and the latest is ${behind.status.version}. `, refresh]);
 }
 
 /** Leaves alone what has not changed, so that selections and tooltips stay. */
@@ -89,7 +150,7 @@ function askForToken(error) {
   sessionStorage.removeItem("token");
   main.replaceChildren();
   gist.replaceChildren();
-  signOut.hidden = true;
+  signOut.hidden = news.hidden = true;
   signIn.hidden = false;
   signIn.token.focus();
 }

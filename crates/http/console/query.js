@@ -1,10 +1,11 @@
 // SPARQL, in YASGUI. Three of its parts are replaced: how a query is sent, how it is shared, and how a term is shown.
 
 import { declared, opening, request, update } from "./api.js";
-import { card, html, note } from "./dom.js";
+import { card, failure, html, note } from "./dom.js";
 import { announce } from "./edit.js";
 import { labelOf, learnNames, nameOf, shorten } from "./names.js";
 import { search } from "./search.js";
+import { contentOf, keepTabs } from "./tabs.js";
 import { term } from "./terms.js";
 
 const ANSWER_CHARACTERS_MAX = 32 << 20;
@@ -52,6 +53,12 @@ async function loadYasgui() {
   Yasgui.Tab.prototype.getShareableLink = function () {
     const args = this.getRequestConfig().args.map(({ name, value }) => [name, value]);
     return new URL(`#${new URLSearchParams([["query", this.getQuery()], ["tabTitle", this.getName()], ...args])}`, location).href;
+  };
+  // YASGUI would note a tab's text only when the editor is left, which closing the window does not do.
+  const { initYasqe } = Yasgui.Tab.prototype;
+  Yasgui.Tab.prototype.initYasqe = function () {
+    initYasqe.call(this);
+    this.getYasqe().on("change", this.handleYasqeBlur);
   };
   const { getColumns } = Yasr.plugins.table.prototype;
   Yasr.plugins.table.prototype.getColumns = function () {
@@ -129,11 +136,14 @@ function create() {
   const yasgui = new Yasgui(holder, {
     requestConfig: { endpoint: new URL("sparql", location).href },
     populateFromUrl: false,
+    persistencyExpire: 0,
     endpointCatalogueOptions: { getData: () => [] },
     yasqe: { value: declared(EXAMPLES["Some facts"]), editorHeight: "220px" },
     // Queries are kept in the browser, but no answers.
     yasr: { maxPersistentResponseSize: 0 },
   });
+  const unsaved = html("div", {});
+  keepTabs(yasgui, (error) => unsaved.replaceChildren(error ? failure({ message: `The browser cannot keep these tabs: ${error.message}` }) : ""));
   const view = html("select", { "aria-label": "What to see" }, Object.keys(VIEWS).map((name) => html("option", {}, name)));
   view.addEventListener("change", () => yasgui.getTab()?.setRequestConfig({ args: VIEWS[view.value] }));
   function showView(tab) {
@@ -147,12 +157,15 @@ function create() {
 
   function open(name, value, args = []) {
     const defaults = Yasgui.Tab.getDefaults(yasgui);
-    const tab = yasgui.addTab(true, { ...defaults, name, yasqe: { value }, requestConfig: { ...defaults.requestConfig, args } }, { avoidDuplicateTabs: true });
+    const wanted = { ...defaults, name, yasqe: { value }, requestConfig: { ...defaults.requestConfig, args } };
+    const tabs = yasgui.persistentConfig.getTabs().map((id) => yasgui.getTab(id));
+    const tab = tabs.find((it) => contentOf(it.getPersistedJson()) === contentOf(wanted)) ?? yasgui.addTab(true, wanted);
+    tab.select();
     showView(tab);
     // Anybody can write a link, so an update waits for its reader.
     if (tab.getYasqe().getQueryMode() !== "update") tab.query();
   }
   const examples = Object.entries(EXAMPLES).map(([name, query]) => html("button", { class: "link", onclick: () => open(name, declared(query)) }, name));
-  return { yasgui, open, content: card("SPARQL", html("p", { class: "bar" }, examples, view), holder,
+  return { yasgui, open, content: card("SPARQL", html("p", { class: "bar" }, examples, view), unsaved, holder,
     note("Ctrl-Enter runs a query or an update. Ctrl-Space turns a word, or 'several words, into the term with that label.")) };
 }

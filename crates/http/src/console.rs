@@ -40,6 +40,7 @@ const FILES: &[(&str, &str)] = files![
     "query.js",
     "run.js",
     "search.js",
+    "tabs.js",
     "term.js",
     "terms.js",
     "tree.js",

@@ -1,4 +1,4 @@
-//! Runs `console.py`, which uses the console in headless Chromium.
+//! Runs the scripts that use the console in headless Chromium.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -7,33 +7,43 @@ use tessera_testkit::cluster::{Cluster, Signal};
 
 use crate::{cluster_with_a_secret, token};
 
-#[test]
-fn the_console_works_in_a_browser() {
-    let (Some(python), Some(chromium)) = (tessera_testkit::python(), tessera_testkit::chromium()) else {
-        return;
-    };
-    let cluster = cluster_with_a_secret();
-    cluster.tessera(&["init", "--nodes", "3", "--rules", "owl-horst", "--rules", "consistency"]);
-    let mut script = Command::new(python);
-    script.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/web/console.py")).arg(chromium);
-    script.arg(cluster.url(1, "/")).args(["read", "write", "admin"].map(|role| token(&cluster, role)));
+/// The command for a script of this folder, or `None` if the test has to be skipped.
+fn script(name: &str) -> Option<Command> {
+    let mut script = Command::new(tessera_testkit::python()?);
+    script.arg(format!("{}/tests/web/{name}", env!("CARGO_MANIFEST_DIR"))).arg(tessera_testkit::chromium()?);
+    Some(script)
+}
+
+/// Pauses and resumes the node `paused` when the script asks for that.
+fn run(script: &mut Command, cluster: &Cluster, paused: usize) {
     let mut script = script.stdout(Stdio::piped()).spawn().unwrap();
     for wish in BufReader::new(script.stdout.take().unwrap()).lines() {
-        cluster.signal(2, if wish.unwrap() == "pause a node" { Signal::STOP } else { Signal::CONT });
+        cluster.signal(paused, if wish.unwrap() == "pause a node" { Signal::STOP } else { Signal::CONT });
     }
     assert!(script.wait().unwrap().success(), "the script failed, as it says above");
 }
 
 #[test]
+fn the_console_works_in_a_browser() {
+    let Some(mut script) = script("console.py") else { return };
+    let cluster = cluster_with_a_secret();
+    cluster.tessera(&["init", "--nodes", "3", "--rules", "owl-horst", "--rules", "consistency"]);
+    script.arg(cluster.url(1, "/")).args(["read", "write", "admin"].map(|role| token(&cluster, role)));
+    run(&mut script, &cluster, 2);
+}
+
+#[test]
 fn without_a_secret_the_console_edits_what_it_shows() {
-    let (Some(python), Some(chromium)) = (tessera_testkit::python(), tessera_testkit::chromium()) else {
-        return;
-    };
+    let Some(mut script) = script("editing.py") else { return };
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_tessera"), 1);
-    let mut script = Command::new(python);
-    script
-        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/web/editing.py"))
-        .arg(chromium)
-        .arg(cluster.url(0, "/"));
-    assert!(script.status().unwrap().success(), "the script failed, as it says above");
+    run(script.arg(cluster.url(0, "/")), &cluster, 0);
+}
+
+#[test]
+fn windows_that_stay_open_keep_their_queries_and_show_nothing_stale() {
+    let Some(mut script) = script("windows.py") else { return };
+    let mut cluster = Cluster::stopped(env!("CARGO_BIN_EXE_tessera"), 1);
+    cluster.start_all();
+    cluster.tessera(&["init", "--nodes", "1", "--rules", "owl-horst", "--rules", "consistency"]);
+    run(script.arg(cluster.url(0, "/")), &cluster, 0);
 }
