@@ -212,8 +212,25 @@ impl Consensus {
         Err(Error::unavailable("later changes keep reaching the leader first"))
     }
 
+    /// Tells a client why this node is not ready.
+    pub fn why_waiting(&self) -> String {
+        let lead_in = if self.is_cut_off() { "this node has no quorum, and is " } else { "" };
+        format!("{lead_in}waiting for {}", self.0.waiting_for.lock())
+    }
+
     pub(crate) fn waiting(&self) -> Error {
-        Error::unavailable(format!("waiting for {}", self.0.waiting_for.lock()))
+        Error::unavailable(self.why_waiting())
+    }
+
+    /// How a call to a leader has failed matters only while that leader is heard from.
+    fn unless_cut_off(&self, failure: Option<Error>) -> Error {
+        failure.filter(|_| !self.is_cut_off()).unwrap_or_else(|| self.waiting())
+    }
+
+    /// Whether this node is of a cluster, and hears from no leader of it. One that is turned away gets no heartbeats either.
+    fn is_cut_off(&self) -> bool {
+        let is_turned_away = self.holder().is_none() && self.0.leader.borrow().is_some();
+        self.identity().cluster.is_some() && self.recent_leader().is_none() && !is_turned_away
     }
 
     /// Waits until this node's copy has all that is committed.
@@ -227,7 +244,8 @@ impl Consensus {
             self.call(&leader.address, ReadIndex { cluster: leader.epoch.cluster }, PATIENCE).await
         };
         let read = self.0.reads.join(self.ask_leader(ask));
-        timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(Error::unavailable("no leader answers")))
+        let silence = || self.unless_cut_off(Some(Error::unavailable("no leader answers")));
+        timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(silence()))
     }
 
     pub(crate) async fn wait_for_copy(&self, will_do: impl Fn(&Replica) -> bool) -> Result<(), Error> {
@@ -266,6 +284,6 @@ impl Consensus {
             }
         };
         let reply = timeout(PATIENCE, asking).await;
-        reply.map_err(|_| failure.unwrap_or_else(|| self.waiting()))
+        reply.map_err(|_| self.unless_cut_off(failure))
     }
 }

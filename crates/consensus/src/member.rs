@@ -83,6 +83,10 @@ impl Consensus {
                     && (was_ready || self.votes_if_due(holder.node))
             });
             was_ready |= ready.is_some();
+            if ready.is_some() {
+                // What it last waited for must not be given as the reason for the next wait.
+                "the leader".clone_into(&mut self.0.waiting_for.lock());
+            }
             self.0.ready.send_if_modified(|before| std::mem::replace(before, ready) != ready);
             if let Err(error) = self.report_in().await {
                 self.wait_for(format!("{NOT_ACCEPTED}{error}"));

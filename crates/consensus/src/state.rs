@@ -291,6 +291,7 @@ impl Consensus {
         self.check_cluster(cluster)?;
         if self.0.identity.lock().cluster.is_none() {
             self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
+            self.wait_for("the leader".into());
         }
         self.check_cluster(cluster)
     }

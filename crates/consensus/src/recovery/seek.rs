@@ -217,13 +217,7 @@ impl Consensus {
         }
         refusal.map_or(Ok(()), Err)?;
         let Some(bootstrap) = Bootstrap::new(&witnesses(observations.to_vec()), witnesses_needed) else {
-            return Err(Wait::from(if observations.iter().any(|it| it.is_orphan) {
-                "a node that has the catalog; if none has, see `tessera salvage`"
-            } else if observations.iter().all(|it| it.cluster.is_none()) {
-                "`tessera init`, or a seed that is part of a cluster"
-            } else {
-                "a voter with a log of the catalog; if none has one, see `tessera salvage`"
-            }));
+            return Err(self.wait_without_a_log(observations));
         };
         if bootstrap.is_safe() && bootstrap.is_complete() {
             return Ok(bootstrap);
@@ -240,6 +234,24 @@ impl Consensus {
         } else {
             format!("a voter with all that was committed, as those that answer have old disks; or {OVERRIDE}")
         }))
+    }
+
+    /// None of those that have answered has a log. Without a network, not even this node may be among them.
+    fn wait_without_a_log(&self, observations: &[Observation]) -> Wait {
+        let (identity, own) = (self.identity(), &self.0.profile.address);
+        let has_answered = |voter: &String| observations.iter().any(|it| it.profile.address == *voter);
+        let silent = Vec::from_iter(identity.voters.into_iter().filter(|it| it != own && !has_answered(it)));
+        if !silent.is_empty() {
+            Wait(format!("the voters ({}), which do not answer", silent.join(", ")))
+        } else if observations.is_empty() {
+            "its network, as it cannot even reach itself".into()
+        } else if observations.iter().any(|it| it.is_orphan) {
+            "a node that has the catalog; if none has, see `tessera salvage`".into()
+        } else if identity.cluster.is_none() && observations.iter().all(|it| it.cluster.is_none()) {
+            "`tessera init`, or a seed that is part of a cluster".into()
+        } else {
+            "a voter with a log of the catalog; if none has one, see `tessera salvage`".into()
+        }
     }
 
     /// Whether this process is a member, and that leader's later group does not know it. There is no way back from a later group.

@@ -5,6 +5,7 @@ mod forks;
 mod harness;
 mod late;
 mod links;
+mod quorum;
 mod waiting;
 mod wrong_disks;
 
