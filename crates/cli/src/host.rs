@@ -1,9 +1,10 @@
 //! What commands need to know about the machine that they run on.
 
-use std::io;
 use std::num::NonZero;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
+use std::{fs, io};
 
 use rustix::process::{Pid, WaitOptions, waitpid};
 use sysinfo::System;
@@ -29,12 +30,33 @@ pub fn workers(wanted: Option<NonZero<usize>>, usual: usize) -> usize {
     wanted.min(most)
 }
 
-/// Three quarters of its memory, or of the container's. The rest is for the page cache.
+/// Three quarters of its memory, or of what a container, systemd or Slurm allows this process. The rest is for the page cache.
 pub fn memory_budget_bytes() -> u64 {
     let mut system = System::new();
     system.refresh_memory();
-    let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    system.total_memory().min(limit) / 4 * 3
+    let own_groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limit = cgroup_limit_bytes(&own_groups, Path::new("/sys/fs/cgroup"));
+    system.total_memory().min(limit.unwrap_or(u64::MAX)) / 4 * 3
+}
+
+/// The least limit of a process's cgroups and their ancestors. `groups` is as in `/proc/PID/cgroup`.
+///
+/// A group may lack the files, or a container may have its own group mounted in the place of the root. `sysinfo` finds no limit then.
+fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
+    let mut files = Vec::new();
+    for (controllers, group) in groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/")) {
+        let (root, names): (_, &[_]) = match controllers {
+            "" => (mount.to_owned(), &["memory.max", "memory.high"]),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (mount.join("memory"), &["memory.limit_in_bytes"])
+            }
+            _ => continue,
+        };
+        for folder in Path::new(group).ancestors() {
+            files.extend(names.iter().map(|name| root.join(folder).join(name)));
+        }
+    }
+    files.into_iter().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
 
 /// Starts this process anew with an allocator that keeps little to itself if the budget is small, or else much.
@@ -82,4 +104,33 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+#[test]
+fn the_least_limit_of_the_own_cgroup_and_its_ancestors_counts() {
+    let mount = tempfile::tempdir().unwrap();
+    for (file, limit) in [
+        ("slice/memory.max", "4000"),
+        ("slice/unit/memory.max", "2000"),
+        ("slice/free/memory.max", "max"),
+        ("slice/soft/memory.high", "3000"),
+        ("memory/memory.limit_in_bytes", "9000"),
+        ("memory/job/memory.limit_in_bytes", "1000"),
+        ("memory/job/step/memory.limit_in_bytes", "9223372036854771712"),
+    ] {
+        let path = mount.path().join(file);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, format!("{limit}\n")).unwrap();
+    }
+    for (groups, expected) in [
+        ("0::/slice/unit\n", Some(2000)),
+        ("0::/slice/free\n", Some(4000)),
+        ("0::/slice/soft\n", Some(3000)),
+        ("0::/slice/unit/without/a:controller\n", Some(2000)),
+        ("0::/\n", None),
+        ("5:cpu,cpuacct:/slice/unit\n4:memory:/job/step\n0::/\n", Some(1000)),
+        ("4:memory:/docker/mounted-as-the-root\n", Some(9000)),
+    ] {
+        assert_eq!(cgroup_limit_bytes(groups, mount.path()), expected, "{groups}");
+    }
 }
