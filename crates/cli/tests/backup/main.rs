@@ -1,5 +1,6 @@
 //! Backups of real clusters, restored into others.
 
+mod buckets;
 mod places;
 mod upgrade;
 
@@ -10,7 +11,7 @@ use std::process::{Child, Command, Output, Stdio};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 use tessera_generate::{Graph, Part};
-use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
 
@@ -121,30 +122,6 @@ fn there_and_back(place: &str, environment: &[(String, String)]) {
 fn a_backup_in_a_directory_restores_into_a_cluster_of_another_size() {
     let folder = tempfile::tempdir().unwrap();
     there_and_back(folder.path().join("new/folder").to_str().unwrap(), &[]);
-}
-
-#[test]
-fn a_backup_in_s3_restores_into_a_cluster_of_another_size() {
-    struct Server(Child);
-    impl Drop for Server {
-        fn drop(&mut self) {
-            let _ = self.0.kill().and_then(|()| self.0.wait());
-        }
-    }
-    let Some(python) = tessera_testkit::python() else { return };
-    let ports = Cluster::stopped(TESSERA, 1);
-    let mut moto = Command::new(python);
-    moto.args(["-m", "moto.server", "-H", "127.0.0.1", "-p", &ports.address(0).replace("127.0.0.1:", "")]);
-    let _server = Server(moto.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    assert_eq!(retried(|| request("PUT", &ports.url(0, "/bucket"), &[], &[])).status, 200);
-    let environment = [
-        ("AWS_ENDPOINT", ports.url(0, "").as_str()),
-        ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", "test"),
-        ("AWS_SECRET_ACCESS_KEY", "test"),
-    ]
-    .map(|(name, value)| (name.to_owned(), value.to_owned()));
-    there_and_back("s3://bucket/some/prefix", &environment);
 }
 
 #[test]

@@ -17,15 +17,11 @@ use std::fs::{DirBuilder, File};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
@@ -34,6 +30,7 @@ use tessera_node::data_directory::shut_out_others;
 use tessera_rdf::Chunk;
 use tokio::runtime::Runtime;
 
+use super::bucket;
 use crate::exit::bad_input;
 use crate::output::tell;
 
@@ -113,6 +110,8 @@ pub struct StoredChunk {
 /// Every method blocks, and any number of threads may call them.
 pub struct Archive {
     store: Box<dyn ObjectStore>,
+    /// The same bucket, for writes that may take long.
+    for_long_writes: Option<Box<dyn ObjectStore>>,
     /// Unless it is a bucket.
     folder: Option<PathBuf>,
     runtime: Runtime,
@@ -121,14 +120,20 @@ pub struct Archive {
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, or a directory, which is made if it is missing and `create` says so.
     pub fn open(location: &str, create: bool) -> anyhow::Result<Self> {
-        let store = match location.split_once("://") {
-            Some(("s3", rest)) => bucket(rest),
+        let stores = match location.split_once("://") {
+            Some(("s3", rest)) => bucket::open(rest).map(|[store, patient]| (store, Some(patient))),
             Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
-            None => directory(location.as_ref(), create),
+            None => directory(location.as_ref(), create).map(|store| (store, None)),
         };
-        let store = store.map_err(|error| bad_input(format!("cannot use {location}: {error:#}")))?;
+        let (store, for_long_writes) =
+            stores.map_err(|error| bad_input(format!("cannot use {location}: {error:#}")))?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        Ok(Self { store, folder: (!location.contains("://")).then(|| location.into()), runtime })
+        Ok(Self {
+            store,
+            for_long_writes,
+            folder: (!location.contains("://")).then(|| location.into()),
+            runtime,
+        })
     }
 
     /// The names of the backups, oldest first.
@@ -350,7 +355,8 @@ impl Archive {
 
     fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
         self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
-        let written = self.runtime.block_on(self.store.put(&path.into(), bytes.into()));
+        let store = self.for_long_writes.as_ref().filter(|_| bytes.len() > bucket::SHORT_WRITE_BYTES_MAX);
+        let written = self.runtime.block_on(store.unwrap_or(&self.store).put(&path.into(), bytes.into()));
         written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
     }
 }
@@ -360,14 +366,6 @@ impl Manifest {
     pub fn version(&self) -> u64 {
         self.history.versions.last().map_or(0, |latest| latest.version)
     }
-}
-
-fn bucket(name_and_prefix: &str) -> anyhow::Result<Box<dyn ObjectStore>> {
-    let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));
-    // This fails only if the process has chosen a provider already.
-    let _ = Arc::unwrap_or_clone(tessera_peer::crypto_provider()).install_default();
-    let bucket = AmazonS3Builder::from_env().with_bucket_name(name).build()?;
-    Ok(Box::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
 }
 
 fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn ObjectStore>> {

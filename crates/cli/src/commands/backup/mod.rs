@@ -1,6 +1,7 @@
 //! `tessera backup`: copies the batches that the last backup lacks, and then writes a manifest.
 
 mod archive;
+mod bucket;
 pub mod restore;
 pub mod salvage;
 

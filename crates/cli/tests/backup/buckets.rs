@@ -1,0 +1,94 @@
+//! Backups in S3, as `moto` serves it.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use tessera_testkit::cluster::{Cluster, request, retried};
+
+use crate::{TESSERA, back_up, save, there_and_back};
+
+struct Bucket {
+    server: Child,
+    ports: Cluster,
+}
+
+impl Bucket {
+    fn start() -> Option<Self> {
+        let (mut moto, ports) = (Command::new(tessera_testkit::python()?), Cluster::stopped(TESSERA, 1));
+        moto.args([
+            "-m",
+            "moto.server",
+            "-H",
+            "127.0.0.1",
+            "-p",
+            &ports.address(0).replace("127.0.0.1:", ""),
+        ]);
+        let bucket =
+            Self { server: moto.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), ports };
+        assert_eq!(retried(|| request("PUT", &bucket.ports.url(0, "/bucket"), &[], &[])).status, 200);
+        Some(bucket)
+    }
+}
+
+impl Drop for Bucket {
+    fn drop(&mut self) {
+        let _ = self.server.kill().and_then(|()| self.server.wait());
+    }
+}
+
+fn environment(address: &str) -> [(String, String); 4] {
+    [
+        ("AWS_ENDPOINT", format!("http://{address}").as_str()),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "test"),
+        ("AWS_SECRET_ACCESS_KEY", "test"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()))
+}
+
+#[test]
+fn a_backup_in_s3_restores_into_a_cluster_of_another_size() {
+    let Some(bucket) = Bucket::start() else { return };
+    there_and_back("s3://bucket/some/prefix", &environment(&bucket.ports.address(0)));
+}
+
+/// Passes on 4 kB a second to `server`, and its answers at once.
+fn slow_uplink(server: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = |mut near: TcpStream, mut far: TcpStream| -> io::Result<()> {
+        let (mut from, mut to, mut piece) = (far.try_clone()?, near.try_clone()?, [0; 400]);
+        thread::spawn(move || io::copy(&mut from, &mut to).and_then(|_| to.shutdown(Shutdown::Write)));
+        while let read @ 1.. = near.read(&mut piece)? {
+            far.write_all(&piece[..read])?;
+            thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(&server).unwrap();
+            thread::spawn(move || relay(near, far));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_chunk_may_take_longer_than_half_a_minute_to_reach_the_bucket() {
+    let Some(bucket) = Bucket::start() else { return };
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let noise = |n: u64| xxhash_rust::xxh3::xxh3_128(&n.to_le_bytes());
+    save(
+        &cluster,
+        "noise",
+        String::from_iter((0..8_000).map(|n| format!("<x:s> <x:p> \"{:x}\" .\n", noise(n)))),
+    );
+    let bytes = cluster.get(0, "/batches").json()[0]["bytes"].as_u64().unwrap();
+    assert!(bytes > 31 * 4_000, "the chunk has only {bytes} bytes");
+    cluster.environment.extend(environment(&slow_uplink(bucket.ports.address(0))));
+    assert!(back_up(&cluster, &["s3://bucket"]).contains("copied 1 of 1"));
+}
