@@ -14,10 +14,7 @@ tests:
       - { series: tessera_unfinished_purge, values: 0x30 1x30 }
       - { series: tessera_run_in_progress, values: 1x60 }
       - { series: tessera_run_round, values: 0+1x30 30x30 }
-      - { series: tessera_version_published_timestamp_seconds, values: -91200x60 }
-      - { series: tessera_pending_batches, values: 0x60 }
-      - { series: tessera_pending_withdrawals, values: 1x60 }
-      - { series: tessera_pending_rules, values: 0x60 }
+      - { series: tessera_version, values: 7x60 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
       - eval_time: 60m
@@ -32,4 +29,28 @@ tests:
           - { labels: '{alertname="TesseraNewContradictions"}', value: 1 }
           - { labels: '{alertname="TesseraPurgeUnfinished"}', value: 1 }
           - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
-          - { labels: '{alertname="TesseraVersionOld"}', value: 1 }
+
+  - name: a change waits for 26 hours, in a cluster that has never published or has long been idle
+    interval: 1m
+    input_series:
+      - { series: tessera_version, values: 0x3400 }
+      - { series: tessera_version_published_timestamp_seconds, values: 0x3400 }
+      - { series: tessera_pending_batches, values: 0x3400 }
+      - { series: tessera_pending_withdrawals, values: 0x1800 1x1600 }
+      - { series: tessera_pending_rules, values: 0x3400 }
+    alert_rule_test:
+      - { eval_time: 55h, alertname: TesseraVersionOld, exp_alerts: [] }
+      - { eval_time: 56h10m, alertname: TesseraVersionOld, exp_alerts: [{}] }
+
+  - name: a busy cluster always has a run in progress and changes waiting
+    interval: 1m
+    input_series:
+      - { series: tessera_version, values: 0+100x1700 }
+      - { series: tessera_run_in_progress, values: 1x1700 }
+      - { series: tessera_run_round, values: 0x1700 }
+      - { series: tessera_pending_batches, values: 3x1700 }
+      - { series: tessera_pending_withdrawals, values: 0x1700 }
+      - { series: tessera_pending_rules, values: 0x1700 }
+    promql_expr_test:
+      - { eval_time: 0m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
+      - { eval_time: 28h, expr: ALERTS, exp_samples: [] }

@@ -22,8 +22,10 @@ groups:
       - alert: TesseraPurgeUnfinished
         expr: max(tessera_unfinished_purge) > 0
       - alert: TesseraRunStalled
-        expr: max(min_over_time(tessera_run_in_progress[20m])) == 1 and max(changes(tessera_run_round[20m])) == 0
+        expr: max(tessera_run_in_progress) == 1 and max(changes(tessera_run_round[5m]) + changes(tessera_version[5m])) == 0
+        for: 15m
       - alert: TesseraVersionOld
         expr: >
-          time() - max(tessera_version_published_timestamp_seconds) > 26 * 3600
-          and max(tessera_pending_batches + tessera_pending_withdrawals + tessera_pending_rules) > 0
+          max(tessera_pending_batches + tessera_pending_withdrawals + tessera_pending_rules) > 0
+          unless max(changes(tessera_version[5m])) > 0
+        for: 26h
