@@ -256,7 +256,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     post:
       summary: The query and update operations of the SPARQL 1.1 Protocol
-      description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it.
+      description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it. Updates are serializable. Like any request that writes, an update is a 400 if it has a parameter that it would not obey, other than `format`, `output` and `results`.
       parameters:
         - { name: using-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING. }
         - { name: using-named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING NAMED. }
@@ -343,6 +343,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     post:
       summary: Add to a graph, and wait for a version that holds the batch
+      description: Without `graph` or `default`, N-Quads, TriG or JSON-LD are added to the graphs that they name.
       security: [token: [write]]
       parameters: *write-parameters
       requestBody: *graph

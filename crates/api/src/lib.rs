@@ -55,7 +55,7 @@ pub struct Problem {
 /// Sent with `POST /admin/init`. The answer is 503 until enough nodes have appeared, then the [`Status`];
 /// it is 409 if the cluster was created before with other settings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Init {
     /// How many nodes must have appeared.
     pub nodes: usize,
@@ -69,7 +69,7 @@ pub struct Init {
 
 /// Sent with `PUT /admin/copies`. What is left out stays as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct CopyCounts {
     /// Copies of a batch.
     pub batch: Option<usize>,

@@ -27,6 +27,7 @@ mod status;
 mod store;
 mod turn;
 mod unread;
+mod update;
 mod versions;
 mod write;
 
@@ -84,6 +85,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
         .layer(middleware::from_fn(turn::keep))
         .layer(Extension(uploads))
         .layer(Extension(reads))
+        .layer(Extension(Arc::<update::Updates>::default()))
         .layer(Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())))
         .layer(middleware::from_fn_with_state(
             body::room_for_queries(node.config.memory().query_bodies()),

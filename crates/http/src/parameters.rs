@@ -2,30 +2,103 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::header::{CONTENT_RANGE, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH};
 use axum::http::request::Parts;
-use axum::http::{HeaderName, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use tessera_api::{BATCH_HEADER, TURN_HEADER};
 use tessera_query::View;
 use tessera_query::sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX};
+use tessera_rdf::DEFAULT_GRAPH_NAMES;
 
 use crate::{Caller, Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
 
+/// Clients such as SPARQLWrapper add these. They only name the format of the answer, so even a write may ignore them.
+const FORMAT_PARAMETERS: [&str; 3] = ["format", "output", "results"];
+const UPDATE_PARAMETERS: [&str; 8] = [
+    "update",
+    "using-graph-uri",
+    "using-named-graph-uri",
+    "default-graph",
+    "infer",
+    "same-as",
+    "timeout",
+    "wait",
+];
+
+/// Headers that are lists. Several lines of one mean the same as one line with commas.
+const LIST_HEADERS: [HeaderName; 4] = [ACCEPT, CONTENT_ENCODING, IF_MATCH, IF_NONE_MATCH];
+/// Headers that have one value. Of two that differ, neither can be obeyed.
+const SINGLE_HEADERS: [&str; 4] = ["authorization", "content-type", BATCH_HEADER, TURN_HEADER];
+
 pub(crate) fn header(head: &Parts, name: HeaderName) -> &str {
     head.headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
-/// Refuses a request that would be taken for another than it is, whatever its path.
+/// Refuses a request that would be taken for another than it is, whatever its path. Leaves one line of each header that is read.
 pub(crate) async fn check_head(request: Request) -> Result<Request, Problem> {
-    if request.headers().contains_key(CONTENT_RANGE) {
+    let (mut head, body) = request.into_parts();
+    if head.headers.contains_key(CONTENT_RANGE) {
         return Err(Problem::bad_request("a body must be whole, and so has no Content-Range"));
     }
-    check_utf8(request.uri().query().unwrap_or_default().as_bytes())?;
-    Ok(request)
+    check_utf8(head.uri.query().unwrap_or_default().as_bytes())?;
+    join_repeated(&mut head.headers)?;
+    if !head.method.is_safe() && head.uri.path() != "/sparql" {
+        check_write(&mut head, &body)?;
+    }
+    Ok(Request::from_parts(head, body))
+}
+
+fn join_repeated(headers: &mut HeaderMap) -> Result<(), Problem> {
+    for name in SINGLE_HEADERS {
+        if headers.get_all(name).iter().any(|line| Some(line) != headers.get(name)) {
+            return Err(Problem::bad_request(format!("the header {name} has two different values")));
+        }
+    }
+    for name in LIST_HEADERS {
+        let lines = Vec::from_iter(headers.get_all(&name).iter().map(HeaderValue::as_bytes));
+        if lines.len() > 1 {
+            let joined = HeaderValue::from_bytes(&lines.join(&b", "[..])).map_err(Problem::bad_request)?;
+            headers.insert(name, joined);
+        }
+    }
+    Ok(())
+}
+
+/// Refuses the parameters of a write that would be ignored. It is done here, so that a new route cannot forget to. The few routes
+/// that take any refuse the others with `deny_unknown_fields`, and are not shown those of the format.
+fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
+    let path = head.uri.path();
+    let is_upload = path == "/store" || (head.method == Method::PUT && path.starts_with("/batches/"));
+    let reads_body = (is_upload && head.method != Method::DELETE) || path.starts_with("/admin/restore");
+    if is_form(head) && !reads_body && body.size_hint().exact() != Some(0) {
+        return Err(Problem::bad_request("nothing was changed, as only /sparql takes a form"));
+    }
+    let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
+    let pairs = head.uri.query().unwrap_or_default().split('&');
+    let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
+    if let Some(pair) = pairs.first().filter(|_| !is_upload && path != "/runs" && !path.ends_with("/verify"))
+    {
+        return Err(not_obeyed(&name(pair)));
+    }
+    head.uri = format!("{path}?{}", pairs.join("&")).parse().map_err(Problem::bad_request)?;
+    Ok(())
+}
+
+fn is_form(head: &Parts) -> bool {
+    header(head, CONTENT_TYPE).to_ascii_lowercase().starts_with("application/x-www-form-urlencoded")
+}
+
+pub(crate) fn not_obeyed(name: &str) -> Problem {
+    let advice = match name {
+        "default-graph-uri" | "named-graph-uri" => ". Name the graph in the update, with WITH or GRAPH",
+        _ => "",
+    };
+    Problem::bad_request(format!("nothing was changed, as this request takes no parameter `{name}`{advice}"))
 }
 
 /// The decoders of parameters would put U+FFFD in the place of what is not.
@@ -47,6 +120,10 @@ pub(crate) struct Parameters {
     pub plan: Option<PlanDetail>,
     pub wait: bool,
     pub time_limit: Duration,
+    /// The first that an update would not obey.
+    pub foreign_to_update: Option<String>,
+    /// The value of each that takes only one.
+    pub given: Vec<(&'static str, String)>,
 }
 
 impl Default for Parameters {
@@ -63,6 +140,8 @@ impl Default for Parameters {
             plan: None,
             wait: true,
             time_limit: TIME_LIMIT,
+            foreign_to_update: None,
+            given: Vec::new(),
         }
     }
 }
@@ -80,7 +159,7 @@ impl Parameters {
             |error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("cannot read the query: {error}"));
         let body = axum::body::to_bytes(body, 3 * QUERY_BYTES_MAX + 1024).await.map_err(too_long)?;
         let content_type = header(head, CONTENT_TYPE).to_ascii_lowercase().replace([' ', '"'], "");
-        if content_type.starts_with("application/x-www-form-urlencoded") {
+        if is_form(head) {
             Caller::of(head).note_parameters(&body);
         }
         in_url?;
@@ -98,6 +177,33 @@ impl Parameters {
         Ok(parameters)
     }
 
+    /// A query may ignore what it does not know, but an update cannot be taken back so easily.
+    pub fn check_for_update(&self) -> Result<(), Problem> {
+        self.foreign_to_update.as_deref().map_or(Ok(()), |name| Err(not_obeyed(name)))
+    }
+
+    /// Notes a parameter that an update does not know, or that contradicts an earlier one.
+    fn note(&mut self, name: &str, value: &str) {
+        let is_obeyed = match UPDATE_PARAMETERS.into_iter().find(|known| *known == name) {
+            Some("update" | "using-graph-uri" | "using-named-graph-uri") => true,
+            Some(known) => match self.given.iter().find(|(earlier, _)| *earlier == known) {
+                Some((_, earlier)) => earlier == value,
+                None => {
+                    self.given.push((known, value.to_owned()));
+                    true
+                }
+            },
+            // A client's word for the default graph changes nothing.
+            None if name == "default-graph-uri" => DEFAULT_GRAPH_NAMES.contains(&value),
+            None => FORMAT_PARAMETERS.contains(&name),
+        };
+        if !is_obeyed {
+            let is_repeated = UPDATE_PARAMETERS.contains(&name);
+            self.foreign_to_update
+                .get_or_insert_with(|| if is_repeated { format!("{name}={value}") } else { name.to_owned() });
+        }
+    }
+
     fn set_all(&mut self, encoded: &[u8]) -> Result<(), Problem> {
         check_utf8(encoded)?;
         form_urlencoded::parse(encoded).try_for_each(|(name, value)| self.set(&name, &value))
@@ -105,6 +211,7 @@ impl Parameters {
 
     fn set(&mut self, name: &str, value: &str) -> Result<(), Problem> {
         let must_be = |what: &str| Problem::bad_request(format!("the parameter `{name}` must be {what}"));
+        self.note(name, value);
         match (name, value) {
             ("query" | "update", _) if self.query.is_some() || self.update.is_some() => {
                 return Err(Problem::bad_request("a request has one `query` or one `update`"));

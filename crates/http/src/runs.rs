@@ -23,6 +23,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct StartOptions {
     #[serde(default)]
     rebuild: bool,

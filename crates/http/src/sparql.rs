@@ -12,24 +12,18 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Extension, Json, Router};
 use futures::future::{Either, select};
-use tessera_api::{BatchKind, RunningQueries, RunningQuery};
-use tessera_catalog::Refusal;
-use tessera_ingest::Condition;
-use tessera_node::{Error, Node};
-use tessera_rdf::Scope;
-use tessera_read::{QueryOutput, QueryRequest, Reads, UpdateRequest, VersionReader};
+use tessera_api::{RunningQueries, RunningQuery};
+use tessera_node::Node;
+use tessera_read::{QueryOutput, QueryRequest, Reads, VersionReader};
 
 use crate::metrics::QueryTimer;
 use crate::output::{body, version_headers};
 use crate::parameters::{Parameters, header};
-use crate::write::{WriteRequest, publish_waiting};
+use crate::update::update;
 use crate::{Caller, Problem};
 
-/// How often an update that must see every batch is evaluated before the client is asked to come back.
-const TRIES_MAX: usize = 20;
-
 /// What the relative IRIs of a query or an update are relative to. It is no address, so that all nodes agree on it for good.
-const BASE_IRI: &str = "http://tessera.invalid/";
+pub(crate) const BASE_IRI: &str = "http://tessera.invalid/";
 
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
@@ -121,117 +115,6 @@ pub(crate) async fn answer(
     let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
     Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body(output, head.version)?)
         .into_response())
-}
-
-async fn update(
-    node: &Node,
-    reads: &Reads,
-    head: &Parts,
-    text: String,
-    parameters: Parameters,
-) -> Result<Response, Problem> {
-    let Parameters { version, view, using: dataset, deletes_only_unnamed, plan, wait, time_limit, .. } =
-        parameters;
-    let write = WriteRequest::new(head, wait)?;
-    if version.is_some() || plan.is_some() {
-        return Err(Problem::bad_request("an update takes neither `version` nor `plan`"));
-    }
-    let request = Arc::new(UpdateRequest {
-        text,
-        base_iri: BASE_IRI.to_owned(),
-        view,
-        dataset,
-        deletes_only_unnamed,
-        time_limit,
-    });
-    let reader = Arc::new(reads.versions.open(None).await?);
-    let _stop = reader.stop_on_drop();
-    let outline = reads.queries.outline(reader.clone(), request.clone()).await?;
-    // A retry may find other solutions than the first try did, so the requests are compared and not their contents.
-    let digest = outline.reads.then(|| request.digest());
-    let first_outcome = async || match node.catalog().await?.batches.get(&write.id) {
-        Some(batch) if batch.source.traces.request != digest => {
-            Err(Error::from(Refusal::Conflict(write.id.clone())))
-        }
-        // The first try may have ended between the catalog's yes and the history files.
-        Some(batch) => {
-            node.consensus.confirm_history(Some(&write.id)).await?;
-            Ok(Some(batch.acknowledgement(&write.id)))
-        }
-        None => Ok(None),
-    };
-    if outline.reads
-        && let Some(batch) = first_outcome().await?
-    {
-        drop(reader);
-        return write.respond(reads, batch, StatusCode::OK).await;
-    }
-
-    let save = |reader: Arc<VersionReader>, unchanged_since: Option<u64>| {
-        let (mut new, request, uploads) =
-            (write.batch(outline.kind, outline.graph.clone()), request.clone(), &write.uploads);
-        new.request = digest.clone().map(|digest| (digest, reader.version));
-        new.condition = new.condition.or(unchanged_since.map(Condition::Unchanged));
-        async move {
-            if new.kind == BatchKind::Replace {
-                drop(reader);
-                return uploads.save_chunks(new, std::iter::empty()).await;
-            }
-            let _stop = reader.stop_on_drop();
-            let (sender, scope) = (Caller::of(head).principal(), Scope::of_batch(&new.id));
-            uploads.save_chunks(new, reads.queries.changes(reader, request, sender, scope).await?).await
-        }
-    };
-    let must_see_all = outline.clears_after_copying;
-    let saved = if write.if_match.is_none() && (must_see_all || (outline.copies_and_clears && wait)) {
-        drop(reader);
-        save_after_publishing(node, reads, must_see_all, save).await
-    } else {
-        match save(reader, None).await {
-            // It has read blank nodes whose graph has been replaced since.
-            Err(Error::Refused(Refusal::SharedNodes(_))) => {
-                save_after_publishing(node, reads, false, save).await
-            }
-            outcome => outcome,
-        }
-    };
-    let batch = match saved {
-        Ok((_, batch)) => batch,
-        // The first try may have been under way all this while.
-        Err(error) if outline.reads => first_outcome().await?.ok_or(error)?,
-        Err(error) => return Err(error.into()),
-    };
-    write.respond(reads, batch, StatusCode::OK).await
-}
-
-/// Publishes the batches that wait, and has `save` work from that version. If it `must_see_all`, it saves on condition that
-/// nothing has come since.
-async fn save_after_publishing<T, F: Future<Output = Result<T, Error>>>(
-    node: &Node,
-    reads: &Reads,
-    must_see_all: bool,
-    save: impl Fn(Arc<VersionReader>, Option<u64>) -> F,
-) -> Result<T, Error> {
-    let mut is_replaced = false;
-    for _ in 0..TRIES_MAX {
-        if !publish_waiting(node).await? {
-            return Err(Error::unavailable(
-                "what the update copies depends on batches that no run has published",
-            ));
-        }
-        let reader = Arc::new(reads.versions.open(None).await?);
-        let unchanged_since = must_see_all.then_some(reader.version);
-        match save(reader, unchanged_since).await {
-            Err(Error::Refused(Refusal::Changed(_))) if must_see_all => is_replaced = false,
-            Err(Error::Refused(Refusal::SharedNodes(_))) => is_replaced = true,
-            outcome => return outcome,
-        }
-    }
-    Err(Error::unavailable(if is_replaced {
-        "a graph whose blank nodes the update has read keeps being replaced"
-    } else {
-        "other changes keep coming between the copying and the clearing. MOVE does not mind those"
-    }))
 }
 
 async fn list(

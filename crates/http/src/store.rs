@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::header::IF_NONE_MATCH;
+use axum::http::header::{CONTENT_TYPE, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tessera_api::BatchKind;
 use tessera_ingest::Condition;
 use tessera_node::{Error, Node};
-use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
 use crate::batches::{check_length, save_body};
@@ -24,34 +24,39 @@ use crate::write::{WriteRequest, publish_waiting};
 use crate::{Problem, sparql};
 
 #[derive(Deserialize)]
-pub(crate) struct GraphOptions {
+pub(crate) struct ReadOptions {
     graph: Option<String>,
     default: Option<String>,
     version: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct WriteOptions {
+    graph: Option<String>,
+    default: Option<String>,
     wait: Option<bool>,
 }
 
-impl GraphOptions {
-    /// The graph's IRI, or `None` for the unnamed graph.
-    fn graph(&self) -> Result<Option<String>, Problem> {
-        match (&self.graph, &self.default) {
-            (Some(iri), None) if !iri.is_empty() => {
-                Ok(Some(iri.clone()).filter(|iri| !means_unnamed_graph(iri)))
-            }
-            (None, Some(_)) => Ok(None),
-            _ => Err(Problem::bad_request("name one graph, with either ?graph=IRI or ?default")),
-        }
+/// The IRI of the graph that the parameters of these names mean, or `None` for the unnamed graph.
+fn graph_named(graph: Option<String>, default: Option<String>) -> Result<Option<String>, Problem> {
+    match (graph, default.as_deref()) {
+        (Some(iri), None) if !iri.is_empty() => Ok(Some(iri).filter(|iri| !means_unnamed_graph(iri))),
+        (None, Some("" | "true")) => Ok(None),
+        _ => Err(Problem::bad_request("name one graph, with either ?graph=IRI or ?default")),
     }
 }
 
 pub(crate) async fn read(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(target): Query<GraphOptions>,
+    Query(target): Query<ReadOptions>,
     head: Parts,
 ) -> Result<Response, Problem> {
-    let (graph, mut parameters) =
-        (target.graph()?, Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() });
+    let (graph, mut parameters) = (
+        graph_named(target.graph, target.default)?,
+        Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() },
+    );
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
     let reader = reads.versions.open(target.version).await?;
     let version = reader.version;
@@ -67,21 +72,27 @@ pub(crate) async fn read(
 pub(crate) async fn write(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(target): Query<GraphOptions>,
+    Query(target): Query<WriteOptions>,
     head: Parts,
     body: Body,
 ) -> Result<Response, Problem> {
-    let (graph, write) = (target.graph()?, WriteRequest::new(&head, target.wait.unwrap_or(true))?);
+    let format = Format::from_media_type(header(&head, CONTENT_TYPE));
+    let has_quads = matches!(format, Some(Format::NQuads | Format::TriG | Format::JsonLd));
+    let is_dataset =
+        has_quads && head.method == Method::POST && target.graph.is_none() && target.default.is_none();
+    let graph = if is_dataset { None } else { graph_named(target.graph, target.default)? };
+    let write = WriteRequest::new(&head, target.wait.unwrap_or(true))?;
     // A version that cannot be read must not keep a batch from being saved.
     let existed = async || reads.versions.open(None).await?.has_graph(graph.clone()).await;
     let must_create = head.headers.contains_key(IF_NONE_MATCH);
-    let creates =
-        head.method != Method::DELETE && (must_create || existed().await.is_ok_and(|existed| !existed));
+    let creates = head.method != Method::DELETE
+        && !is_dataset
+        && (must_create || existed().await.is_ok_and(|existed| !existed));
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
     match header(&head, IF_NONE_MATCH) {
         "" => {}
-        "*" if new.condition.is_none() => {
+        "*" if new.condition.is_none() && !is_dataset => {
             let reads = reads.clone();
             let test = move || version_without(node.clone(), reads.clone(), graph.clone()).boxed();
             new.condition = Some(Condition::Passes(Box::new(test)));

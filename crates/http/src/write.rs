@@ -88,7 +88,7 @@ impl WriteRequest {
 pub(crate) async fn publish_waiting(node: &Node) -> Result<bool, Error> {
     let catalog = node.catalog().await?;
     let latest = catalog.latest().version;
-    Ok(catalog.has_all_changes(latest) || publish(node, latest + 1).await.map_err(Error::unavailable)?)
+    Ok(!catalog.has_news() || publish(node, latest + 1).await.map_err(Error::unavailable)?)
 }
 
 /// Has a run publish `version` unless one has, and says whether that succeeded.

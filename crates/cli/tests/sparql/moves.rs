@@ -26,11 +26,7 @@ fn a_move_loses_nothing_that_is_only_saved() {
             let answer = update(&cluster, &format!("wait={wait}"), &[], text);
             assert_eq!(answer.status, if wait { 200 } else { 202 }, "{text}: {answer:?}");
             cluster.tessera(&["run"]);
-            // A MOVE that starts no run leaves what it has not seen.
-            let expected = match (number, wait) {
-                (0, false) => "<e:from> 2, <e:other> 3, <e:to> 1",
-                _ => "<e:other> 3, <e:to> 1, <e:to> 2",
-            };
+            let expected = "<e:other> 3, <e:to> 1, <e:to> 2";
             assert_eq!(found(&cluster, "GRAPH ?g { [] :p ?n }"), expected, "{text}, wait={wait}");
         }
     }
@@ -64,8 +60,8 @@ fn a_move_loses_nothing_that_is_saved_meanwhile() {
     }
     cluster.init();
     for (number, text) in MOVES.into_iter().enumerate() {
-        apply(&cluster, "CLEAR ALL");
-        let mut uploads = 0;
+        apply(&cluster, "CLEAR ALL ; INSERT DATA { GRAPH :from { :a :p 1 } }");
+        let mut uploads = 1;
         std::thread::scope(|scope| {
             let moving = scope.spawn(|| update(&cluster, "", &[], text));
             while !moving.is_finished() && uploads < 40 {
@@ -77,6 +73,22 @@ fn a_move_loses_nothing_that_is_saved_meanwhile() {
         cluster.tessera(&["run"]);
         assert_eq!(rows(&cluster, 0, "", "SELECT * { GRAPH ?g { ?s ?p ?n } }").len(), uploads, "{text}");
     }
+}
+
+#[test]
+fn a_source_that_holds_nothing_is_an_error_and_empties_nothing() {
+    let cluster = Cluster::start(BINARY, 3);
+    apply(&cluster, "INSERT DATA { GRAPH :from { :a :p 1 } }");
+    apply(&cluster, MOVES[0]);
+    for verb in ["COPY", "MOVE", "ADD"] {
+        for source in ["<e:typo>", "GRAPH <e:from>", "DEFAULT"] {
+            let answer = update(&cluster, "", &[], &format!("{verb} {source} TO <e:to>"));
+            let status = if (verb, source) == ("ADD", "DEFAULT") { 200 } else { 400 };
+            assert_eq!(answer.status, status, "{verb} {source}: {answer:?}");
+            apply(&cluster, &format!("{verb} silent {source} TO <e:to>"));
+        }
+    }
+    assert_eq!(found(&cluster, "GRAPH ?g { :a :p ?n }"), "<e:to> 1");
 }
 
 #[test]

@@ -43,10 +43,6 @@ fn run(cluster: &Cluster, entry: Node) -> Result<(), String> {
         return if parsed == valid && answer.status < 500 { Ok(()) } else { Err(answer.text) };
     };
 
-    // `CLEAR ALL` knows only of the graphs that have been published.
-    if cluster.get(0, "/status").json()["pending_batches"] != 0 {
-        cluster.tessera(&["run"]);
-    }
     reset(cluster, &action.graphs());
     let names_its_dataset = text.split_whitespace().any(|word| ["WITH", "USING"].contains(&word));
     let parameters = dataset(&action.graphs(), ["using-graph-uri", "using-named-graph-uri"]);

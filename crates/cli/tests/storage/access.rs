@@ -179,7 +179,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
         send("GET", path, &read, tool, "");
     }
     send("GET", "/batches/a/content", &write, tool, "");
-    assert_eq!(send("POST", "/runs?access_token=private", &write, tool, "").status, 202);
+    assert_eq!(send("POST", "/runs?access_token=private", &write, tool, "").status, 400);
 
     let log = cluster.log(0);
     let lines = log.lines().flat_map(serde_json::from_str::<Value>);
@@ -195,7 +195,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
         ["alice", "read", "GET", "/versions/1/triples?form=canonical", null, 200],
         ["alice", "read", "GET", "/admin/backup", null, 403],
         ["alice", "write", "GET", "/batches/a/content", null, 200],
-        ["alice", "write", "POST", "/runs", null, 202],
+        ["alice", "write", "POST", "/runs", null, 400],
     ]);
     assert_eq!(Value::from_iter(changes.map(|line| json!(fields.map(|it| &line["fields"][it])))), expected);
     assert!(!log.contains("private") && !log.contains(&write));

@@ -58,10 +58,6 @@ pub struct Outline {
     pub graph: Option<String>,
     /// Whether its changes depend on the version.
     pub reads: bool,
-    /// Whether it copies from the version and also empties a graph, as `COPY` and `MOVE` do.
-    pub copies_and_clears: bool,
-    /// Whether it empties a graph after the copying. What its version lacks would then be lost without having been copied.
-    pub clears_after_copying: bool,
 }
 
 impl Update<'_> {
@@ -82,12 +78,7 @@ impl Update<'_> {
             _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
             _ => (BatchKind::Patch, None),
         };
-        let copies =
-            |it: &&Operation| matches!(it, Operation::DeleteInsert { insert, .. } if !insert.is_empty());
-        let clears = |it: &&Operation| matches!(it, Operation::Clear { .. } | Operation::Drop { .. });
-        let copies_and_clears = operations.iter().any(copies) && operations.iter().any(clears);
-        let clears_after_copying = operations.iter().skip_while(|it| !copies(it)).any(clears);
-        Ok(Outline { kind, graph, reads, copies_and_clears, clears_after_copying })
+        Ok(Outline { kind, graph, reads })
     }
 
     /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.
@@ -109,6 +100,9 @@ impl Update<'_> {
             take,
         };
         for statement in self.parse()? {
+            if statement.copies && !has_source(&statement, closure)? {
+                continue;
+            }
             let given = match statement.copies {
                 true => {
                     Some(QueryDataset { default: vec![NamedNode::new_unchecked(UNNAMED_GRAPH)], named: None })
@@ -174,7 +168,7 @@ fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
     }
 }
 
-/// The parser ends a `MOVE` by emptying its source. That would also take the triples of batches that the version lacks.
+/// The parser ends a `MOVE` by emptying its source. That would also take the triples that a later withdrawal brings back.
 fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
     let [.., Operation::DeleteInsert { pattern, .. }, last] = &mut statement.operations[..] else { return };
     let source = match last {
@@ -194,6 +188,28 @@ fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
         using: None,
         pattern: pattern.clone(),
     };
+}
+
+/// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:
+/// the source is more likely misspelt, or has been moved already.
+fn has_source(statement: &UpdateStatement, closure: &Closure) -> Result<bool> {
+    let source = statement.operations.iter().find_map(|operation| match operation {
+        Operation::DeleteInsert { pattern, .. } => Some(match &**pattern {
+            GraphPattern::Graph { name: NamedNodePattern::NamedNode(iri), .. } => Some(iri.as_str()),
+            _ => None,
+        }),
+        _ => None,
+    });
+    let Some(source) = source else { return Ok(false) };
+    // The unnamed graph always exists, so adding it is no error.
+    let is_harmless = source.is_none() && statement.operations.len() == 1;
+    match closure.holds_any_in(source)? {
+        false if !statement.is_silent && !is_harmless => Err(Error::BadQuery(format!(
+            "nothing was changed, as {} holds nothing to copy. To empty a graph, use CLEAR",
+            source.map_or("the unnamed graph".into(), |iri| format!("the graph <{iri}>"))
+        ))),
+        holds_any => Ok(holds_any),
+    }
 }
 
 fn reads(statement: &UpdateStatement) -> bool {

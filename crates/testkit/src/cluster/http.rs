@@ -33,7 +33,7 @@ pub fn request(method: &str, url: &str, headers: &[(&str, &str)], body: &[u8]) -
     let head = Request::builder().method(method).uri(url);
     let head = headers.iter().fold(head, |head, (name, value)| head.header(*name, *value));
     let sent = match method {
-        "GET" | "HEAD" | "DELETE" => agent.run(head.body(()).expect("a valid request")),
+        "GET" | "HEAD" | "DELETE" if body.is_empty() => agent.run(head.body(()).expect("a valid request")),
         _ => agent.run(head.body(body).expect("a valid request")),
     };
     let answer = sent.and_then(|response| {

@@ -80,6 +80,8 @@ pub(super) struct UpdateStatement {
     pub base_iri: Option<Iri<String>>,
     /// Whether it is `ADD`, `COPY` or `MOVE`, whose `DEFAULT` is the unnamed graph even when it is read.
     pub copies: bool,
+    /// Whether its keyword is followed by `SILENT`.
+    pub is_silent: bool,
 }
 
 /// The parser does not say where one operation ends, and takes declarations only before the first. So it is given one
@@ -125,6 +127,7 @@ pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<U
             operations: parsed.operations,
             base_iri: parsed.base_iri,
             copies: ["add", "copy", "move"].iter().any(|word| first.starts_with(word)),
+            is_silent: first.contains("silent") || starts_with(&part[1..], "silent"),
         }));
     }
     Ok(statements)

@@ -1,0 +1,83 @@
+//! Parameters and headers are obeyed, or else a write is refused.
+
+use tessera_testkit::cluster::{Cluster, request};
+
+use crate::BINARY;
+use crate::updates::{apply, found, update};
+
+const FORM: &str = "application/x-www-form-urlencoded";
+const JSON: &str = "application/json";
+const TRIPLE: &str = "<e:a> <e:p> 2 .";
+
+#[test]
+fn a_write_with_a_parameter_that_would_be_ignored_changes_nothing() {
+    let cluster = Cluster::start(BINARY, 3);
+    let id =
+        apply(&cluster, "INSERT DATA { GRAPH :g { :a :p 1 } }").json()["batch"].as_str().unwrap().to_owned();
+    let before = cluster.status(0);
+    for (parameters, text) in [
+        ("default-graph-uri=e:scratch", "DELETE WHERE { ?s ?p ?o }"),
+        ("named-graph-uri=e:scratch", "DELETE WHERE { GRAPH ?g { ?s ?p ?o } }"),
+        ("dry-run=true", "DELETE WHERE { ?s ?p ?o }"),
+        ("version=1", "DELETE WHERE { ?s ?p ?o }"),
+        ("plan=true", "DELETE WHERE { ?s ?p ?o }"),
+        ("default-graph=unnamed&default-graph=all", "DELETE WHERE { ?s ?p ?o }"),
+    ] {
+        assert_eq!(update(&cluster, parameters, &[], text).status, 400, "{parameters}");
+        let form = format!("{parameters}&update={text}");
+        assert_eq!(cluster.send(0, "POST", "/sparql", FORM, &form).status, 400, "{form}");
+    }
+    let withdrawal = format!("/batches/{id}");
+    for (method, path, media_type, body) in [
+        ("PUT", "/store?graph=e:g&dry-run=true", "text/turtle", TRIPLE),
+        ("PUT", "/store?graph=e:g&version=1", "text/turtle", TRIPLE),
+        ("PUT", "/store?default=false", "text/turtle", TRIPLE),
+        ("POST", "/store?grpah=e:g", "application/n-quads", "<e:a> <e:p> <e:b> ."),
+        ("DELETE", "/store?graph=e:g&dry-run", "text/plain", ""),
+        ("DELETE", "/store?graph=e:g", FORM, "dry-run=true"),
+        ("PUT", "/batches/new?dry-run=true", "text/turtle", TRIPLE),
+        ("DELETE", &format!("{withdrawal}?dry-run=true"), "text/plain", ""),
+        ("DELETE", &withdrawal, FORM, "dry-run=true"),
+        ("POST", "/runs?rebuild=true&dry-run=true", "text/plain", ""),
+        ("POST", "/runs", FORM, "rebuild=true"),
+        ("DELETE", "/runs/1?force", "text/plain", ""),
+        ("POST", "/admin/purge?graph=e:g", "text/plain", ""),
+        ("POST", "/admin/purge", FORM, "dry-run=true"),
+        ("PUT", "/admin/rules?dry-run=true", JSON, r#"[{"name": "rdfs"}]"#),
+        ("PUT", "/admin/nodes/2/drain?dry-run=true", "text/plain", ""),
+    ] {
+        let answer = cluster.send(0, method, path, media_type, body);
+        assert_eq!(answer.status, 400, "{method} {path} {body}: {answer:?}");
+    }
+    assert_eq!(cluster.send(0, "PUT", "/admin/copies", JSON, r#"{"batch": 1, "dry_run": true}"#).status, 422);
+    cluster.tessera(&["run"]);
+    assert_eq!(cluster.status(0)["version"], before["version"]);
+
+    // These name only the format of the answer, or the graph that is meant anyway.
+    let harmless = "format=json&output=json&results=json&default-graph-uri=";
+    assert_eq!(update(&cluster, harmless, &[], "INSERT DATA { <e:a> <e:p> 3 }").status, 200);
+    assert_eq!(cluster.send(0, "POST", "/store?format=json&default", "text/turtle", TRIPLE).status, 200);
+    assert_eq!(cluster.send(0, "POST", "/runs", FORM, "").status, 202);
+    assert_eq!(found(&cluster, ":a :p ?n"), "1, 2, 3");
+}
+
+#[test]
+fn every_line_of_a_repeated_header_counts() {
+    let cluster = Cluster::start(BINARY, 3);
+    let ask =
+        |headers: &[(&str, &str)]| request("GET", &cluster.url(0, "/sparql?query=ASK%7B%7D"), headers, b"");
+    let answer =
+        ask(&[("accept", "application/x-other"), ("accept", "application/sparql-results+xml;q=0.8")]);
+    assert!(answer.text.contains("<boolean>true"), "{answer:?}");
+    let tag = ask(&[]).headers["etag"].to_str().unwrap().to_owned();
+    assert_eq!(ask(&[("if-none-match", "\"9\""), ("if-none-match", &tag)]).status, 304);
+    for (headers, status) in [
+        ([("tessera-batch", "one"), ("tessera-batch", "other")], 400),
+        ([("content-type", "application/n-triples"), ("accept", "*/*")], 400),
+        ([("content-encoding", "identity"), ("content-encoding", "br")], 415),
+    ] {
+        let headers = [&headers[..], &[("content-type", "text/turtle")]].concat();
+        let answer = request("PUT", &cluster.url(0, "/store?default"), &headers, TRIPLE.as_bytes());
+        assert_eq!(answer.status, status, "{headers:?}: {answer:?}");
+    }
+}
