@@ -1,4 +1,4 @@
-//! How the nodes call each other. A node answers its own calls without the network.
+//! How the nodes call each other. A node answers its own calls without the network. All are answered on the urgent runtime, where this crate's tasks run.
 //!
 //! A call to a member names its [`addressee`]. Those that must work while the catalog is unknown or out of date go to an
 //! address alone. Each of them names its cluster, group, instance or process itself, or only asks who is there.
@@ -29,6 +29,7 @@ pub struct Wire<R>(pub R);
 
 impl<R: Request> Call for Wire<R> {
     const NAME: &'static str = R::NAME;
+    const IS_URGENT: bool = true;
     type Reply = Result<R::Reply, Error>;
 }
 
@@ -123,7 +124,8 @@ impl Consensus {
         limit: Duration,
     ) -> Result<Result<R::Reply, Error>, PeerError> {
         // As over the network, the answer is worked out to its end even if the caller gives up.
-        let answer = tokio::time::timeout(limit, tokio::spawn(request.answer(self.clone()).boxed())).await;
+        let answer = self.0.network.urgent_runtime().spawn(request.answer(self.clone()).boxed());
+        let answer = tokio::time::timeout(limit, answer).await;
         Ok(answer.map_err(|_| PeerError::TimedOut)?.map_err(std::io::Error::from)?)
     }
 }

@@ -33,9 +33,9 @@ use crate::{Config, Error, rooms};
 const READS_IN_FLIGHT_MAX: usize = 3;
 
 impl Consensus {
-    /// Starts taking part, and returns without waiting for any other node.
+    /// Starts taking part, and returns without waiting for any other node. Its tasks run on the network's urgent runtime.
     pub fn start(config: Config, network: Network) -> BoxFuture<'static, Result<Self, Error>> {
-        Box::pin(Self::load_and_spawn(config, network))
+        Box::pin(async move { network.clone().urgently(Self::load_and_spawn(config, network)).await })
     }
 
     async fn load_and_spawn(config: Config, network: Network) -> Result<Self, Error> {

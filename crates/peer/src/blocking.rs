@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::{ClientConnection, Connection, ServerConnection};
 
+use crate::lanes::Lane;
 use crate::secret::Tls;
 use crate::wire::{self, Side};
 use crate::{Network, PeerError};
@@ -53,7 +54,7 @@ impl BlockingStream {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(HANDSHAKE_TIME_MAX))?;
-        socket.write_all(&wire::greeting(tls.is_some()))?;
+        socket.write_all(&wire::greeting(tls.is_some(), Lane::Ordinary))?;
         let mut theirs = [0; 9];
         socket.read_exact(&mut theirs)?;
         wire::check_greeting(theirs, tls.is_some())?;

@@ -12,11 +12,13 @@ mod channel;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod lanes;
 mod network;
 mod pool;
 mod progress;
 mod quota;
 mod secret;
+mod serve;
 mod throttle;
 mod unauthenticated;
 mod wire;

@@ -1,6 +1,6 @@
 //! Typed calls between nodes.
 //!
-//! A connection carries one call at a time, so a heartbeat never queues behind a file, and a
+//! A connection carries one call at a time, so no call queues behind a file, and a
 //! call that is given up takes only its own connection with it. A request is sent at most once:
 //! whether to retry is the caller's decision. A handler runs to its end even if the caller has
 //! gone.
@@ -9,33 +9,32 @@ use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWrite;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use crate::addressee::Declined;
+use crate::lanes::{Lane, Runtimes};
 use crate::pool::Pool;
 use crate::progress::{Progress, Watched};
-use crate::quota::{FREE_BYTES, Quota};
+use crate::quota::Quota;
 use crate::secret::Tls;
 use crate::wire::{self, Connection, Side};
-use crate::{
-    Addressee, Channel, PeerError, PendingConnection, ProcessName, Secret, Throttle, Unauthenticated,
-};
+use crate::{Addressee, Channel, PeerError, ProcessName, Secret, Throttle};
 
-/// So much of any frame is sent without waiting for a turn, which is all of most.
+/// So much of any frame is sent without waiting for a turn, which is all of most. In the urgent lane only a whole catalog is larger.
 const UNTHROTTLED_BYTES: usize = 64 << 10;
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-/// Anybody can be refused, which must not fill the log.
-const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
+const UNTHROTTLED_URGENT_BYTES: usize = 4 << 20;
+pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// A request that one node makes of another.
 ///
@@ -44,12 +43,15 @@ const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique among calls, such as `files.read`.
     const NAME: &'static str;
+    /// Whether a node is taken for failed if this is late. It then has connections and threads that no other work holds up,
+    /// so its handler must do little.
+    const IS_URGENT: bool = false;
     /// What the handler answers; a `Result` if it can fail.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
 #[derive(Clone)]
-enum Handler {
+pub(crate) enum Handler {
     /// From a message and where the request starts in it, to the frame of the reply.
     Call(Arc<dyn Fn(Vec<u8>, usize) -> ReplyFrame + Send + Sync>),
     Channel(Arc<dyn Fn(Channel) -> BoxFuture<'static, ()> + Send + Sync>),
@@ -71,9 +73,11 @@ pub struct Network {
     pub(crate) tls: Option<Arc<Tls>>,
     /// Large requests and replies wait for it. So should whatever else the node sends in bulk.
     pub throttle: Arc<Throttle>,
-    pool: Arc<Pool>,
-    handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
-    quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
+    pub(crate) runtimes: Runtimes,
+    /// One for each lane.
+    pools: Arc<[Pool; 2]>,
+    pub(crate) handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
+    pub(crate) quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
     is_own_name: Arc<RwLock<Option<NameCheck>>>,
 }
 
@@ -81,8 +85,23 @@ impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        let (throttle, pool, handlers, quotas, is_own_name) = Default::default();
-        Self { tls, throttle, pool, handlers, quotas, is_own_name }
+        let (throttle, runtimes, pools, handlers, quotas, is_own_name) = Default::default();
+        Self { tls, throttle, runtimes, pools, handlers, quotas, is_own_name }
+    }
+
+    /// Starts threads for the [urgent](Call::IS_URGENT) calls, which last as long as the process. The current runtime keeps the others.
+    pub fn with_urgent_threads(self) -> io::Result<Self> {
+        Ok(Self { runtimes: Runtimes::separate()?, ..self })
+    }
+
+    /// The runtime of the urgent calls.
+    pub fn urgent_runtime(&self) -> Handle {
+        self.runtimes.of(Lane::Urgent)
+    }
+
+    /// Does `work` on that runtime, where its timers and sockets are never kept waiting. Dropping the future stops it.
+    pub async fn urgently<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+        self.runtimes.run(Lane::Urgent, work).await
     }
 
     /// Says which name is this process's. Until then it answers only calls that are for anyone.
@@ -133,22 +152,21 @@ impl Network {
         limit: Limit,
     ) -> Result<C::Reply, PeerError> {
         let frame = wire::encode_frame(&(C::NAME, name, request))?;
-        let progress = Progress::new();
-        let late = async {
-            match limit {
-                Limit::Total(time) => sleep(time).await,
-                Limit::Stall(time) => progress.until_stalled(time).await,
+        let lane = if C::IS_URGENT { Lane::Urgent } else { Lane::Ordinary };
+        // What breaks an urgent call breaks the others too, but not the other way round.
+        let forget = || self.pools[..=lane as usize].iter().for_each(|pool| pool.forget(address));
+        let reply = match lane {
+            Lane::Ordinary => self.exchange_within(limit, address, lane, frame).await,
+            Lane::Urgent => {
+                let (network, address) = (self.clone(), address.to_owned());
+                self.urgently(async move { network.exchange_within(limit, &address, lane, frame).await })
+                    .await
             }
         };
-        let reply = tokio::select! {
-            biased;
-            reply = self.exchange(address, frame, &progress) => reply,
-            () = late => Err(PeerError::TimedOut),
-        };
-        let reply = reply.inspect_err(|_| self.pool.forget(address))?;
+        let reply = reply.inspect_err(|_| forget())?;
         let reply: Result<C::Reply, Declined> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
         // A new connection may well reach the right process.
-        reply.map_err(|declined| declined.into_error(C::NAME)).inspect_err(|_| self.pool.forget(address))
+        reply.map_err(|declined| declined.into_error(C::NAME)).inspect_err(|_| forget())
     }
 
     /// Answers calls of type `C` from now on, in place of any earlier handler.
@@ -186,7 +204,7 @@ impl Network {
 
     /// Opens a channel to the service `name` of a process.
     pub async fn open(&self, to: &Addressee, name: &'static str) -> Result<Channel, PeerError> {
-        let mut channel = Channel::new(self.dial(&to.address).await?);
+        let mut channel = Channel::new(self.dial(&to.address, Lane::Ordinary).await?);
         channel.sender.send(&(name, Some(to.name))).await?;
         let served = timeout(HANDSHAKE_TIME_MAX, channel.receiver.receive::<Result<(), Declined>>()).await;
         served.map_err(|_| PeerError::TimedOut)??.map_err(|declined| declined.into_error(name))?;
@@ -205,59 +223,55 @@ impl Network {
         self.handlers.write().insert(name, erased);
     }
 
-    /// Answers peers on `listener`. Dropping the future closes it and all its connections.
-    pub async fn serve(self, listener: TcpListener) {
-        let (mut connections, unauthenticated) = (tokio::task::JoinSet::new(), Unauthenticated::default());
-        let quiet_until = Arc::new(Mutex::new(Instant::now()));
-        loop {
-            match listener.accept().await {
-                Ok((socket, from)) => {
-                    let (network, evicted) = (self.clone(), Arc::new(Notify::new()));
-                    let (eviction, quiet_until) = (evicted.clone(), quiet_until.clone());
-                    let pending = unauthenticated.enter(from.ip(), move || eviction.notify_one());
-                    connections.spawn(async move {
-                        match network.answer(socket, pending, &evicted).await {
-                            Err(PeerError::Refused(why)) if Instant::now() >= *quiet_until.lock() => {
-                                *quiet_until.lock() = Instant::now() + WARNING_GAP_MIN;
-                                tracing::warn!(%from, why, "refused");
-                            }
-                            ended => tracing::trace!(%from, ?ended, "a peer left"),
-                        }
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a peer");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
+    async fn exchange_within(
+        &self,
+        limit: Limit,
+        address: &str,
+        lane: Lane,
+        frame: Vec<u8>,
+    ) -> Result<Vec<u8>, PeerError> {
+        let progress = Progress::new();
+        let late = async {
+            match limit {
+                Limit::Total(time) => sleep(time).await,
+                Limit::Stall(time) => progress.until_stalled(time).await,
             }
-            while connections.try_join_next().is_some() {}
+        };
+        tokio::select! {
+            biased;
+            reply = self.exchange(address, lane, frame, &progress) => reply,
+            () = late => Err(PeerError::TimedOut),
         }
     }
 
     async fn exchange(
         &self,
         address: &str,
+        lane: Lane,
         frame: Vec<u8>,
         progress: &Progress,
     ) -> Result<Vec<u8>, PeerError> {
-        let mut connection = match self.pool.take(address) {
+        let pool = &self.pools[lane as usize];
+        let mut connection = match pool.take(address) {
             Some(connection) => connection,
-            None => self.dial(address).await?,
+            None => self.dial(address, lane).await?,
         };
         let mut watched = Watched(&mut connection, progress);
-        self.write_frame(&mut watched, &frame).await?;
+        self.write_frame(&mut watched, &frame, lane).await?;
         drop(frame);
         let reply = wire::read_frame(&mut watched).await?;
-        self.pool.give_back(address, connection);
+        pool.give_back(address, connection);
         Ok(reply)
     }
 
-    async fn write_frame(
+    pub(crate) async fn write_frame(
         &self,
         connection: &mut (impl AsyncWrite + Unpin),
         mut frame: &[u8],
+        lane: Lane,
     ) -> io::Result<()> {
-        let mut bytes = frame.len().min(UNTHROTTLED_BYTES);
+        let mut bytes =
+            frame.len().min(if lane == Lane::Urgent { UNTHROTTLED_URGENT_BYTES } else { UNTHROTTLED_BYTES });
         loop {
             wire::write(connection, &frame[..bytes]).await?;
             frame = &frame[bytes..];
@@ -268,56 +282,15 @@ impl Network {
         }
     }
 
-    async fn dial(&self, address: &str) -> Result<Connection, PeerError> {
+    async fn dial(&self, address: &str, lane: Lane) -> Result<Connection, PeerError> {
         let connect = async {
             let socket = async { TcpStream::connect(offset_port(address, 1)?).await };
-            let socket = socket.await.map_err(PeerError::Unreachable)?;
-            wire::handshake(socket, self.tls.as_deref(), Side::Dialling).await
+            let mut socket = socket.await.map_err(PeerError::Unreachable)?;
+            wire::greet(&mut socket, self.tls.is_some(), lane).await?;
+            wire::secure(socket, self.tls.as_deref(), Side::Dialling).await
         };
         let late = |_| PeerError::Unreachable(io::ErrorKind::TimedOut.into());
         timeout(HANDSHAKE_TIME_MAX, connect).await.map_err(late)?
-    }
-
-    async fn answer(
-        &self,
-        socket: TcpStream,
-        pending: PendingConnection,
-        evicted: &Notify,
-    ) -> Result<(), PeerError> {
-        let handshake = wire::handshake(socket, self.tls.as_deref(), Side::Accepting);
-        let mut connection = tokio::select! {
-            shaken = timeout(HANDSHAKE_TIME_MAX, handshake) => shaken.map_err(|_| PeerError::TimedOut)??,
-            () = evicted.notified() => return Err(PeerError::TimedOut),
-        };
-        drop(pending);
-        loop {
-            let (mut message, bytes) = wire::read_start(&mut connection, FREE_BYTES).await?;
-            let ((name, addressee), request) =
-                postcard::take_from_bytes::<(&str, Option<ProcessName>)>(&message)
-                    .map_err(io::Error::other)?;
-            let start = message.len() - request.len();
-            let handler = match addressee {
-                Some(addressee) if !self.is_own_name(addressee) => Err(Declined::Misdirected),
-                _ => self.handlers.read().get(name).cloned().ok_or(Declined::NotServing),
-            };
-            let quota = (bytes > FREE_BYTES).then(|| self.quotas.read().get(name).cloned()).flatten();
-            let room = match &quota {
-                Some(quota) => Some(quota.admit(&mut connection, &mut message, bytes).await?),
-                None => wire::read_rest(&mut connection, &mut message, bytes).await.map(|()| None)?,
-            };
-            let (reply, _reply_room) = match handler {
-                Ok(Handler::Call(handler)) => handler(message, start).await?,
-                Ok(Handler::Channel(handler)) => {
-                    let mut channel = Channel::new(connection);
-                    channel.sender.send(&Ok::<_, Declined>(())).await?;
-                    handler(channel).await;
-                    return Ok(());
-                }
-                Err(declined) => (wire::encode_frame(&Err::<(), _>(declined))?, None),
-            };
-            drop(room);
-            self.write_frame(&mut connection, &reply).await?;
-        }
     }
 }
 

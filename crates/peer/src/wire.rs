@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::PeerError;
+use crate::lanes::Lane;
 use crate::secret::Tls;
 
 /// Raised whenever a message between nodes changes its encoding.
@@ -21,24 +22,30 @@ pub const FRAME_BYTES_MAX: usize = u32::MAX as usize;
 /// Memory for a frame is set aside in these steps, as the frame arrives.
 const STEP_BYTES: usize = 64 << 20;
 
+/// The flags in the last byte of a greeting. Only the end that dials says the lane.
+const HAS_SECRET: u8 = 1;
+const IS_URGENT: u8 = 2;
+
 /// The first bytes in each direction, sent in the clear so that a mismatch can be explained.
 /// Forging them gains nothing: a node with a secret never goes on without TLS.
-pub(crate) fn greeting(has_secret: bool) -> [u8; 9] {
+pub(crate) fn greeting(has_secret: bool, lane: Lane) -> [u8; 9] {
+    let flags = if has_secret { HAS_SECRET } else { 0 } | if lane == Lane::Urgent { IS_URGENT } else { 0 };
     let mut greeting = *b"tessera??";
-    greeting[7..].copy_from_slice(&[WIRE_FORMAT, has_secret.into()]);
+    greeting[7..].copy_from_slice(&[WIRE_FORMAT, flags]);
     greeting
 }
 
-pub(crate) fn check_greeting(theirs: [u8; 9], has_secret: bool) -> Result<(), PeerError> {
-    let [name @ .., format, they_have_secret] = theirs;
+/// Returns the lane that the peer asks for.
+pub(crate) fn check_greeting(theirs: [u8; 9], has_secret: bool) -> Result<Lane, PeerError> {
+    let [name @ .., format, flags] = theirs;
     let reason = if &name != b"tessera" {
         "the peer is not a tessera node".to_owned()
     } else if format != WIRE_FORMAT {
         format!("the peer speaks wire format {format} and this node {WIRE_FORMAT}")
-    } else if they_have_secret != u8::from(has_secret) {
+    } else if (flags & HAS_SECRET != 0) != has_secret {
         "only one of the two nodes has a secret".to_owned()
     } else {
-        return Ok(());
+        return Ok(if flags & IS_URGENT == 0 { Lane::Ordinary } else { Lane::Urgent });
     };
     Err(PeerError::Refused(reason))
 }
@@ -63,22 +70,27 @@ pub(crate) enum Side {
     Accepting,
 }
 
-pub(crate) async fn handshake(
-    mut socket: TcpStream,
-    tls: Option<&Tls>,
-    side: Side,
-) -> Result<Connection, PeerError> {
+/// Exchanges greetings, and returns the lane that the peer asks for.
+pub(crate) async fn greet(socket: &mut TcpStream, has_secret: bool, lane: Lane) -> Result<Lane, PeerError> {
     let mut theirs = [0; 9];
     let greet = async {
         socket.set_nodelay(true)?;
         // Frees the socket of a peer that lost power, and so never closed it.
         let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-        socket.write_all(&greeting(tls.is_some())).await?;
+        SockRef::from(&*socket).set_tcp_keepalive(&keepalive)?;
+        socket.write_all(&greeting(has_secret, lane)).await?;
         socket.read_exact(&mut theirs).await
     };
     greet.await.map_err(PeerError::Unreachable)?;
-    check_greeting(theirs, tls.is_some())?;
+    check_greeting(theirs, has_secret)
+}
+
+/// Has both ends prove the secret, if there is one. They must have greeted each other.
+pub(crate) async fn secure(
+    socket: TcpStream,
+    tls: Option<&Tls>,
+    side: Side,
+) -> Result<Connection, PeerError> {
     Ok(match (tls, side) {
         (None, _) => Box::new(socket),
         (Some(tls), Side::Dialling) => {

@@ -139,6 +139,7 @@ pub struct Ping(pub Vec<u8>);
 
 impl Call for Ping {
     const NAME: &'static str = "run.ping";
+    const IS_URGENT: bool = true;
     type Reply = ();
 }
 

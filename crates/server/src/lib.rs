@@ -48,7 +48,7 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     let clients = listen(&config.listen).await?;
     let peers = listen(&offset_port(&config.listen, 1)?).await?;
 
-    let node = Node::open(config, Network::new(secret.as_ref())).await?;
+    let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
     let (uploads, reads) = (Uploads::start(&node), Reads::start(&node));
     files::start(&node, reads.clone());
     tessera_run::start(&node);

@@ -1,6 +1,7 @@
 //! Runs against real node processes. Every version is held against the reference reasoner.
 
 mod biobank;
+mod busy;
 mod classes;
 mod contradictions;
 mod curation;

@@ -57,6 +57,7 @@ struct To<M>((Epoch, InstanceId), M);
 
 impl<M: Message> Call for To<M> {
     const NAME: &'static str = M::NAME;
+    const IS_URGENT: bool = true;
     type Reply = Result<M::Reply, Error>;
 }
 

@@ -41,6 +41,8 @@ pub(crate) const FOLDERS: [&str; 4] = [FILES, INCOMING, STAGING, DAMAGED];
 
 /// Files are synced side by side, so that the file system can commit them together.
 const SYNC_THREADS_MAX: usize = 16;
+/// Checking more than this is work for the cores. More threads than those would only starve the rest of the node.
+const SYNC_BOUND_BYTES_MAX: u64 = 32 << 20;
 
 /// The files that are open, each with its user.
 type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
@@ -114,7 +116,7 @@ impl FileStore {
             let path = self.path(STAGING, label.id);
             self.install(&path, &File::options().read(true).write(true).open(&path)?, label)
         };
-        side_by_side(labels, install).map_err(FileError::blaming_the_disk)?;
+        side_by_side(labels, threads_to_install(labels), install).map_err(FileError::blaming_the_disk)?;
         Ok(self.sync_names()?)
     }
 
@@ -284,8 +286,9 @@ impl FileStore {
     pub(super) fn write(&self, parts: &[Part]) -> Result<(), FileError> {
         let _writing = self.begin_writing(parts.iter().map(|part| part.label.id))?;
         let rest_bytes = parts.iter().map(|part| part.label.bytes.saturating_sub(part.offset)).sum();
-        let written =
-            self.check_room(rest_bytes).and_then(|()| side_by_side(parts, |it| self.write_part(it)));
+        let written = self
+            .check_room(rest_bytes)
+            .and_then(|()| side_by_side(parts, SYNC_THREADS_MAX, |it| self.write_part(it)));
         if written.is_err() {
             parts.iter().try_for_each(|part| remove_if_present(&self.incoming_path(part)))?;
         } else if parts.iter().any(Part::is_last) {
@@ -391,11 +394,19 @@ pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
+fn threads_to_install(labels: &[Label]) -> usize {
+    match labels.iter().map(|label| label.bytes).sum() {
+        0..=SYNC_BOUND_BYTES_MAX => SYNC_THREADS_MAX,
+        _ => std::thread::available_parallelism().map_or(1, usize::from).min(SYNC_THREADS_MAX),
+    }
+}
+
 fn side_by_side<T: Sync>(
     items: &[T],
+    threads_max: usize,
     work: impl Fn(&T) -> Result<(), FileError> + Sync,
 ) -> Result<(), FileError> {
-    let mut shares = items.chunks(items.len().div_ceil(SYNC_THREADS_MAX).max(1));
+    let mut shares = items.chunks(items.len().div_ceil(threads_max).max(1));
     let own = shares.next().unwrap_or_default();
     std::thread::scope(|scope| {
         let threads: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();

@@ -19,6 +19,8 @@ use super::{FileError, FileStore, Files};
 
 /// For one part. Generous: callers that have somewhere else to go stop waiting sooner.
 const CALL_TIME_MAX: Duration = Duration::from_secs(30);
+/// The last part has the whole file checked and synced, beside the files of up to eight other senders.
+const INSTALLED_BYTES_PER_SECOND_MIN: u64 = 1_000_000;
 /// For reading a whole file of many gigabytes.
 const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
 /// The parts that need no room. A node writes to few others at once, but all may read from it.
@@ -188,7 +190,9 @@ impl Files {
         if self.network.is_own_name(node.name) {
             return self.on_disk(move |store| store.write(&parts)).await;
         }
-        self.network.call(node, &Write(parts), CALL_TIME_MAX).await?
+        let installed_bytes: u64 = parts.iter().filter(|it| it.is_last()).map(|it| it.label.bytes).sum();
+        let limit = CALL_TIME_MAX + Duration::from_secs(installed_bytes / INSTALLED_BYTES_PER_SECOND_MIN);
+        self.network.call(node, &Write(parts), limit).await?
     }
 }
 

@@ -60,8 +60,11 @@ impl Member {
         let to = self.addressee(peer);
         let ping = async || self.node.network.call(&to, &Ping::default(), CHECK_TIME_MAX).await.is_ok();
         // The peer's kernel answers a knock, however busy its workers are. Even a refusal is an answer.
-        let connect = async || TcpStream::connect(offset_port(&to.address, PORT_OFFSET)?).await;
-        let knock = async || timeout(CHECK_TIME_MAX, connect()).await.is_ok();
+        let knock = || {
+            let address = offset_port(&to.address, PORT_OFFSET);
+            let connect = async { TcpStream::connect(address?).await };
+            self.node.network.urgently(async { timeout(CHECK_TIME_MAX, connect).await.is_ok() })
+        };
         let is_dialled = peer < self.id;
         let (calls, dataflow) = tokio::join!(async { ping().await || ping().await }, async {
             !is_dialled || knock().await || knock().await
