@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     };
     let (changes, rules, accept_loss) = (changes_of(&history), rules.map(rule_files), accept_data_loss);
     let Ok(history) = records_of(history) else { return };
-    let restore = Command::RestoreWithChanges {
+    let restore = Command::Restore {
         backup,
         last_seen,
         history,

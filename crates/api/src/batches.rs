@@ -70,7 +70,7 @@ pub struct ListedBatch {
     #[serde(flatten)]
     pub batch: Batch,
     /// How it was sent.
-    #[serde(flatten)]
+    #[serde(flatten, serialize_with = "crate::source::ListedSource::serialize")]
     pub source: Source,
     /// The size of one copy of its files.
     pub bytes: u64,

@@ -1,12 +1,12 @@
-//! How a batch was sent. Nodes store this too, and still read what 0.2 stored.
+//! How a batch was sent. Nodes store this too.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{BatchKind, Prefixes};
 
 /// How a batch was sent. A backup made by 0.1 says nothing of this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, remote = "Self")]
+#[serde(default)]
 pub struct Source {
     /// What sort of change it is.
     pub kind: BatchKind,
@@ -21,7 +21,6 @@ pub struct Source {
     /// What it imports, if it is a replacement: the graphs that were replaced along with it, and any other `owl:imports`.
     pub imports: Vec<String>,
     /// Backups have these, and lists of batches do not.
-    #[serde(skip_serializing_if = "Traces::is_empty")]
     pub traces: Traces,
 }
 
@@ -55,52 +54,18 @@ impl Traces {
     pub fn may_share_nodes_with(&self, other: &Self) -> bool {
         (self.shared_nodes & other.labelled_nodes) | (self.labelled_nodes & other.shared_nodes) != 0
     }
-
-    fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
-/// A [`Source`] in a format without names, in which a struct cannot grow but an enum can.
-#[derive(Serialize, Deserialize)]
-struct Stored(StoredKind, Option<String>, String, u64, Prefixes, Vec<String>);
-
-#[derive(Serialize, Deserialize)]
-enum StoredKind {
-    Add,
-    Replace,
-    Patch,
-    Traced(BatchKind, Traces),
-}
-
-impl Serialize for Source {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return Self::serialize(self, serializer);
-        }
-        let Self { kind, graph, sender, saved_ms, prefixes, imports, traces } = self.clone();
-        let kind = match kind {
-            _ if !traces.is_empty() => StoredKind::Traced(kind, traces),
-            BatchKind::Add => StoredKind::Add,
-            BatchKind::Replace => StoredKind::Replace,
-            BatchKind::Patch => StoredKind::Patch,
-        };
-        Stored(kind, graph, sender, saved_ms, prefixes, imports).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Source {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            return Self::deserialize(deserializer);
-        }
-        let Stored(kind, graph, sender, saved_ms, prefixes, imports) = Stored::deserialize(deserializer)?;
-        let (kind, traces) = match kind {
-            StoredKind::Add => (BatchKind::Add, Traces::default()),
-            StoredKind::Replace => (BatchKind::Replace, Traces::default()),
-            StoredKind::Patch => (BatchKind::Patch, Traces::default()),
-            StoredKind::Traced(kind, traces) => (kind, traces),
-        };
-        Ok(Self { kind, graph, sender, saved_ms, prefixes, imports, traces })
-    }
+/// What lists of batches show of a [`Source`].
+#[derive(Serialize)]
+#[serde(remote = "Source")]
+pub(crate) struct ListedSource {
+    kind: BatchKind,
+    graph: Option<String>,
+    sender: String,
+    saved_ms: u64,
+    prefixes: Prefixes,
+    imports: Vec<String>,
+    #[serde(skip)]
+    traces: Traces,
 }

@@ -20,6 +20,7 @@ const EFFECTS_KEPT: usize = 10_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Tells a repeated upload from a conflicting one.
+    #[serde(with = "serde_bytes")]
     pub content_hash: [u8; 32],
     /// Its parts, in the order in which they take effect.
     pub chunks: Vec<Chunk>,
@@ -46,6 +47,8 @@ pub struct Upload {
     pub source: Source,
     /// It is refused if a batch or withdrawal is on record that this version lacks.
     pub if_match: Option<u64>,
+    /// It is refused if a batch has been saved after the one with this sequence number.
+    pub if_after: Option<u64>,
 }
 
 impl Upload {
@@ -137,7 +140,7 @@ impl Catalog {
 
     /// The batches whose saving or withdrawal no version lists yet.
     pub fn pending_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
-        self.pending.iter().map(|id| (id, &*self.batches[id]))
+        self.main.pending.iter().map(|id| (id, &*self.batches[id]))
     }
 
     /// All that a client may know about a batch.
@@ -165,7 +168,7 @@ impl Catalog {
         if self.is_restoring() {
             return !self.awaits_any();
         }
-        self.rules != *self.rules_of(self.latest()) || !self.pending.is_empty()
+        self.main.rules != *self.rules_of(self.latest()) || !self.main.pending.is_empty()
     }
 
     /// Whether changes to the next version are being refused.
@@ -174,13 +177,16 @@ impl Catalog {
     }
 
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
-        let &Upload { content_hash, ref chunks, ref source, if_match } = upload;
+        let &Upload { content_hash, ref chunks, ref source, if_match, if_after } = upload;
         if let Some(before) = self.batches.get(id).cloned() {
             if before.content_hash != content_hash {
                 return Err(Refusal::Conflict(id.to_owned()));
             }
             self.close(job);
             return Ok(before.saved(false));
+        }
+        if if_after.is_some_and(|sequence| self.last_sequence > sequence) {
+            return Err(Refusal::Changed(self.latest().version));
         }
         let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
@@ -222,22 +228,9 @@ impl Catalog {
         Ok(outcome)
     }
 
-    pub(crate) fn save_batch_after(
-        &mut self,
-        job: JobId,
-        id: &str,
-        upload: &Upload,
-        sequence: u64,
-    ) -> Result<Outcome, Refusal> {
-        if self.last_sequence > sequence && !self.batches.contains_key(id) {
-            return Err(Refusal::Changed(self.latest().version));
-        }
-        self.save_batch(job, id, upload)
-    }
-
     pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
         if batch.withdrawn.unwrap_or(batch.version) > self.latest().version {
-            self.pending.insert(id.to_owned());
+            self.main.pending.insert(id.to_owned());
         }
         self.batches.insert(id.to_owned(), Arc::new(batch));
     }
@@ -287,8 +280,8 @@ impl Catalog {
 
     /// Whether `version` has been published, and with every batch and withdrawal that is on record.
     pub fn has_all_changes(&self, version: u64) -> bool {
-        let mut later = self.versions.range(version..).skip(1);
-        (self.version(version).is_some() && !self.is_restoring() && self.pending.is_empty())
+        let mut later = self.main.versions.range(version..).skip(1);
+        (self.version(version).is_some() && !self.is_restoring() && self.main.pending.is_empty())
             && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
     }
 

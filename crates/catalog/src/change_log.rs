@@ -38,8 +38,6 @@ pub struct ChangeStep {
 /// How a step is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StepRows {
-    /// A large step as release 0.2 recorded it, which kept only one for each version. Its log must still have the same effect.
-    LargeAmongFew,
     /// As its rows.
     Small(PackedRows),
     /// As its two closures.
@@ -59,6 +57,7 @@ pub struct PackedRows {
     /// How many rows they have together.
     pub count: u64,
     /// Only nodes know how to read them.
+    #[serde(with = "crate::stored::shared_bytes")]
     pub bytes: Arc<[u8]>,
 }
 
@@ -109,17 +108,19 @@ impl Catalog {
     /// Whether clients may read a version. Its closure may outlast that, for the sake of its changes.
     pub fn is_readable(&self, version: u64) -> bool {
         let is_held = || self.jobs.values().any(|job| job.purpose == Purpose::Read(version));
-        version == 0 || (self.closures.contains_key(&version) && (version >= self.oldest_kept() || is_held()))
+        version == 0
+            || (self.main.closures.contains_key(&version) && (version >= self.oldest_kept() || is_held()))
     }
 
     /// The size of the steps that are kept as their rows.
     pub fn kept_changes_bytes(&self) -> u64 {
-        self.change_log.bytes
+        self.main.change_log.bytes
     }
 
     /// The two versions whose step is to be recorded next.
     pub fn next_step(&self) -> Option<(u64, u64)> {
-        let (head, first_from) = (self.change_log.head, |from| Some(*self.closures.range(from..).next()?.0));
+        let (head, first_from) =
+            (self.main.change_log.head, |from| Some(*self.main.closures.range(from..).next()?.0));
         let since = if head == 0 { 0 } else { first_from(head)? };
         Some((since, first_from(since + 1)?)).filter(|_| self.changes_kept_ms > 0)
     }
@@ -129,7 +130,7 @@ impl Catalog {
         if self.is_readable(since) && self.is_readable(version) {
             return Some(ChangeRoute { steps: Vec::new(), compared: Some((since, version)) });
         }
-        let ChangeLog { head, small, large, .. } = &self.change_log;
+        let ChangeLog { head, small, large, .. } = &self.main.change_log;
         let first = small.get(&since).or(large.iter().find(|step| step.since == since));
         let is_recent = |step: &Arc<ChangeStep>| now_ms < step.at_ms.saturating_add(self.changes_kept_ms);
         if !first.map_or(since >= *head && self.changes_kept_ms > 0, is_recent) {
@@ -151,26 +152,23 @@ impl Catalog {
 
     /// Whether the closure of a version is kept for the sake of a step.
     pub(crate) fn is_kept_for_changes(&self, version: u64) -> bool {
-        let ChangeLog { head, large, .. } = &self.change_log;
+        let ChangeLog { head, large, .. } = &self.main.change_log;
         let is_unrecorded =
             version == *head || (version > *head && self.latest().version - version < UNRECORDED_MAX);
-        let mut kept =
-            large.iter().rev().zip(0..).filter(|(step, later)| *later < self.large_steps_max(step));
+        let mut kept = large.iter().rev().take(self.large_steps_max());
         (is_unrecorded && self.changes_kept_ms > 0)
-            || kept.any(|(it, _)| [it.since, it.version].contains(&version))
+            || kept.any(|it| [it.since, it.version].contains(&version))
     }
 
-    /// How many large steps like this one are kept.
-    fn large_steps_max(&self, step: &ChangeStep) -> usize {
-        let between_versions = self.versions_kept as usize - 1;
-        if step.rows == StepRows::Large { between_versions.max(LARGE_MAX) } else { between_versions }
+    fn large_steps_max(&self) -> usize {
+        LARGE_MAX.max(self.versions_kept as usize - 1)
     }
 
     pub(crate) fn record_step(&mut self, step: &Arc<ChangeStep>) -> Result<(), Refusal> {
         if self.next_step() != Some((step.since, step.version)) {
             return Err(Refusal::Superseded);
         }
-        let (large_max, log) = (self.large_steps_max(step), &mut self.change_log);
+        let (large_max, log) = (self.large_steps_max(), &mut self.main.change_log);
         log.head = step.version;
         if let Some(rows) = step.packed() {
             (log.rows, log.bytes) = (log.rows + rows.count, log.bytes + rows.bytes.len() as u64);
@@ -187,7 +185,7 @@ impl Catalog {
     pub(crate) fn keep_changes(&mut self, kept_ms: u64) {
         self.changes_kept_ms = kept_ms;
         if kept_ms == 0 {
-            self.change_log = ChangeLog::starting_at(self.latest().version);
+            self.main.change_log = ChangeLog::starting_at(self.latest().version);
         }
         self.drop_old_versions();
     }
@@ -196,7 +194,7 @@ impl Catalog {
     pub(crate) fn free_old_versions(&mut self) {
         let oldest = self.oldest_kept();
         self.close_reads(|_, version| version < oldest);
-        self.change_log.head = self.change_log.head.max(oldest);
+        self.main.change_log.head = self.main.change_log.head.max(oldest);
         self.free_large_steps(oldest);
     }
 
@@ -216,11 +214,11 @@ impl Catalog {
 
     /// Whether some large step keeps the closure of an old version.
     pub(crate) fn has_old_large_steps(&self) -> bool {
-        self.change_log.large.first().is_some_and(|step| step.since < self.oldest_kept())
+        self.main.change_log.large.first().is_some_and(|step| step.since < self.oldest_kept())
     }
 
     pub(crate) fn free_large_steps(&mut self, before: u64) {
-        self.change_log.large.retain(|step| step.since >= before);
+        self.main.change_log.large.retain(|step| step.since >= before);
         self.drop_old_versions();
     }
 
@@ -231,7 +229,7 @@ impl Catalog {
             return None;
         }
         let mut trial = self.clone();
-        let enough = self.change_log.large.iter().map(|step| step.since + 1).find(|&before| {
+        let enough = self.main.change_log.large.iter().map(|step| step.since + 1).find(|&before| {
             trial.free_large_steps(before);
             trial.old_version_bytes(node) <= room_bytes
         });
@@ -248,7 +246,7 @@ impl Catalog {
     /// The size of the segments on a node that only readers and steps keep.
     pub fn old_version_bytes(&self, node: NodeId) -> u64 {
         let segments =
-            |versions| self.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
+            |versions| self.main.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
         let mut old = BTreeSet::<&FileId>::from_iter(segments(0..self.oldest_kept()));
         if !old.is_empty() {
             segments(self.oldest_kept()..u64::MAX).for_each(|id| _ = old.remove(id));

@@ -28,6 +28,15 @@ pub struct ChangeOfRules {
     pub rules: RulesId,
 }
 
+/// The ids of two changes of rules. 0 stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RulesInForce {
+    /// The last change that this catalog has made itself.
+    own: u64,
+    /// The change that has set the current rules.
+    current: u64,
+}
+
 impl Catalog {
     /// The changes of rules and the purges that this catalog has made, taken back or given up.
     pub fn changes(&self) -> impl Iterator<Item = &Event> {
@@ -40,28 +49,28 @@ impl Catalog {
 
     /// An operator's change. It counts even if the rules are the same, since it overrules what may have been lost.
     pub(crate) fn change_rules(&mut self, rules: &Rules, at_ms: u64) {
-        self.rules = rules.clone();
+        self.main.rules = rules.clone();
         let id = self.note_rules(at_ms);
-        self.put_in_force(id, id);
+        self.main.rules_in_force = RulesInForce { own: id, current: id };
     }
 
     /// Returns the id of the event. Two sides of a fork never have the same next job.
     fn note_rules(&mut self, at_ms: u64) -> u64 {
         let next = self.last_change_of_rules().map_or(0, |last| last.number).saturating_add(1);
-        let (number, after) = (next.max(at_ms.min(EXACT_IN_JSON / 2)), self.in_force().1);
+        let (number, after) = (next.max(at_ms.min(EXACT_IN_JSON / 2)), self.main.rules_in_force.current);
         let id = 1 + xxh3_64_with_seed(&number.to_le_bytes(), self.next_job) % (EXACT_IN_JSON - 1);
         self.settle(Event::RulesChanged(ChangeOfRules {
             number,
             id,
             after,
-            rules: RulesId::of(&self.rules),
+            rules: RulesId::of(&self.main.rules),
         }));
         id
     }
 
     /// Keeps the invariant after a restore.
-    pub(crate) fn note_restored_rules(&mut self) {
-        if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.rules)) {
+    fn note_restored_rules(&mut self) {
+        if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.main.rules)) {
             self.note_rules(0);
         }
     }
@@ -70,23 +79,9 @@ impl Catalog {
         self.changes().filter_map(Event::change_of_rules).max()
     }
 
-    /// The ids of the last change that was made here, and of that which has set the current rules. 0 stands for none.
-    fn in_force(&self) -> (u64, u64) {
-        let ids = self.lost.settled.iter().find_map(|event| match *event {
-            Event::RulesInForce { own, current } => Some((own, current)),
-            _ => None,
-        });
-        ids.unwrap_or_default()
-    }
-
-    fn put_in_force(&mut self, own: u64, current: u64) {
-        self.unsettle(|event| matches!(event, Event::RulesInForce { .. }));
-        self.settle(Event::RulesInForce { own, current });
-    }
-
     /// A [restore](Self::begin_restore) of a backup that tells of these `changes`, perhaps under other `rules` than its own.
-    pub(crate) fn restore_with_changes(&mut self, command: &Command) -> Result<(), Refusal> {
-        let Command::RestoreWithChanges {
+    pub(crate) fn restore_backup(&mut self, command: &Command) -> Result<(), Refusal> {
+        let Command::Restore {
             ref backup,
             last_seen,
             ref history,
@@ -130,7 +125,7 @@ impl Catalog {
             Vec::from_iter(changes.iter().filter(|it| self.lacks(it)).filter_map(Event::change_of_rules));
         let known = self.changes().filter_map(Event::change_of_rules);
         let all = BTreeSet::from_iter(known.chain(lost.iter().copied()));
-        let (own, current) = self.in_force();
+        let RulesInForce { own, current } = self.main.rules_in_force;
         let number_of = |id| all.iter().find(|it| it.id == id).map_or(0, |it| it.number);
         let (own_number, current_number) = (number_of(own), number_of(current));
         let mut follows_own = HashMap::from([(0, own == 0)]);
@@ -142,8 +137,8 @@ impl Catalog {
         if let Some(last) = lost.iter().filter(|it| follows_own[&it.id] && it.number > current_number).max() {
             let mut known = old.rule_sets.iter().chain([&old.rules]);
             let Some(rules) = known.find(|rules| RulesId::of(rules) == last.rules) else { return };
-            self.rules = rules.clone();
-            self.put_in_force(own, last.id);
+            self.main.rules = rules.clone();
+            self.main.rules_in_force.current = last.id;
         }
         lost.into_iter().for_each(|change| self.settle(Event::RulesChanged(change)));
     }

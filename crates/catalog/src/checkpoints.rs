@@ -36,6 +36,7 @@ pub struct Checkpoint {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch {
     keep: usize,
+    #[serde(with = "serde_bytes")]
     tail: Vec<u8>,
 }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Copies, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId,
-    Placement, Profile, Purpose, Remaining, Rules, Upload,
+    Checkpoint, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId, Placement,
+    Profile, Purpose, Remaining, Rules, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -24,10 +24,16 @@ pub enum Command {
     Recovered { jobs_skipped: u64 },
     /// The node at `address` knows of these events. If the catalog lacks any, it waits for a `Restore`.
     ReportLost { address: String, events: Vec<Event>, at_ms: u64 },
+    /// A node has chunks of these jobs, from a lost history. Their ids are passed over, so that a restore closes them, and a later purge
+    /// covers them. So does the last purge, unless it is among those `known` to that node's history file.
+    PassOver { jobs: Vec<JobId>, known: Vec<Event> },
     /// An operator has made the cluster go on from a state that may be older than the last.
     Overridden,
     /// A process has started. Its node is down until it has checked its files. Yields [`Outcome::Node`].
     Join { profile: Profile },
+    /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,
+    /// if the copy is at another member's address. Yields [`Outcome::Node`].
+    Reclaim { profile: Profile },
     /// A node has caught up and checked its files, and has all but the `missing` ones.
     Ready { holder: Holder, missing: Vec<FileId> },
     /// The leader no longer hears from a node.
@@ -38,8 +44,10 @@ pub enum Command {
     NoteSpeeds { percent: Vec<(NodeId, u16)> },
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
-    /// [`NameCopies`](Self::NameCopies) for both. Only logs of 0.2 have it.
-    SetCopies { copies: Copies },
+    /// An operator changes the numbers of copies. One that is left out stays as it is, and goes on growing with the machines.
+    SetCopies { batch: Option<usize>, segment: Option<usize> },
+    /// These processes all answer the leader, so the copies grow to [what their machines allow](crate::Catalog::copies_with).
+    RaiseCopies { answering: Vec<Holder> },
     /// An operator changes how many of the latest versions keep their files.
     KeepVersions { count: u64 },
     /// An operator changes how long the changes between versions are kept.
@@ -48,12 +56,27 @@ pub enum Command {
     RecordStep { step: std::sync::Arc<crate::ChangeStep> },
     /// A disk needs the room of the versions that only readers and their changes keep.
     FreeOldVersions,
+    /// A disk needs the room of the old versions that only readers keep.
+    FreeReadVersions,
+    /// A disk needs the room of the large steps that start before this version.
+    FreeLargeSteps { before: u64 },
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
-    SetRules { rules: Rules },
+    SetRules { rules: Rules, at_ms: u64 },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
     /// A cluster that has lost history takes from the backup what it lacks, which must be all unless `accept_loss`.
     /// The versions and batches in the job `parts`, which it closes, belong to the history too.
-    Restore { backup: String, last_seen: u64, history: History, parts: Option<JobId>, accept_loss: bool },
+    /// `changes` are the backup's [changes](crate::Catalog::changes), and any `rules` take the place of its own.
+    Restore {
+        backup: String,
+        last_seen: u64,
+        history: History,
+        parts: Option<JobId>,
+        accept_loss: bool,
+        keep_lost: bool,
+        changes: Vec<Event>,
+        rules: Option<Rules>,
+        at_ms: u64,
+    },
     /// Adds to the job of a [`Purpose::Restore`] some of a history that is too long for one command.
     RestorePart { job: JobId, part: Arc<History> },
 
@@ -64,7 +87,7 @@ pub enum Command {
 
     /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal and, unless the batch only
     /// adds, for a guard.
-    SaveBatch { job: JobId, batch: String, upload: Upload },
+    SaveBatch { job: JobId, batch: String, upload: Box<Upload> },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
     Withdraw { batch: String, if_match: Option<u64> },
@@ -73,17 +96,22 @@ pub enum Command {
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     Purge { at_ms: u64 },
+    /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
+    NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.
     RewriteBatches { job: JobId, run: u64, through: u64, batches: BTreeMap<String, Vec<Remaining>> },
     /// A node's disk has nothing that the purge of this version took away.
     Erased { holder: Holder, version: u64 },
+    /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
+    Spared { holder: Holder, version: u64 },
 
     /// The owner of a [`Purpose::Fetch`] has fsynced these of its files. Closes the job.
     Fetched { job: JobId, files: Vec<FileId> },
     /// A node found these of its copies missing or corrupt.
     Lost { holder: Holder, files: Vec<FileId> },
-    /// Gives up copies that are not needed. Any that turn out to be needed are passed over.
-    Release { node: NodeId, files: Vec<FileId> },
+    /// Gives up copies that are not needed. Any that turn out to be needed are passed over. Each file comes with the other holders
+    /// that have just read theirs, and only those count.
+    Release { node: NodeId, files: Vec<(FileId, Vec<NodeId>)> },
     /// Gives the partitions of a layout new homes, between attempts. Repair then moves the files.
     Place { layout: LayoutId, placement: Placement },
     /// Replaces each list of consecutive segments by its merge, in every version that has it. Closes the job.
@@ -116,44 +144,6 @@ pub enum Command {
     CancelRun { run: u64, at_ms: u64 },
     /// Ends the run of this attempt, which is about to fill the disks.
     StopRunaway { attempt: JobId, reason: String, at_ms: u64 },
-
-    /// An operator changes the numbers of copies. One that is left out stays as it is, and goes on growing with the machines.
-    NameCopies { batch: Option<usize>, segment: Option<usize> },
-    /// These processes all answer the leader, so the copies grow to [what their machines allow](crate::Catalog::copies_with).
-    RaiseCopies { answering: Vec<Holder> },
-    /// As [`Self::SaveBatch`], but it is refused if a batch has been saved after the one with this `sequence`.
-    SaveBatchAfter { job: JobId, batch: String, upload: Box<Upload>, sequence: u64 },
-    /// [`Release`](Self::Release), where each file comes with the other holders that have just read theirs. Only those count.
-    ReleaseChecked { node: NodeId, files: Vec<(FileId, Vec<NodeId>)> },
-    /// A disk needs the room of the large steps that start before this version.
-    FreeLargeSteps { before: u64 },
-    /// [`Restore`](Self::Restore), with the backup's [changes](crate::Catalog::changes), and any `rules` in the place of its own.
-    /// It puts lost batches back at the fork. `Restore`, which only logs of 0.2 have, puts them last.
-    RestoreWithChanges {
-        backup: String,
-        last_seen: u64,
-        history: History,
-        parts: Option<JobId>,
-        accept_loss: bool,
-        keep_lost: bool,
-        changes: Vec<Event>,
-        rules: Option<Rules>,
-        at_ms: u64,
-    },
-    /// A node has chunks of these jobs, from a lost history. Their ids are passed over, so that a restore closes them, and a later purge
-    /// covers them. So does the last purge, unless it is among those `known` to that node's history file.
-    PassOver { jobs: Vec<JobId>, known: Vec<Event> },
-    /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
-    Spared { holder: Holder, version: u64 },
-    /// [`SetRules`](Self::SetRules), with the time that logs of 0.2 lack.
-    SetRulesAt { rules: Rules, at_ms: u64 },
-    /// A disk needs the room of the old versions that only readers keep.
-    FreeReadVersions,
-    /// [`Join`](Self::Join) of a process at an address that its disk has left. It takes its place back from a copy of that disk,
-    /// if the copy is at another member's address. Yields [`Outcome::Node`].
-    Reclaim { profile: Profile },
-    /// The purge of `run` is about to take rows from these batches of 0.2, whose records lack a keyed hash.
-    NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
 }
 
 impl Command {

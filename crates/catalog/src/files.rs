@@ -101,10 +101,10 @@ impl Catalog {
     /// How many files have too few copies on nodes that are up. A segment that only earlier versions have, and only on nodes
     /// that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
     pub fn under_replicated(&self) -> usize {
-        let checkpoint = self.run.as_ref().and_then(|run| run.closure.as_ref());
+        let checkpoint = self.main.run.as_ref().and_then(|run| run.closure.as_ref());
         let is_written_off = |id: &FileId, file: &File| {
             let Content::Segment { layout, partition } = file.content else { return false };
-            let mut current = self.closures.values().next_back().into_iter().chain(checkpoint);
+            let mut current = self.main.closures.values().next_back().into_iter().chain(checkpoint);
             self.is_any_lost(&[*id])
                 && !current.any(|it| it.layout == layout && it.partitions[partition as usize].contains(id))
         };
@@ -228,22 +228,13 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn release(&mut self, node: NodeId, files: &[FileId]) {
-        for id in files {
-            let spare = |file| self.can_spare(file, node) && !self.homes(file).contains(&node);
-            if self.files.get(id).is_some_and(spare) {
-                self.forget_copy(*id, node);
-            }
-        }
-    }
-
     /// Those that were read may have given up their own copies since, and one that was down then may have a bad one.
-    pub(crate) fn release_checked(&mut self, node: NodeId, files: &[(FileId, Vec<NodeId>)]) {
+    pub(crate) fn release(&mut self, node: NodeId, files: &[(FileId, Vec<NodeId>)]) {
         for (id, read) in files {
             let Some(file) = self.files.get(id) else { continue };
             let sound = file.holders.iter().copied().filter(|it| *it != node && read.contains(it));
-            if self.machines_up(sound) >= self.copies_needed(file) {
-                self.release(node, &[*id]);
+            if self.machines_up(sound) >= self.copies_needed(file) && !self.homes(file).contains(&node) {
+                self.forget_copy(*id, node);
             }
         }
     }

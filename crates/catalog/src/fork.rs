@@ -14,8 +14,6 @@ use crate::{Batch, Catalog, Event, History, Refusal};
 /// Where a restore puts lost batches.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Place {
-    /// After all of the cluster's, as 0.2 did.
-    Last,
     /// Before those that the cluster has saved since.
     Fork,
     /// The same, even if one of those may have removed from them, and has been purged.

@@ -5,8 +5,14 @@
 //! [`Catalog::apply`] is the only way to change it, [`Command`] lists all that can happen,
 //! [`policy`] decides what follows from the state alone, and [`coordinator`] what a run does next.
 //! A clone shares its structure with the original, so every reader can have a snapshot of its own.
+//!
+//! On disk, fields and variants go by their names. So a struct can gain a field anywhere, if that is an `Option` or is marked
+//! `#[serde(default)]`, and an enum can gain a variant. A name that a release has stored stays, or becomes a `#[serde(alias)]`.
+//! Commands are free to change, since no release replays another's log. Between nodes, which all run one build, fields go by
+//! position: `skip_serializing_if`, `flatten` and `untagged` do not work there.
 
 mod batches;
+mod branch;
 mod change_log;
 mod changes;
 mod changesets;
@@ -30,6 +36,7 @@ mod sequences;
 #[cfg(test)]
 mod simulation;
 mod state;
+mod stored;
 mod unclaimed;
 mod versions;
 mod weight;
@@ -40,6 +47,7 @@ use simulation::planted;
 use tessera_failpoints::planted;
 
 pub use batches::{Batch, Chunk, NewChunk, Upload};
+pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
 pub use changes::ChangeOfRules;
 pub use changesets::Changeset;
@@ -57,6 +65,7 @@ pub use restore::{History, Restore};
 pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, Guard, Run};
 pub use sequences::Sequences;
-pub use state::{Catalog, read_map};
+pub use state::Catalog;
+pub use stored::read_map;
 pub use versions::{ClosureFiles, Placement, Version};
 pub use weight::{Scales, Weight, texts_bytes};

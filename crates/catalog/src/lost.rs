@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,10 +13,7 @@ use tessera_api::Purged;
 
 use crate::fork::Place;
 use crate::refusal::require;
-use crate::{
-    Batch, Catalog, ChangeOfRules, History, Holder, JobId, NodeId, Refusal, Restore, RulesId, RunState,
-    Version,
-};
+use crate::{Batch, Catalog, ChangeOfRules, History, JobId, Refusal, Restore, RulesId, RunState, Version};
 
 const EXAMPLES_MAX: usize = 5;
 /// More ids of jobs than thousands of recoveries pass over. So a restore closes those of a lost history even if no node has named them.
@@ -41,18 +39,6 @@ pub enum Event {
     Purged { version: u64, next_job: JobId },
     /// A version was published under these rules. It is reported only if the rest of its record is known.
     PublishedUnder { version: u64, rules: RulesId },
-    /// A restore has closed these jobs, which the catalog never opened. No node reports this.
-    Closed { from: JobId, until: JobId },
-    /// A member was removed while it was not up, so its disk may know of lost history. No node reports this, or the next four.
-    Unheard { address: String, disk: u64 },
-    /// A process has erased all but the chunks that may be the last of a lost batch.
-    Spared { holder: Holder },
-    /// It was up then, so no purge is done until its node has erased those too.
-    HoldsUpPurges { node: NodeId },
-    /// The ids of the last change of rules that this catalog has made itself, and of the one that has set the current rules.
-    RulesInForce { own: u64, current: u64 },
-    /// A job of a lost history has been [passed over](crate::Command::PassOver) after a purge that its node missed. It counts as older, whatever its id.
-    BeforePurge { job: JobId },
     /// A node has the record of the batch that a job of a lost history wrote. It says so along with what the catalog lacks.
     Claimed { job: JobId },
 }
@@ -67,6 +53,12 @@ pub struct LostHistory {
     /// What raises no alarm, though no other record tells of it: the [changes](Catalog::changes), and what an operator
     /// has chosen to go on without.
     pub(crate) settled: BTreeSet<Event>,
+    /// The jobs that the catalog never opened, and that a restore has closed.
+    pub(crate) closed_jobs: Vec<Range<u64>>,
+    /// The jobs that were [passed over](crate::Command::PassOver) after a purge that their node missed. They count as older, whatever their ids.
+    pub(crate) jobs_before_purge: BTreeSet<JobId>,
+    /// The addresses and disks of members that were removed while they were not up, and so may know of lost history.
+    pub(crate) unheard: BTreeSet<(String, u64)>,
 }
 
 impl Event {
@@ -115,15 +107,7 @@ impl fmt::Display for Event {
             Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
             Self::Uploaded { job } => write!(formatter, "the upload in the files {job}-*"),
-            Self::Closed { from, until } => write!(formatter, "the jobs from {from} until {until}"),
-            Self::Unheard { .. }
-            | Self::Spared { .. }
-            | Self::HoldsUpPurges { .. }
-            | Self::RulesInForce { .. }
-            | Self::BeforePurge { .. }
-            | Self::Claimed { .. } => {
-                write!(formatter, "{self:?}")
-            }
+            Self::Claimed { job } => write!(formatter, "the record of the files {job}-*"),
         }
     }
 }
@@ -163,12 +147,7 @@ impl Catalog {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
             }
-            Event::RulesChanged { .. } | Event::Purged { .. } | Event::Closed { .. } => false,
-            Event::Unheard { .. }
-            | Event::Spared { .. }
-            | Event::HoldsUpPurges { .. }
-            | Event::RulesInForce { .. }
-            | Event::BeforePurge { .. } => false,
+            Event::RulesChanged { .. } | Event::Purged { .. } => false,
         };
         !is_known && !self.lost.settled.contains(event)
     }
@@ -176,10 +155,7 @@ impl Catalog {
     /// Whether this catalog never opened the job, though a restore may have closed it. A node that was away then, and has lost
     /// its records, cannot tell whether its chunks were taken back.
     pub fn is_of_other_history(&self, job: JobId) -> bool {
-        let first = Event::Closed { from: JobId(0), until: JobId(0) };
-        let mut closed = self.lost.settled.range(first..).take_while(|it| matches!(it, Event::Closed { .. }));
-        self.never_opened(job)
-            || closed.any(|it| matches!(*it, Event::Closed { from, until } if (from..until).contains(&job)))
+        self.never_opened(job) || self.lost.closed_jobs.iter().any(|closed| closed.contains(&job.0))
     }
 
     /// Whether a disk may hold the last copy of a batch that the catalog has no files for.
@@ -203,7 +179,7 @@ impl Catalog {
         let lost = Arc::make_mut(&mut self.lost);
         lost.events.extend(lacking);
         lost.known_to.insert(address.to_owned());
-        if self.run.is_some() {
+        if self.main.run.is_some() {
             let reason = format!("{address} has history that the cluster lacks");
             self.end_waiting_purge(RunState::Failed(reason.clone()), at_ms);
             self.end_run(&reason, RunState::Failed(reason.clone()), at_ms);
@@ -226,9 +202,9 @@ impl Catalog {
         require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
 
         let next = last_seen + 1;
-        let mut fork = (place != Place::Last).then(|| self.find_fork(old, accept_loss, place)).transpose()?;
+        let mut fork = self.find_fork(old, accept_loss, place)?;
         let mut rewritten = self.rewritten_there(old, forked_at);
-        fork.iter_mut().for_each(|fork| fork.keep_consistent(self, &mut rewritten, next));
+        fork.keep_consistent(self, &mut rewritten, next);
         let postponed = |batch: &Batch| {
             let postpone = |version| if version == pending { next } else { version };
             Batch {
@@ -250,7 +226,7 @@ impl Catalog {
                 |ours: &Batch| ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some();
             let ours = match self.batches.get_mut(id) {
                 Some(saved) if is_withdrawn(saved) && saved.withdrawn.is_none() => {
-                    self.pending.insert(id.clone());
+                    self.main.pending.insert(id.clone());
                     Arc::make_mut(saved)
                 }
                 Some(_) => continue,
@@ -264,25 +240,22 @@ impl Catalog {
             }
         }
         self.restore = Some(restore);
-        if let Some(fork) = &fork {
-            self.put_back(fork, next);
-            self.skip_jobs(LOST_JOBS_MAX)?;
-        }
+        self.put_back(&fork, next);
+        self.skip_jobs(LOST_JOBS_MAX)?;
         if !rewritten.is_empty() {
             self.drop_all_before(next);
         }
 
         let lacking = self.lost.events.iter().filter(|event| self.lacks(event)).cloned();
-        let left = Vec::from_iter(lacking.chain(fork.into_iter().flat_map(|fork| fork.missing)));
+        let left = Vec::from_iter(lacking.chain(fork.missing));
         if !left.is_empty() && !accept_loss {
             return Err(Refusal::StillLost(summary(left.iter())));
         }
-        let settled = self.lost.settled.iter().cloned().chain(left).collect();
-        self.lost = Arc::new(LostHistory { settled, ..LostHistory::default() });
+        let lost = Arc::make_mut(&mut self.lost);
+        lost.settled.extend(left);
+        (lost.events, lost.known_to) = Default::default();
         // Their chunks have been taken back or given up, and may be collected.
-        for skipped in std::mem::take(&mut self.skipped_jobs).into_iter().filter(|_| place != Place::Last) {
-            self.settle(Event::Closed { from: JobId(skipped.start), until: JobId(skipped.end) });
-        }
+        lost.closed_jobs.append(&mut self.skipped_jobs);
         Ok(())
     }
 
@@ -311,7 +284,7 @@ impl Catalog {
         let version = Some(restore.last_seen + 1);
         for (&id, theirs) in rewritten {
             let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
-            self.pending.remove(id);
+            self.main.pending.remove(id);
             let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
             restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
             let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");

@@ -53,6 +53,10 @@ pub struct Node {
     pub draining: bool,
     /// The version of the last purge after which its latest process has erased.
     pub erased: u64,
+    /// Whether its latest process has erased after the last purge all but the chunks that may be the last of a lost batch.
+    pub(crate) has_spared: bool,
+    /// Whether it was up when it spared chunks, so that no purge is done until it has erased those too.
+    pub(crate) holds_up_purges: bool,
     /// How quickly its workers have reasoned lately. The typical node has 100.
     pub speed_percent: u16,
 }
@@ -71,13 +75,14 @@ pub struct Copies {
 pub struct Members {
     /// The disk at each member's address.
     pub disks: BTreeMap<String, u64>,
-    removed: BTreeSet<u64>,
+    removed_disks: BTreeSet<u64>,
+    left_addresses: BTreeSet<u64>,
 }
 
 impl Members {
     /// Whether a member is at this address, or was until it moved or was removed.
     pub fn lists(&self, address: &str) -> bool {
-        self.disks.contains_key(address) || self.removed.contains(&hash_of(address))
+        self.disks.contains_key(address) || self.left_addresses.contains(&hash_of(address))
     }
 
     /// Whether the node is a member or was one, by its address or by its disk.
@@ -89,7 +94,7 @@ impl Members {
 
     /// Whether the node with this disk was removed.
     pub fn has_removed(&self, disk: u64) -> bool {
-        self.removed.contains(&disk)
+        self.removed_disks.contains(&disk)
     }
 }
 
@@ -101,7 +106,11 @@ impl Catalog {
     /// Who the members are, and were.
     pub fn members(&self) -> Members {
         let disks = self.nodes.values().map(|node| (node.profile.address.clone(), node.profile.disk));
-        Members { disks: disks.collect(), removed: self.removed_disks.iter().copied().collect() }
+        Members {
+            disks: disks.collect(),
+            removed_disks: self.removed_disks.iter().copied().collect(),
+            left_addresses: self.left_addresses.iter().copied().collect(),
+        }
     }
 
     /// Whether the node is a member and up.
@@ -156,9 +165,9 @@ impl Catalog {
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.versions_kept = VERSIONS_KEPT;
         self.changes_kept_ms = crate::change_log::CHANGES_KEPT_MS;
-        self.rules = rules.clone();
+        self.main.rules = rules.clone();
         let rules = self.add_rule_set(rules.clone());
-        self.versions.insert(0, Arc::new(Version { rules, ..Version::default() }));
+        self.main.versions.insert(0, Arc::new(Version { rules, ..Version::default() }));
         for profile in nodes {
             let node = self.join(profile)?;
             // No file exists yet, so there is nothing for the node to check.
@@ -181,13 +190,13 @@ impl Catalog {
             return Err(Refusal::DiskInUse(id));
         }
         if before.profile.address != profile.address {
-            self.removed_disks.insert(hash_of(&before.profile.address));
+            self.left_addresses.insert(hash_of(&before.profile.address));
         }
         if before.profile != *profile {
             self.abandon_work_of(id, "restarted");
             let node = self.node_mut(id)?;
             node.profile = profile.clone();
-            (node.health, node.erased) = (Health::Down, 0);
+            (node.health, node.erased, node.has_spared) = (Health::Down, 0, false);
         }
         Ok(id)
     }
@@ -200,7 +209,7 @@ impl Catalog {
             it.address != profile.address
                 && all().any(|other| other.address == it.address && other.disk != it.disk)
         };
-        let is_left = self.removed_disks.contains(&hash_of(&profile.address))
+        let is_left = self.left_addresses.contains(&hash_of(&profile.address))
             && all().all(|it| it.address != profile.address);
         let (id, node) = self.nodes.iter().find(|(_, node)| node.profile.disk == profile.disk)?;
         (is_left && is_copy(&node.profile)).then_some(*id)
@@ -231,6 +240,8 @@ impl Catalog {
             health: Health::Down,
             draining: false,
             erased: 0,
+            has_spared: false,
+            holds_up_purges: false,
             speed_percent: 100,
         };
         self.nodes.insert(id, Arc::new(node));
@@ -307,17 +318,14 @@ impl Catalog {
         self.abandon_work_of(id, "was removed");
         self.forget_copies_on(id);
         self.nodes.remove(&id);
-        self.note_removal(id, &node);
+        self.note_removal(&node);
         self.drop_old_versions();
-        self.removed_disks.extend([node.profile.disk, hash_of(&node.profile.address)]);
+        self.removed_disks.insert(node.profile.disk);
+        self.left_addresses.insert(hash_of(&node.profile.address));
         Ok(())
     }
 
-    pub(crate) fn name_copies(
-        &mut self,
-        batch: Option<usize>,
-        segment: Option<usize>,
-    ) -> Result<(), Refusal> {
+    pub(crate) fn set_copies(&mut self, batch: Option<usize>, segment: Option<usize>) -> Result<(), Refusal> {
         require(batch != Some(0) && segment != Some(0), "at least one copy")?;
         for copies in [&mut self.copies, &mut self.copies_wanted] {
             *copies =

@@ -53,7 +53,7 @@ pub enum Remaining {
 impl Catalog {
     /// The purge whose run is in progress.
     pub fn running_purge(&self) -> Option<&Purge> {
-        self.purge.as_ref().filter(|purge| self.run.as_ref().is_some_and(|run| run.id == purge.run))
+        self.purge.as_ref().filter(|purge| self.main.run.as_ref().is_some_and(|run| run.id == purge.run))
     }
 
     /// The same, while it waits for its batches to be rewritten.
@@ -97,7 +97,7 @@ impl Catalog {
 
     /// Takes all that may quote a term out of a catalog from before a purge.
     pub fn erase_terms(&mut self) {
-        self.change_log = ChangeLog::default();
+        self.main.change_log = ChangeLog::default();
         self.erase_reports();
         for (id, batch) in self.batches.clone().into_iter().filter(|(_, it)| !it.source.prefixes.0.is_empty())
         {
@@ -143,7 +143,7 @@ impl Catalog {
                 purge.run
             }
             None => {
-                let version = self.next_version() + u64::from(self.run.is_some());
+                let version = self.next_version() + u64::from(self.main.run.is_some());
                 self.add_report(Report {
                     version,
                     rebuild: true,
@@ -244,33 +244,32 @@ impl Catalog {
         // A merge would write old terms into a new file.
         let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
-        while let Some(earlier) = self.closures.first_entry().filter(|entry| *entry.key() < version) {
+        while let Some(earlier) = self.main.closures.first_entry().filter(|entry| *entry.key() < version) {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));
         }
-        self.change_log = ChangeLog::starting_at(version);
+        self.main.change_log = ChangeLog::starting_at(version);
     }
 
     pub(crate) fn erased(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {
         self.check_current(holder)?;
+        let is_last = version >= self.last_purge.version;
         let node = self.node_mut(holder.node)?;
         node.erased = node.erased.max(version);
-        if version >= self.last_purge.version {
-            self.stop_waiting_for(holder.node);
-        }
+        node.holds_up_purges &= !is_last;
         Ok(())
     }
 
     /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.
     pub(crate) fn advance_purges(&mut self) {
-        if let Some(run) = self.purge.as_ref().filter(|_| self.run.is_none()).map(|purge| purge.run) {
+        if let Some(run) = self.purge.as_ref().filter(|_| self.main.run.is_none()).map(|purge| purge.run) {
             self.begin_run(run);
             self.report_mut().version = self.next_version();
         }
         let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
         let is_done = |report: &Report| {
             let mut unerased = self.nodes.iter().filter(|(_, node)| node.erased < report.version);
-            !unerased.any(|(id, node)| node.health == Health::Up || self.holds_up_purges(*id))
+            !unerased.any(|(_, node)| node.health == Health::Up || node.holds_up_purges)
         };
         for run in Vec::from_iter(erasing.filter(|(_, report)| is_done(report)).map(|(run, _)| *run)) {
             Arc::make_mut(&mut self.reports[&run]).state = RunState::Published;

@@ -173,7 +173,7 @@ impl Catalog {
 
     /// The report of the run in progress.
     pub(crate) fn report_mut(&mut self) -> &mut Report {
-        let run = self.run.as_ref().expect("a run is in progress").id;
+        let run = self.main.run.as_ref().expect("a run is in progress").id;
         Arc::make_mut(&mut self.reports[&run])
     }
 

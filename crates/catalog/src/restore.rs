@@ -35,10 +35,10 @@ pub struct Restore {
     /// The last version that the old cluster may have published.
     pub last_seen: u64,
     /// The batches that have yet to be saved here.
-    #[serde(deserialize_with = "crate::state::read_map")]
+    #[serde(deserialize_with = "crate::read_map")]
     pub awaited: OrdMap<String, Batch>,
     /// Of those that this cluster has purged too, the chunks that it had left. Only what is in both may be saved.
-    #[serde(deserialize_with = "crate::state::read_map")]
+    #[serde(deserialize_with = "crate::read_map")]
     pub left_here: OrdMap<String, Vec<Chunk>>,
 }
 
@@ -96,20 +96,20 @@ impl Catalog {
                 Err(other)
             } else if begun.backup == backup {
                 Ok(())
-            } else if place != Place::Last && self.awaits_any() && !old.batches.iter().any(brings_more) {
+            } else if self.awaits_any() && !old.batches.iter().any(brings_more) {
                 self.go_on_from(backup, &old, accept_loss)
             } else {
                 Err(other)
             };
         }
-        if !self.batches.is_empty() || self.latest().version > 0 || self.run.is_some() {
+        if !self.batches.is_empty() || self.latest().version > 0 || self.main.run.is_some() {
             return Err(Refusal::NotEmpty);
         }
         if place == Place::Fork {
             check_unforked(&old)?;
         }
-        self.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
-        require(self.versions.contains_key(&0), "the record of version 0")?;
+        self.main.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
+        require(self.main.versions.contains_key(&0), "the record of version 0")?;
         old.rule_sets.iter().for_each(|rules| _ = self.add_rule_set(rules.clone()));
         require(
             old.versions.iter().all(|it| self.rule_sets.contains_key(&it.rules)),
@@ -126,28 +126,32 @@ impl Catalog {
             self.last_sequence = batch.sequence.max(self.last_sequence + 1);
             batch.sequence = self.last_sequence;
             // What no version of the backup lists yet takes effect in the first one of this cluster.
-            match self.versions.get_mut(&batch.version) {
+            match self.main.versions.get_mut(&batch.version) {
                 Some(record) => Arc::make_mut(record).batches.push(id.clone()),
                 None => batch.version = last_seen + 1,
             }
             // Lost batches were once put back before it.
             for version in Vec::from_iter(
-                self.versions.range(batch.version..).map(|(it, _)| *it).take_while(|it| *it <= last_listing),
+                self.main
+                    .versions
+                    .range(batch.version..)
+                    .map(|(it, _)| *it)
+                    .take_while(|it| *it <= last_listing),
             ) {
-                if batch.is_carried_into(version) && !self.versions[&version].batches.is_empty() {
-                    Arc::make_mut(&mut self.versions[&version]).batches.push(id.clone());
+                if batch.is_carried_into(version) && !self.main.versions[&version].batches.is_empty() {
+                    Arc::make_mut(&mut self.main.versions[&version]).batches.push(id.clone());
                 }
             }
             last_listing = last_listing.max(batch.version);
             if let Some(version) = &mut batch.withdrawn {
-                match self.versions.get_mut(version) {
+                match self.main.versions.get_mut(version) {
                     Some(record) => Arc::make_mut(record).withdrawn.push(id.clone()),
                     None => *version = last_seen + 1,
                 }
             }
             awaited.insert(id, batch);
         }
-        self.rules = old.rules;
+        self.main.rules = old.rules;
         self.restore =
             Some(Restore { backup: backup.to_owned(), last_seen, awaited, left_here: OrdMap::new() });
         Ok(())

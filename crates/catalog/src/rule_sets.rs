@@ -18,7 +18,7 @@ pub type RuleSets = OrdMap<RulesId, Rules>;
 
 /// A hash of the names and texts of some rule files, so it means the same on both sides of a history that has forked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RulesId(pub [u8; 16]);
+pub struct RulesId(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 impl RulesId {
     /// The id of `rules`.
@@ -45,7 +45,7 @@ impl Catalog {
             .rule_sets
             .get(&id)
             .into_iter()
-            .chain((RulesId::of(&self.rules) == id).then_some(&self.rules));
+            .chain((RulesId::of(&self.main.rules) == id).then_some(&self.main.rules));
         if same_id.any(|other| other != rules) {
             return Err(Refusal::Invalid(
                 "these rules have the hash of earlier ones: add a comment to them".into(),

@@ -63,17 +63,21 @@ pub struct Attempt {
 impl Catalog {
     /// The open attempt.
     pub fn attempt(&self) -> Option<&Attempt> {
-        self.run.as_ref()?.attempt.as_deref()
+        self.main.run.as_ref()?.attempt.as_deref()
     }
 
     /// The guard on the run in progress.
     pub fn guard(&self) -> Option<Guard> {
-        self.run.as_ref().filter(|run| run.guarded).map(|run| Guard { run: run.id, setback: run.setbacks })
+        self.main
+            .run
+            .as_ref()
+            .filter(|run| run.guarded)
+            .map(|run| Guard { run: run.id, setback: run.setbacks })
     }
 
     /// The first round of the run in progress that has no checkpoint.
     pub fn next_round(&self) -> u32 {
-        self.run.as_ref().and_then(|run| run.round).map_or(0, |round| round + 1)
+        self.main.run.as_ref().and_then(|run| run.round).map_or(0, |round| round + 1)
     }
 
     pub(crate) fn elected(&mut self, term: u64) {
@@ -87,7 +91,7 @@ impl Catalog {
     }
 
     pub(crate) fn start_run(&mut self, rebuild: bool, at_ms: u64) -> u64 {
-        if let Some(run) = &self.run {
+        if let Some(run) = &self.main.run {
             return run.id;
         }
         if !rebuild && !self.has_news() && !self.needs_recomputing() {
@@ -101,7 +105,8 @@ impl Catalog {
     }
 
     pub(crate) fn begin_run(&mut self, id: u64) {
-        self.run = Some(Run { id, closure: None, round: None, setbacks: 0, guarded: false, attempt: None });
+        self.main.run =
+            Some(Run { id, closure: None, round: None, setbacks: 0, guarded: false, attempt: None });
     }
 
     pub(crate) fn start_attempt(
@@ -128,7 +133,7 @@ impl Catalog {
                 self.note_lost_work("no node that was up had some segment of its checkpoint");
             }
             self.discard_checkpoint();
-            let empty = ClosureFiles::empty(LayoutId(id.0), placement.homes.len(), self.rules.clone());
+            let empty = ClosureFiles::empty(LayoutId(id.0), placement.homes.len(), self.main.rules.clone());
             self.layouts.insert(empty.layout, Arc::new(placement.clone()));
             self.run_mut().closure = Some(Arc::new(empty));
         }
@@ -202,12 +207,12 @@ impl Catalog {
         if self.running_purge().is_some() {
             self.drop_purge();
         }
-        let closure = self.run.take().and_then(|run| run.closure);
+        let closure = self.main.run.take().and_then(|run| run.closure);
         self.drop_closure(closure);
     }
 
     pub(crate) fn end_attempt(&mut self, reason: &str) {
-        if self.run.as_mut().and_then(|run| run.attempt.take()).is_some() {
+        if self.main.run.as_mut().and_then(|run| run.attempt.take()).is_some() {
             let report = self.report_mut().attempts.back_mut().expect("every attempt has a report");
             report.ended_by = Some(reason.to_owned());
         }
@@ -221,14 +226,18 @@ impl Catalog {
 
     /// The closure of the latest version, unless it follows other rules.
     fn extensible_version(&self) -> Option<Arc<ClosureFiles>> {
-        self.closures.get(&self.latest().version).filter(|closure| closure.rules == self.rules).cloned()
+        self.main
+            .closures
+            .get(&self.latest().version)
+            .filter(|closure| closure.rules == self.main.rules)
+            .cloned()
     }
 
     /// What a rebuild can start from in place of the batches: the latest version without a header. Not if the cluster has
     /// outgrown that version's partitions.
     fn terms_and_quads(&self) -> Option<Arc<ClosureFiles>> {
-        let latest = self.closures.get(&self.latest().version)?;
-        let (rules, header) = (self.rules.clone(), Arc::default());
+        let latest = self.main.closures.get(&self.latest().version)?;
+        let (rules, header) = (self.main.rules.clone(), Arc::default());
         (2 * latest.partitions.len() > self.partition_count(&self.usable_nodes()))
             .then(|| Arc::new(ClosureFiles { rules, header, fixpoint: false, ..ClosureFiles::clone(latest) }))
     }
@@ -236,7 +245,7 @@ impl Catalog {
     /// A batch may be withdrawn because the run has got out of hand. So the run does not carry on with what it has made of
     /// the batch, but goes back to where it began.
     pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
-        let Some(run) = &self.run else { return Ok(()) };
+        let Some(run) = &self.main.run else { return Ok(()) };
         let is_held =
             run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
         let mut loaded = run
@@ -257,7 +266,13 @@ impl Catalog {
     }
 
     pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
-        if self.run.as_ref().and_then(|run| run.closure.as_ref()).is_some_and(|it| it.rules != self.rules) {
+        if self
+            .main
+            .run
+            .as_ref()
+            .and_then(|run| run.closure.as_ref())
+            .is_some_and(|it| it.rules != self.main.rules)
+        {
             self.set_back("the rules were changed")?;
             self.restart_as_rebuild();
         }
@@ -295,7 +310,7 @@ impl Catalog {
     pub(crate) fn check_unguarded(&self) -> Result<(), Refusal> {
         let can_resume = |run: &Run| run.round.is_some() && !self.is_unreachable(self.checkpointed());
         let has_work = |run: &Run| run.attempt.is_some() || can_resume(run);
-        if self.run.as_ref().is_some_and(|run| run.guarded && has_work(run)) {
+        if self.main.run.as_ref().is_some_and(|run| run.guarded && has_work(run)) {
             Err(Refusal::Guarded)
         } else {
             Ok(())
@@ -343,20 +358,20 @@ impl Catalog {
     }
 
     pub(crate) fn open_attempt(&self, id: JobId) -> Result<Arc<Attempt>, Refusal> {
-        let attempt = self.run.as_ref().and_then(|run| run.attempt.clone());
+        let attempt = self.main.run.as_ref().and_then(|run| run.attempt.clone());
         attempt.filter(|attempt| attempt.id == id).ok_or(Refusal::Superseded)
     }
 
     pub(crate) fn checkpointed(&self) -> &ClosureFiles {
-        self.run.as_ref().and_then(|run| run.closure.as_ref()).expect("an attempt has a closure")
+        self.main.run.as_ref().and_then(|run| run.closure.as_ref()).expect("an attempt has a closure")
     }
 
     fn check_run(&self, id: u64) -> Result<(), Refusal> {
-        if self.run.as_ref().is_some_and(|run| run.id == id) { Ok(()) } else { Err(Refusal::NoRun) }
+        if self.main.run.as_ref().is_some_and(|run| run.id == id) { Ok(()) } else { Err(Refusal::NoRun) }
     }
 
     pub(crate) fn run_mut(&mut self) -> &mut Run {
-        self.run.as_mut().expect("a run is in progress")
+        self.main.run.as_mut().expect("a run is in progress")
     }
 
     pub(crate) fn attempt_mut(&mut self) -> &mut Attempt {

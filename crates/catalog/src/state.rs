@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use crate::fork::Place;
 use crate::{
-    Batch, ClosureFiles, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
-    NodeId, Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, Rules, Run, Version,
+    Batch, Branch, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node, NodeId,
+    Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, read_map,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -28,8 +27,8 @@ pub struct Catalog {
     pub versions_kept: u64,
     /// How long the changes between versions are kept.
     pub changes_kept_ms: u64,
-    /// The rules of the next version.
-    pub rules: Rules,
+    /// The closure that is published.
+    pub main: Branch,
     /// The rules of the versions on record.
     #[serde(deserialize_with = "read_map")]
     pub rule_sets: RuleSets,
@@ -45,17 +44,8 @@ pub struct Catalog {
     /// Every batch ever saved.
     #[serde(deserialize_with = "read_map")]
     pub batches: OrdMap<String, Arc<Batch>>,
-    /// Those whose saving or withdrawal no version lists yet. A run looks only at these, unless it is a rebuild.
-    pub(crate) pending: OrdSet<String>,
-    /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
-    #[serde(deserialize_with = "read_map")]
-    pub versions: OrdMap<u64, Arc<Version>>,
-    /// The closures of the versions that are kept. Version 0 is empty and needs none.
-    pub closures: BTreeMap<u64, Arc<ClosureFiles>>,
     /// Where the partitions of each layout in use belong.
     pub layouts: BTreeMap<LayoutId, Arc<Placement>>,
-    /// The run in progress.
-    pub run: Option<Run>,
     /// The reports of recent runs, the one in progress included.
     #[serde(deserialize_with = "read_map")]
     pub reports: OrdMap<u64, Arc<Report>>,
@@ -69,8 +59,10 @@ pub struct Catalog {
     pub lost: Arc<LostHistory>,
     /// What `copies` grows to with the machines: the numbers that an operator has named, or else the defaults.
     pub(crate) copies_wanted: Copies,
-    /// The ids of the removed nodes' disks, which are random, and the hashes of the addresses that members have left.
+    /// The disks of the nodes that were removed.
     pub(crate) removed_disks: OrdSet<u64>,
+    /// The hashes of the addresses that members have left.
+    pub(crate) left_addresses: OrdSet<u64>,
     /// Chunks that a node came back without, until they have been copied again.
     pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,
     pub(crate) next_node: u32,
@@ -79,7 +71,6 @@ pub struct Catalog {
     pub(crate) skipped_jobs: Vec<Range<u64>>,
     /// That of the batch that was saved last.
     pub last_sequence: u64,
-    pub(crate) change_log: crate::change_log::ChangeLog,
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
@@ -98,7 +89,7 @@ impl Catalog {
 
     /// Whether the cluster has been created.
     pub fn is_created(&self) -> bool {
-        !self.versions.is_empty()
+        !self.main.versions.is_empty()
     }
 
     fn dispatch(&mut self, command: &Command) -> Result<Outcome, Refusal> {
@@ -108,10 +99,8 @@ impl Catalog {
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
             C::SaveBatch { .. }
-            | C::SaveBatchAfter { .. }
             | C::Withdraw { .. }
             | C::SetRules { .. }
-            | C::SetRulesAt { .. }
             | C::StartRun { .. }
             | C::Purge { .. }
                 if self.has_lost_history() =>
@@ -135,30 +124,20 @@ impl Catalog {
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
             C::Remove { node } => self.remove(*node)?,
-            C::SetCopies { copies } => self.name_copies(Some(copies.batch), Some(copies.segment))?,
-            C::NameCopies { batch, segment } => self.name_copies(*batch, *segment)?,
+            C::SetCopies { batch, segment } => self.set_copies(*batch, *segment)?,
             C::RaiseCopies { answering } => self.copies = self.copies_with(answering),
             C::KeepVersions { count } => self.keep_versions(*count)?,
             C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),
-            C::SetRules { rules } => return self.set_rules(rules, 0).map(Outcome::Version),
-            C::SetRulesAt { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
+            C::SetRules { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
             C::FreeReadVersions => self.free_read_versions(),
-            C::Restore { backup, last_seen, history, parts, accept_loss } => {
-                let history = self.whole_history(history, *parts)?;
-                self.begin_restore(backup, *last_seen, history, *accept_loss, Place::Last)?;
-                self.note_restored_rules()
-            }
-            C::RestoreWithChanges { .. } => self.restore_with_changes(command)?,
+            C::Restore { .. } => self.restore_backup(command)?,
             C::RestorePart { job, part } => self.add_part(*job, part)?,
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
-            C::SaveBatchAfter { job, batch, upload, sequence } => {
-                return self.save_batch_after(*job, batch, upload, *sequence);
-            }
             C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
@@ -171,7 +150,6 @@ impl Catalog {
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),
-            C::ReleaseChecked { node, files } => self.release_checked(*node, files),
             C::Place { layout, placement } => self.place(*layout, placement)?,
             C::Merge { job, merges } => {
                 self.finish(*job)?;
@@ -201,14 +179,4 @@ impl Catalog {
         }
         Ok(Outcome::Done)
     }
-}
-
-/// Left to itself an `OrdMap` reserves room for as many entries as the bytes claim, and so can abort the process.
-pub fn read_map<'de, D, K, V>(bytes: D) -> Result<OrdMap<K, V>, D::Error>
-where
-    D: Deserializer<'de>,
-    K: Deserialize<'de> + Ord + Clone,
-    V: Deserialize<'de> + Clone,
-{
-    Ok(BTreeMap::<K, V>::deserialize(bytes)?.into_iter().collect())
 }

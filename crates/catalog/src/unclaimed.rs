@@ -23,12 +23,12 @@ impl Catalog {
 
     /// Whether a job counts as older than the last purge.
     pub(crate) fn is_before_purge(&self, job: JobId) -> bool {
-        job < self.last_purge.next_job || self.lost.settled.contains(&Event::BeforePurge { job })
+        job < self.last_purge.next_job || self.lost.jobs_before_purge.contains(&job)
     }
 
     /// Whether the process of a member has erased after the last purge all but the chunks that it must keep.
     pub fn has_spared(&self, node: NodeId) -> bool {
-        self.holder(node).is_some_and(|holder| self.lost.settled.contains(&Event::Spared { holder }))
+        self.nodes.get(&node).is_some_and(|node| node.has_spared)
     }
 
     /// Whether a member has erased enough to be up.
@@ -38,7 +38,7 @@ impl Catalog {
 
     /// Even while it is down. Otherwise a restart would end the purge, and the node could not return.
     pub fn holds_up_purges(&self, node: NodeId) -> bool {
-        self.lost.settled.contains(&Event::HoldsUpPurges { node })
+        self.nodes.get(&node).is_some_and(|node| node.holds_up_purges)
     }
 
     /// What an operator is told of a node that has spared chunks.
@@ -56,11 +56,10 @@ impl Catalog {
     pub(crate) fn spared(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {
         self.check_current(holder)?;
         if version == self.last_purge.version && self.must_erase(holder.node) {
-            self.settle(Event::Spared { holder });
+            let node = self.node_mut(holder.node)?;
+            node.has_spared = true;
             // The purge may have been done without one that is down.
-            if self.is_up(holder.node) {
-                self.settle(Event::HoldsUpPurges { node: holder.node });
-            }
+            node.holds_up_purges |= node.health == Health::Up;
         }
         Ok(())
     }
@@ -72,24 +71,21 @@ impl Catalog {
         }
         for &job in jobs {
             if self.is_of_other_history(job) && !self.is_before_purge(job) {
-                self.settle(Event::BeforePurge { job });
+                Arc::make_mut(&mut self.lost).jobs_before_purge.insert(job);
             }
         }
     }
 
     /// After a purge each node has more to erase, and after a recovery it may have more to report.
     pub(crate) fn forget_spared(&mut self) {
-        self.unsettle(|event| matches!(event, Event::Spared { .. }));
+        for (id, _) in self.nodes.clone().iter().filter(|(_, node)| node.has_spared) {
+            Arc::make_mut(&mut self.nodes[id]).has_spared = false;
+        }
     }
 
-    pub(crate) fn stop_waiting_for(&mut self, node: NodeId) {
-        self.unsettle(|event| *event == Event::HoldsUpPurges { node });
-    }
-
-    pub(crate) fn note_removal(&mut self, id: NodeId, node: &Node) {
-        self.stop_waiting_for(id);
+    pub(crate) fn note_removal(&mut self, node: &Node) {
         if node.health != Health::Up {
-            self.settle(Event::Unheard { address: node.profile.address.clone(), disk: node.profile.disk });
+            Arc::make_mut(&mut self.lost).unheard.insert((node.profile.address.clone(), node.profile.disk));
         }
     }
 
@@ -97,20 +93,11 @@ impl Catalog {
     pub(crate) fn note_report(&mut self, from: &str) {
         let members = self.nodes.values().map(|node| &node.profile.address);
         if members.chain(self.removed_unheard()).filter(|address| *address == from).count() == 1 {
-            self.unsettle(|event| matches!(event, Event::Unheard { address, .. } if address == from));
+            Arc::make_mut(&mut self.lost).unheard.retain(|(address, _)| address != from);
         }
     }
 
     fn removed_unheard(&self) -> impl Iterator<Item = &String> {
-        self.lost.settled.iter().filter_map(|event| match event {
-            Event::Unheard { address, .. } => Some(address),
-            _ => None,
-        })
-    }
-
-    pub(crate) fn unsettle(&mut self, is_over: impl Fn(&Event) -> bool) {
-        if self.lost.settled.iter().any(&is_over) {
-            Arc::make_mut(&mut self.lost).settled.retain(|event| !is_over(event));
-        }
+        self.lost.unheard.iter().map(|(address, _)| address)
     }
 }

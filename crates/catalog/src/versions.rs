@@ -44,6 +44,7 @@ pub struct ClosureFiles {
     pub bundles: Vec<Bundle>,
     /// What the engine needs beside the segments. Empty before a rebuild's first checkpoint, and then only the
     /// segments' terms and quads count.
+    #[serde(with = "crate::stored::shared_bytes")]
     pub header: Arc<[u8]>,
     /// The batches that went into it.
     pub batches: Sequences,
@@ -76,24 +77,25 @@ impl Placement {
 impl Catalog {
     /// The record of the latest version of a cluster that has been created.
     pub fn latest(&self) -> &Version {
-        &self.versions.get_max().expect("the cluster has been created").1
+        &self.main.versions.get_max().expect("the cluster has been created").1
     }
 
     /// The record of a version, if it has been published.
     pub fn version(&self, version: u64) -> Option<&Version> {
-        self.versions.get(&version).map(Arc::as_ref)
+        self.main.versions.get(&version).map(Arc::as_ref)
     }
 
     /// The closure of a version, if it is kept. That of version 0 has no partitions.
     pub fn closure(&self, version: u64) -> Option<Arc<ClosureFiles>> {
-        if version == 0 { Some(Arc::default()) } else { self.closures.get(&version).cloned() }
+        if version == 0 { Some(Arc::default()) } else { self.main.closures.get(&version).cloned() }
     }
 
     /// Whether two versions are kept, follow the same rules and number their terms alike.
     pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
-        self.closures
+        self.main
+            .closures
             .get(&one)
-            .zip(self.closures.get(&other))
+            .zip(self.main.closures.get(&other))
             .is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
     }
 
@@ -174,7 +176,7 @@ impl Catalog {
 
     /// Whether the closure holds something that the next version must not.
     pub(crate) fn is_outdated(&self, closure: &ClosureFiles) -> bool {
-        closure.rules != self.rules || self.withdrawn_in(closure).next().is_some()
+        closure.rules != self.main.rules || self.withdrawn_in(closure).next().is_some()
     }
 
     pub(crate) fn publish(
@@ -206,7 +208,7 @@ impl Catalog {
 
     pub(crate) fn record_version(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
         let version = self.next_version();
-        let rules = self.add_rule_set(self.rules.clone());
+        let rules = self.add_rule_set(self.main.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
             self.in_sequence(self.pending_batches().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
         };
@@ -225,9 +227,9 @@ impl Catalog {
             rules,
             triples,
         };
-        self.closures.insert(version, Arc::new(self.checkpointed().clone()));
-        self.versions.insert(version, Arc::new(record));
-        self.pending.clear();
+        self.main.closures.insert(version, Arc::new(self.checkpointed().clone()));
+        self.main.versions.insert(version, Arc::new(record));
+        self.main.pending.clear();
         self.report_mut().details = details.to_owned();
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
         self.publish_purge(version);
@@ -262,7 +264,7 @@ impl Catalog {
             return Err(Refusal::Superseded);
         };
         self.add_new_file(job, merged, content)?;
-        for closure in self.closures.values_mut().filter(|closure| closure.layout == layout) {
+        for closure in self.main.closures.values_mut().filter(|closure| closure.layout == layout) {
             let segments = &closure.partitions[partition as usize];
             if let Some(start) = segments.windows(replaced.len()).position(|window| window == replaced) {
                 let segments = &mut Arc::make_mut(closure).partitions[partition as usize];
@@ -282,18 +284,18 @@ impl Catalog {
 
     /// The first of the versions that are kept whether or not anything needs them.
     pub fn oldest_kept(&self) -> u64 {
-        self.versions.get_max().map_or(0, |(latest, _)| (latest + 1).saturating_sub(self.versions_kept))
+        self.main.versions.get_max().map_or(0, |(latest, _)| (latest + 1).saturating_sub(self.versions_kept))
     }
 
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
         let latest = self.latest().version;
-        for (version, closure) in self.closures.clone().range(..latest) {
+        for (version, closure) in self.main.closures.clone().range(..latest) {
             let is_old = *version < self.oldest_kept() && !self.is_kept_for_changes(*version);
             if (is_old || self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
-                let closure = self.closures.remove(version);
+                let closure = self.main.closures.remove(version);
                 self.drop_closure(closure);
             }
         }
@@ -316,7 +318,7 @@ impl Catalog {
 
     /// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
     pub fn needs_recomputing(&self) -> bool {
-        self.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
+        self.main.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
     }
 
     /// Whether one of these segments is on no node, or only on nodes that are gone.
@@ -351,6 +353,6 @@ impl Catalog {
 
     /// The kept versions and the run's checkpoint.
     pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<ClosureFiles>> {
-        self.closures.values().chain(self.run.as_ref().and_then(|run| run.closure.as_ref()))
+        self.main.closures.values().chain(self.main.run.as_ref().and_then(|run| run.closure.as_ref()))
     }
 }

@@ -80,9 +80,9 @@ impl Scales {
         let files = catalog.rule_sets.values().flat_map(|rules| rules.iter());
         let rules_bytes = texts_bytes(files.flat_map(|file| [&file.name, &file.text]));
         let with_versions = |versions: usize| rules_bytes + versions * VERSION_BYTES;
-        let unexplained = catalog.versions.len().saturating_sub(2 * catalog.batches.len());
+        let unexplained = catalog.main.versions.len().saturating_sub(2 * catalog.batches.len());
         Weight {
-            bytes: (COPIES * (self.batches_bytes + with_versions(catalog.versions.len()))) as u64,
+            bytes: (COPIES * (self.batches_bytes + with_versions(catalog.main.versions.len()))) as u64,
             other_bytes: (COPIES * with_versions(unexplained)) as u64,
         }
     }
@@ -127,7 +127,10 @@ mod tests {
         for (batches, versions, rules_bytes, expected) in cases {
             let mut catalog = Catalog::default();
             catalog.batches.extend((0..batches).map(|id: u32| (id.to_string(), Arc::<Batch>::default())));
-            catalog.versions.extend((0..versions).map(|number: u64| (number, Arc::<Version>::default())));
+            catalog
+                .main
+                .versions
+                .extend((0..versions).map(|number: u64| (number, Arc::<Version>::default())));
             catalog
                 .add_rule_set(Arc::new(vec![RuleFile { name: "a".into(), text: "#".repeat(rules_bytes) }]));
             let weight = Scales::default().weigh(&catalog);

@@ -38,7 +38,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         batches: batches(backup),
         ..History::default()
     };
-    RestoreWithChanges {
+    Restore {
         backup: backup.into(),
         last_seen,
         history,
@@ -120,7 +120,7 @@ fn lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all() {
 #[test]
 fn lost_batches_are_kept_despite_a_purge_on_request_unless_their_graph_was_replaced() {
     let mut command = restore("a b release-2", 5, true);
-    let RestoreWithChanges { keep_lost, .. } = &mut command else { unreachable!() };
+    let Restore { keep_lost, .. } = &mut command else { unreachable!() };
     *keep_lost = true;
     let mut catalog = alarmed("a! patch-c! release-3!");
     catalog.apply(&command).unwrap();
@@ -161,7 +161,7 @@ fn a_restore_goes_on_from_another_backup_that_has_what_it_awaits() {
     ] {
         let (mut catalog, mut command) = (alarmed("a"), restore(second, 5, accept_loss));
         catalog.apply(&restore("a! b! c", 5, false)).unwrap();
-        if let RestoreWithChanges { backup, .. } = &mut command {
+        if let Restore { backup, .. } = &mut command {
             *backup = "second".into();
         }
         let applied = catalog.apply(&command);
@@ -173,12 +173,12 @@ fn a_restore_goes_on_from_another_backup_that_has_what_it_awaits() {
 #[test]
 fn a_backup_keeps_the_record_of_a_version_that_lists_batches_again() {
     let mut command = restore("a b c", 5, false);
-    let RestoreWithChanges { history, .. } = &mut command else { unreachable!() };
+    let Restore { history, .. } = &mut command else { unreachable!() };
     history.versions.push(Version { version: 4, ..history.versions[0].clone() });
     history.batches[1].1.version = 4;
     let mut catalog = created();
     catalog.apply(&command).unwrap();
-    assert_eq!([1, 4].map(|version| catalog.versions[&version].batches.join(" ")), ["a c", "b c"]);
+    assert_eq!([1, 4].map(|version| catalog.main.versions[&version].batches.join(" ")), ["a c", "b c"]);
 }
 
 fn rules(name: &str) -> Rules {
@@ -200,18 +200,16 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
                 catalog = old.pop().unwrap();
                 catalog.apply(&Recovered { jobs_skipped: step << 32 }).unwrap();
             }
-            (_, Err(_)) => drop(catalog.apply(&SetRulesAt { rules: rules(word), at_ms }).unwrap()),
+            (_, Err(_)) => drop(catalog.apply(&SetRules { rules: rules(word), at_ms }).unwrap()),
             (_, Ok(disk)) => {
                 let (disk, is_given_up) = (&disks[disk - 1], word.ends_with('?'));
                 let events = Vec::from_iter(disk.changes().cloned());
                 catalog.apply(&ReportLost { address: "node".into(), events: events.clone(), at_ms }).unwrap();
                 assert!(catalog.check_serving().is_err(), "no alarm at {word} in {story}");
                 let mut command = restore("-", 5 + step, is_given_up);
-                let RestoreWithChanges { history, changes, rules: given, .. } = &mut command else {
-                    unreachable!()
-                };
+                let Restore { history, changes, rules: given, .. } = &mut command else { unreachable!() };
                 if !is_given_up {
-                    (history.rules, *changes) = (disk.rules.clone(), events);
+                    (history.rules, *changes) = (disk.main.rules.clone(), events);
                 }
                 *given = word.split_once('=').map(|(_, name)| rules(name));
                 catalog.apply(&command).unwrap();
@@ -219,9 +217,9 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
         }
         // A salvage goes by this.
         let last = catalog.changes().filter_map(Event::change_of_rules).max();
-        assert!(last.is_none_or(|last| last.rules == RulesId::of(&catalog.rules)), "{story}");
+        assert!(last.is_none_or(|last| last.rules == RulesId::of(&catalog.main.rules)), "{story}");
     }
-    catalog.rules[0].name.clone()
+    catalog.main.rules[0].name.clone()
 }
 
 #[test]
@@ -259,11 +257,10 @@ fn after_restores_the_rules_are_those_that_were_set_last() {
 
 /// A salvage goes by that change.
 #[test]
-fn the_last_change_in_a_log_of_release_0_2_is_to_the_rules_that_it_has_restored() {
+fn the_last_change_is_to_the_rules_that_a_backup_without_changes_has_restored() {
     let mut catalog = created();
-    catalog.apply(&SetRules { rules: rules("a") }).unwrap();
-    let RestoreWithChanges { backup, history, .. } = restore("-", 5, false) else { unreachable!() };
-    catalog.apply(&Restore { backup, last_seen: 5, history, parts: None, accept_loss: false }).unwrap();
+    catalog.apply(&SetRules { rules: rules("a"), at_ms: 0 }).unwrap();
+    catalog.apply(&restore("-", 5, false)).unwrap();
     let last = catalog.changes().filter_map(Event::change_of_rules).max().unwrap();
     assert_eq!(last.rules, RulesId::of(&Rules::default()));
 }

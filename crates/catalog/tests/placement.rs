@@ -24,7 +24,8 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
 
 /// Starts an attempt on the balanced placement, and checks that it is.
 fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
-    let placement = policy::place(catalog, catalog.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
+    let placement =
+        policy::place(catalog, catalog.main.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
     catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }).unwrap();
     assert_balanced(catalog, nodes);
     current(catalog)
@@ -40,7 +41,7 @@ fn assert_balanced(catalog: &Catalog, nodes: &BTreeSet<NodeId>) {
         assert!((given - due).abs() < 1.0, "node {node} works on {given} partitions, not {due}");
     }
     assert!(placement.homes.iter().all(|homes| catalog.machines(homes.iter().copied()) == 2));
-    let closure = catalog.run.as_ref().unwrap().closure.as_deref();
+    let closure = catalog.main.run.as_ref().unwrap().closure.as_deref();
     assert_eq!(policy::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
 }
 
@@ -100,7 +101,7 @@ fn a_slow_node_sheds_work_by_trading_roles() {
             catalog.apply(&speeds).unwrap();
         }
         let after =
-            policy::place(&catalog, catalog.run.as_ref().unwrap().closure.as_deref(), &nodes).unwrap();
+            policy::place(&catalog, catalog.main.run.as_ref().unwrap().closure.as_deref(), &nodes).unwrap();
         let given = |node: &NodeId| after.homes.iter().filter(|homes| homes[0] == *node).count();
         assert_eq!(Vec::from_iter(nodes.iter().map(given)), expected, "{case}");
         assert_eq!(movement(&before, &after), (0, 0), "{case}");

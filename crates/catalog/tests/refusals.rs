@@ -37,7 +37,7 @@ fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
     SaveBatch {
         job: JobId(job),
         batch: batch.into(),
-        upload: Upload { content_hash: [job as u8; 32], chunks, ..Upload::default() },
+        upload: Upload { content_hash: [job as u8; 32], chunks, ..Upload::default() }.into(),
     }
 }
 
@@ -83,7 +83,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     let seal = || NextChangeset { attempt: ATTEMPT, changeset: 1 };
     let withdraw = || Withdraw { batch: "a".into(), if_match: None };
     let set_rules =
-        || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]) };
+        || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]), at_ms: 0 };
     let restart = |node| Join { profile: profile(node, 1) };
     let silence = |node| Silent { holder: holder(node), health: Health::Down };
     let moved = || Profile { disk: 0, ..profile(4, 0) };
@@ -165,7 +165,7 @@ fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
         (withdraw("a"), Ok(Outcome::Version(1))),
         (start_attempt(0), Ok(Outcome::Job(JobId(4)))),
         (withdraw("b"), Err(Refusal::Guarded)),
-        (SetRules { rules }, Err(Refusal::Guarded)),
+        (SetRules { rules, at_ms: 0 }, Err(Refusal::Guarded)),
         (withdraw("a"), Ok(Outcome::Version(1))),
         (save(2, "c", &[0, 1, 2]), saved(3)),
         (withdraw("c"), Ok(Outcome::Version(1))),
@@ -204,7 +204,17 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let versions = [0, 1].map(|version| Version { version, rules, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
     let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
-    let restore = Restore { backup: "first".into(), last_seen: 5, history, parts: None, accept_loss: false };
+    let restore = Restore {
+        backup: "first".into(),
+        last_seen: 5,
+        history,
+        parts: None,
+        accept_loss: false,
+        keep_lost: false,
+        changes: Vec::new(),
+        rules: None,
+        at_ms: 0,
+    };
     assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
 
     let (open, run) =
@@ -234,11 +244,11 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 #[test]
 fn two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other() {
     let mut catalog = running();
-    catalog.apply(&NameCopies { batch: Some(1), segment: None }).unwrap();
+    catalog.apply(&SetCopies { batch: Some(1), segment: None }).unwrap();
     // Node 2 was down at the time, so nobody has read its copy.
     for (node, read) in [(0, 1), (1, 0)] {
         let files = vec![(file(0), vec![NodeId(read)])];
-        catalog.apply(&ReleaseChecked { node: NodeId(node), files }).unwrap();
+        catalog.apply(&Release { node: NodeId(node), files }).unwrap();
     }
     assert_eq!(catalog.files[&file(0)].holders, [NodeId(1), NodeId(2)]);
 }
@@ -252,7 +262,17 @@ fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
     for command in [
         Create { nodes: (0..3).map(|node| profile(node, 0)).collect(), rules: Rules::default() },
         Open { owner: holder(2), purpose: Purpose::Upload },
-        Restore { backup: "first".into(), last_seen: 5, history, parts: None, accept_loss: false },
+        Restore {
+            backup: "first".into(),
+            last_seen: 5,
+            history,
+            parts: None,
+            accept_loss: false,
+            keep_lost: false,
+            changes: Vec::new(),
+            rules: None,
+            at_ms: 0,
+        },
     ] {
         catalog.apply(&command).unwrap();
     }
@@ -271,7 +291,17 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
         let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
         let history =
             History { rules: Rules::default(), rule_sets: Vec::new(), versions: Vec::new(), batches };
-        Restore { backup: "salvaged".into(), last_seen: 3, history, parts: None, accept_loss }
+        Restore {
+            backup: "salvaged".into(),
+            last_seen: 3,
+            history,
+            parts: None,
+            accept_loss,
+            keep_lost: false,
+            changes: Vec::new(),
+            rules: None,
+            at_ms: 0,
+        }
     };
     let mut catalog = running();
     catalog.apply(&Close { job: JobId(2) }).unwrap();
@@ -282,7 +312,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     // The second is another content under an id that is in use.
     let reports = [report("b", 1), report("a", 9)];
     reports.iter().for_each(|report| _ = catalog.apply(report).unwrap());
-    assert!(catalog.run.is_none() && !collects(&catalog));
+    assert!(catalog.main.run.is_none() && !collects(&catalog));
     for command in [
         save(1, "b", &[0, 1, 2]),
         Withdraw { batch: "a".into(), if_match: None },
@@ -306,7 +336,7 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
     let mut coordinator = Coordinator::new(0, None, &catalog, now);
     for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
         let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
-        catalog.apply(&SetRules { rules: Arc::new(rules) }).unwrap();
+        catalog.apply(&SetRules { rules: Arc::new(rules), at_ms: 0 }).unwrap();
         // Each look is at a new attempt, as in a run that keeps running out of memory.
         let mut step_after = |minutes| {
             catalog.apply(&start_attempt(0)).unwrap();
@@ -384,7 +414,7 @@ fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     for (command, words) in [
         (Withdraw { batch: "a".into(), if_match: None }, "a batch was withdrawn"),
-        (SetRules { rules }, "the rules were changed"),
+        (SetRules { rules, at_ms: 0 }, "the rules were changed"),
         (afresh, "no node that was up"),
     ] {
         let mut catalog = running();
@@ -424,7 +454,7 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
 fn a_batch_that_is_to_follow_a_sequence_is_refused_after_another_but_may_be_repeated() {
     let after = |job, batch, sequence| {
         let SaveBatch { job, batch, upload } = save(job, batch, &[0, 1, 2]) else { unreachable!() };
-        SaveBatchAfter { job, batch, upload: upload.into(), sequence }
+        SaveBatch { job, batch, upload: Upload { if_after: Some(sequence), ..*upload }.into() }
     };
     let mut catalog = running();
     assert_eq!(catalog.apply(&after(1, "b", 0)), Err(Refusal::Changed(0)));
@@ -435,8 +465,10 @@ fn a_batch_that_is_to_follow_a_sequence_is_refused_after_another_but_may_be_repe
 
 #[test]
 fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_are_too_few() {
-    let set_rules =
-        |name: &str| SetRules { rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]) };
+    let set_rules = |name: &str| SetRules {
+        rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]),
+        at_ms: 0,
+    };
     let run = |rebuild| StartRun { rebuild, at_ms: 0 };
     let cases = [(16, run(false), false), (8, run(false), true), (16, run(true), true)];
     for (partitions, start, from_batches) in cases {
@@ -450,7 +482,8 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
         for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false), set_rules("b")]) {
             catalog.apply(&command).unwrap();
         }
-        let (report, has_start) = (&catalog.reports[&2], catalog.run.as_ref().unwrap().closure.is_some());
+        let (report, has_start) =
+            (&catalog.reports[&2], catalog.main.run.as_ref().unwrap().closure.is_some());
         assert_eq!((report.rebuild, report.from_batches, has_start), (true, from_batches, !from_batches));
     }
 }
@@ -479,7 +512,7 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
     catalog.apply(&CancelRun { run: 1, at_ms: 0 }).unwrap();
     let sets = ["rdfs", "rdfs", "owl-rl", "rdfs"].map(|name| Arc::new(RuleFile::built_in_set(name).unwrap()));
     for (rules, run) in sets.iter().zip(2..) {
-        catalog.apply(&SetRules { rules: rules.clone() }).unwrap();
+        catalog.apply(&SetRules { rules: rules.clone(), at_ms: 0 }).unwrap();
         catalog.apply(&StartRun { rebuild: true, at_ms: 0 }).unwrap();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
         catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
@@ -487,7 +520,7 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
         catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     }
-    assert!(catalog.versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
+    assert!(catalog.main.versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
     // Version 0 has no rules.
     assert_eq!(catalog.rule_sets.len(), 3);
 }
@@ -500,13 +533,13 @@ fn a_lost_version_takes_no_new_reader_and_is_recomputed_though_nothing_waits() {
     for command in [checkpoint(true, &[0, 1]), publish(), read.clone(), run.clone()] {
         catalog.apply(&command).unwrap();
     }
-    assert_eq!(catalog.run, None);
+    assert_eq!(catalog.main.run, None);
     for node in [0, 1] {
         catalog.apply(&Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] }).unwrap();
     }
     assert_eq!(catalog.apply(&read), Err(Refusal::VersionLost(1)));
     catalog.apply(&run).unwrap();
-    assert!(catalog.run.is_some());
+    assert!(catalog.main.run.is_some());
 }
 
 #[test]
@@ -524,14 +557,14 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     let attempt = catalog.attempt().unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
     catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
-    assert!(catalog.closures.keys().eq(&[1, 2]));
+    assert!(catalog.main.closures.keys().eq(&[1, 2]));
     assert_eq!(catalog.under_replicated(), 1, "the chunk counts, but not the segment of the earlier version");
 
     let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
     for commands in [vec![Drain { node: NodeId(0), draining: true }], vec![lost(0), lost(1)]] {
         let mut catalog = catalog.clone();
         commands.iter().for_each(|command| _ = catalog.apply(command).unwrap());
-        assert!(catalog.closures.keys().eq(&[2]), "{commands:?}");
+        assert!(catalog.main.closures.keys().eq(&[2]), "{commands:?}");
     }
 }
 
@@ -559,11 +592,11 @@ fn large_steps_are_kept_by_their_age() {
     (1..=10).for_each(|day| publish(&mut catalog, day * DAY_MS));
     let reach = |since| catalog.change_route(since, 10, 10 * DAY_MS).and_then(|route| route.compared);
     assert_eq!([reach(2), reach(3)], [None, Some((3, 10))]);
-    assert!(catalog.closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
+    assert!(catalog.main.closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
     (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
-    assert_eq!(catalog.closures.len(), 65);
+    assert_eq!(catalog.main.closures.len(), 65);
     catalog.apply(&FreeOldVersions).unwrap();
-    assert_eq!(catalog.closures.len(), 3);
+    assert_eq!(catalog.main.closures.len(), 3);
 }
 
 /// Ten rebuilds, each a large step. Version 2 is being read.
@@ -588,7 +621,7 @@ fn a_run_is_no_runaway_while_large_steps_take_its_room() {
     let mut coordinator = Coordinator::new(0, None, &catalog, start);
     let (mut proposed, at) = (Vec::new(), |seconds| start + Duration::from_secs(seconds));
     for now in (0..60).map(at) {
-        if catalog.run.is_some() && catalog.attempt().is_none() {
+        if catalog.main.run.is_some() && catalog.attempt().is_none() {
             let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
             catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
         }
@@ -606,7 +639,7 @@ fn a_run_is_no_runaway_while_large_steps_take_its_room() {
         matches!(proposed[..], [FreeLargeSteps { .. }, EndAttempt { .. }, StopRunaway { .. }]),
         "{proposed:?}"
     );
-    assert!(catalog.closures.keys().eq(&[2, 8, 9, 10]));
+    assert!(catalog.main.closures.keys().eq(&[2, 8, 9, 10]));
 }
 
 #[test]
@@ -623,7 +656,7 @@ fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
         if let Some(command) = catalog.way_to_keep_room(NodeId(0), room_bytes) {
             catalog.apply(&command).unwrap();
         }
-        assert_eq!(Vec::from_iter(catalog.closures.keys().copied()), kept, "{room_bytes}");
+        assert_eq!(Vec::from_iter(catalog.main.closures.keys().copied()), kept, "{room_bytes}");
         assert_eq!(catalog.is_readable(2), room_bytes > 0);
     }
 }
@@ -635,23 +668,24 @@ fn readers_give_way_to_a_short_disk_without_any_large_step() {
     catalog.apply(&FreeLargeSteps { before: 5 }).unwrap();
     assert_eq!([0, 1].map(|room_bytes| catalog.are_readers_in_the_way(NodeId(0), room_bytes)), [true, false]);
     catalog.apply(&FreeReadVersions).unwrap();
-    assert!(catalog.closures.keys().copied().eq(5..=10));
+    assert!(catalog.main.closures.keys().copied().eq(5..=10));
 }
 
 #[test]
-fn only_the_last_large_steps_of_release_0_2_and_those_not_yet_recorded_keep_closures() {
+fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
     use tessera_catalog::{ChangeStep, PackedRows, StepRows};
     let mut catalog = running();
     let record = |(since, version), is_small: bool| {
         let rows = is_small.then(|| PackedRows { count: 1, bytes: Arc::default() });
-        let rows = rows.map_or(StepRows::LargeAmongFew, StepRows::Small);
+        let rows = rows.map_or(StepRows::Large, StepRows::Small);
         RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows }) }
     };
     for version in 1..=12 {
         publish_another(&mut catalog);
         catalog.apply(&record((version - 1, version), ![1, 4, 7].contains(&version))).unwrap();
     }
-    assert!(catalog.closures.keys().eq(&[3, 4, 6, 7, 10, 11, 12]) && !catalog.is_readable(7));
+    catalog.apply(&FreeLargeSteps { before: 1 }).unwrap();
+    assert!(catalog.main.closures.keys().eq(&[3, 4, 6, 7, 10, 11, 12]) && !catalog.is_readable(7));
     assert_eq!(catalog.apply(&record((11, 12), true)), Err(Refusal::Superseded));
     let route = |catalog: &Catalog, since, version, days: u64| {
         catalog.change_route(since, version, days * 86_400_000).map(|it| (it.steps.len(), it.compared))
@@ -662,9 +696,9 @@ fn only_the_last_large_steps_of_release_0_2_and_those_not_yet_recorded_keep_clos
 
     // A leader that is far behind skips versions, and leaves no gap.
     (0..70).for_each(|_| publish_another(&mut catalog));
-    assert_eq!((catalog.next_step(), catalog.closures.len()), (Some((12, 19)), 69));
+    assert_eq!((catalog.next_step(), catalog.main.closures.len()), (Some((12, 19)), 69));
     assert_eq!((route(&catalog, 8, 82, 0), route(&catalog, 13, 82, 0)), (Some((4, Some((12, 82)))), None));
     catalog.apply(&FreeOldVersions).unwrap();
-    assert!(catalog.closures.keys().eq(&[80, 81, 82]));
+    assert!(catalog.main.closures.keys().eq(&[80, 81, 82]));
     assert_eq!((route(&catalog, 7, 9, 0), route(&catalog, 8, 82, 0)), (Some((2, None)), None));
 }

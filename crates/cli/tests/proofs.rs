@@ -246,7 +246,7 @@ fn assert_verify_fails(cluster: &Cluster, complaint: &str) {
 async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry>) {
     let (store, consensus) = (FileStore::open(&cluster.data(0), Some(0)).unwrap(), stand_in(cluster).await);
     let (me, catalog) = (consensus.ready().await, consensus.read().await.unwrap());
-    for &id in catalog.closures[&1].partitions.iter().flatten() {
+    for &id in catalog.main.closures[&1].partitions.iter().flatten() {
         let segment = store.open_segment(catalog.label(id).unwrap()).unwrap();
         let mut entries = Vec::new();
         Reader::new([segment.run(Order::BySubject)]).for_each(Span::ALL, |entry| {

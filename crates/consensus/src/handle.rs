@@ -35,12 +35,8 @@ impl Consensus {
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         let outcome = self.commit(&command).await?;
         match &command {
-            Command::SaveBatch { batch, .. } | Command::SaveBatchAfter { batch, .. } => {
-                self.confirm_history(Some(batch)).await?
-            }
-            Command::Withdraw { .. } | Command::SetRules { .. } | Command::SetRulesAt { .. } => {
-                self.confirm_history(None).await?
-            }
+            Command::SaveBatch { batch, .. } => self.confirm_history(Some(batch)).await?,
+            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
             Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}
         }
@@ -136,8 +132,9 @@ impl Consensus {
     }
 
     async fn outwait(&self, refusal: Refusal, holds_back: fn(&Run) -> bool) -> Result<(), Error> {
-        let progress =
-            |catalog: &Catalog| catalog.run.as_ref().filter(|it| holds_back(it)).map(|it| (it.id, it.round));
+        let progress = |catalog: &Catalog| {
+            catalog.main.run.as_ref().filter(|it| holds_back(it)).map(|it| (it.id, it.round))
+        };
         let mut catalog = self.watch();
         while let Some(before) = progress(&self.local()) {
             let moved = timeout(SEAL_PATIENCE, catalog.wait_for(|now| progress(now) != Some(before)));

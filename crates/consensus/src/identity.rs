@@ -30,16 +30,27 @@ impl Identity {
     pub fn load_or_create(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         for name in FILES {
-            match record_file::read_uncached(&dir.join(name)).and_then(|bytes| checked::decode(&bytes)) {
+            let bytes = record_file::read_uncached(&dir.join(name));
+            match bytes.and_then(|bytes| checked::decode::<Self>(&bytes, tessera_legacy::identity)) {
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {}
-                loaded => return loaded,
+                loaded => return loaded.inspect(|identity| identity.convert_files(dir)),
             }
         }
         let identity = Self { disk: random(), ..Self::default() };
         identity.save(dir)?;
         disk::sync_folder(&dir.join(".."))?;
         Ok(identity)
+    }
+
+    /// If this fails, the old files still serve.
+    fn convert_files(&self, dir: &Path) {
+        let is_legacy = |bytes: Vec<u8>| matches!(checked::check(&bytes), Ok(checked::Sound::Legacy(_)));
+        if FILES.iter().any(|name| record_file::read_uncached(&dir.join(name)).is_ok_and(is_legacy))
+            && let Err(error) = self.save(dir)
+        {
+            tracing::warn!(%error, "cannot store the node's identity in the new format yet");
+        }
     }
 
     /// Whether both files hold this very identity.
@@ -54,6 +65,7 @@ impl Identity {
             let file = disk::watched(|| disk::create(File::options().truncate(true), &draft))?;
             disk::Watched(&file).write_all(&checked::encode(self))?;
             disk::sync(&file)?;
+            tessera_failpoints::failpoint("catalog-before-rename");
             disk::watched(|| fs::rename(&draft, dir.join(name)))?;
         }
         disk::sync_folder(dir)

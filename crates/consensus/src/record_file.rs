@@ -9,7 +9,6 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tessera_disk as disk;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -33,6 +32,7 @@ impl RecordFile {
         let file = disk::watched(|| disk::create(File::options().read(true).truncate(true), &draft))?;
         let mut created = Self { path: path.to_owned(), file, bytes: 0, hash: Xxh3::new() };
         created.append(records).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        tessera_failpoints::failpoint("catalog-before-rename");
         disk::watched(|| fs::rename(draft, path))?;
         disk::sync_folder(path.parent().expect("the file is in a directory"))?;
         Ok(created)
@@ -42,7 +42,10 @@ impl RecordFile {
     pub fn append<T: Serialize>(&mut self, records: &[T]) -> io::Result<()> {
         let mut bytes = vec![0];
         for record in records {
-            bytes.extend(cobs::encode_vec(&checked::encode(record)));
+            let (plain, start) = (checked::encode(record), bytes.len());
+            bytes.resize(start + cobs::max_encoding_length(plain.len()), 0);
+            let length = cobs::encode(&plain, &mut bytes[start..]);
+            bytes.truncate(start + length);
             bytes.push(0);
         }
         disk::Watched(&self.file).write_all(&bytes)?;
@@ -86,9 +89,9 @@ pub fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
     disk::read(&file, 0, file.metadata()?.len() as usize)
 }
 
-/// The records in order, with `None` in the place of damaged ones.
-pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<Option<T>>> {
-    let decode = |frame: &[u8]| match cobs::decode_vec(frame).map(|bytes| checked::decode(&bytes)) {
+/// The records in order, with `None` in the place of damaged ones. `decode` is given each as a [`checked`] value.
+pub fn read<T>(path: &Path, decode: impl Fn(&[u8]) -> io::Result<T>) -> io::Result<Vec<Option<T>>> {
+    let decode = |frame: &[u8]| match cobs::decode_vec(frame).map(|bytes| decode(&bytes)) {
         Ok(Err(error)) if error.kind() == io::ErrorKind::Unsupported => Err(error),
         decoded => Ok(decoded.ok().and_then(Result::ok)),
     };
@@ -101,15 +104,16 @@ fn every_flipped_bit_is_noticed_and_costs_at_most_two_records() {
     let (path, records) = (directory.path().join("file"), [0_u64, 1 << 40, 7, 0, 9]);
     let mut file = RecordFile::create(&path, &records[..3]).unwrap();
     file.append(&records[3..]).unwrap();
+    let read = || read(&path, |bytes| checked::decode::<u64>(bytes, |_| None)).unwrap();
     assert!(file.is_intact());
-    assert_eq!(read::<u64>(&path).unwrap(), records.map(Some));
+    assert_eq!(read(), records.map(Some));
 
     let sound = fs::read(&path).unwrap();
     for bit in 0..8 * sound.len() {
         file.file.write_all_at(&sound, 0).unwrap();
         file.file.write_all_at(&[sound[bit / 8] ^ (1 << (bit % 8))], bit as u64 / 8).unwrap();
         assert!(!file.is_intact());
-        let left = Vec::from_iter(read::<u64>(&path).unwrap().into_iter().flatten());
+        let left = Vec::from_iter(read().into_iter().flatten());
         assert!(left.len() >= 3 && left.iter().all(|record| records.contains(record)), "{bit}: {left:?}");
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use imbl::{OrdMap, Vector};
 use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, NodeId, Outcome, Refusal};
+use tessera_catalog::{Branch, Catalog, Command, NodeId, Outcome, Refusal};
 
 use crate::entry::{Entry, LogId, Proposal, StoredMembership, Verdict, bytes_of};
 use crate::recovery::{Epoch, InstanceId, Location, LogEnd, Rank};
@@ -102,7 +102,8 @@ impl Replica {
 
     /// Roughly the size of what grows in it, once encoded.
     pub fn bytes(&self) -> usize {
-        let Catalog { batches, restore, files, versions, rules, rule_sets, .. } = &*self.catalog;
+        let Catalog { batches, restore, files, main: Branch { versions, rules, .. }, rule_sets, .. } =
+            &*self.catalog;
         let rule_files = rule_sets.values().chain([rules]).flat_map(|rules| rules.iter());
         200 * (batches.len() + restore.as_ref().map_or(0, |restore| restore.awaited.len()))
             + 50 * (files.len() + versions.len())
@@ -211,7 +212,7 @@ mod tests {
         assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
         assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
         for after in 0..WINDOW {
-            apply(&Proposal::new(after, Command::SetRules { rules: Rules::default() }));
+            apply(&Proposal::new(after, Command::SetRules { rules: Rules::default(), at_ms: 0 }));
         }
         assert_eq!(apply(&first), (None, 1));
     }

@@ -26,7 +26,8 @@ type Note = (Option<u64>, Rooms);
 
 /// Those that were noted for this `cluster`, if any.
 pub(crate) fn load(path: &Path, cluster: Option<u64>) -> Rooms {
-    let note = read_uncached(path).and_then(|bytes| checked::decode::<Note>(&bytes)).ok();
+    let note =
+        read_uncached(path).and_then(|bytes| checked::decode::<Note>(&bytes, tessera_legacy::rooms)).ok();
     note.filter(|note| cluster.is_some() && note.0 == cluster).unwrap_or_default().1
 }
 

@@ -153,4 +153,10 @@ impl Consensus {
         self.0.leadership.send_replace(None);
         self.0.ready.send_replace(None);
     }
+
+    /// After a [shutdown](Self::shutdown), leaves the catalog's log in the form that a later release can read.
+    pub async fn fold_log(&self) -> Result<(), Error> {
+        let (_kept, dir) = (self.0.logs.lock().await, self.0.config.dir.clone());
+        Ok(blocking(move || raft::earlier::fold_logs(&dir)).await??)
+    }
 }

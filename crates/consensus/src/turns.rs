@@ -81,23 +81,19 @@ impl Ordering {
         use Command as C;
         let (line, only_adds) = match command {
             C::SaveBatch { upload, .. } => (Line::Clients, upload.only_adds()),
-            C::SaveBatchAfter { upload, .. } => (Line::Clients, upload.only_adds()),
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
             C::Withdraw { .. }
             | C::Purge { .. }
             | C::Restore { .. }
-            | C::RestoreWithChanges { .. }
             | C::CancelRun { .. }
             | C::SetRules { .. }
-            | C::SetRulesAt { .. }
             | C::SetCopies { .. }
-            | C::NameCopies { .. }
             | C::KeepVersions { .. }
             | C::KeepChanges { .. }
             | C::Drain { .. }
             | C::Remove { .. } => (Line::Clients, false),
             C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),
-            C::Release { node, .. } | C::ReleaseChecked { node, .. } => (Line::Copies(*node), false),
+            C::Release { node, .. } => (Line::Copies(*node), false),
             C::Join { profile } | C::Reclaim { profile } => (Line::Joins(profile.address.clone()), false),
             // These are written by a founder or by the leader itself, and never sent.
             C::Create { .. }
@@ -146,11 +142,7 @@ pub fn is_an_operators(command: &Command) -> bool {
     use Command as C;
     let is_a_writers = matches!(
         command,
-        C::SaveBatch { .. }
-            | C::SaveBatchAfter { .. }
-            | C::Withdraw { .. }
-            | C::StartRun { .. }
-            | C::CancelRun { .. }
+        C::SaveBatch { .. } | C::Withdraw { .. } | C::StartRun { .. } | C::CancelRun { .. }
     );
     !is_a_writers && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
 }

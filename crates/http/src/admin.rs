@@ -30,13 +30,15 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     let (batch, segment) = (init.batch_copies, init.segment_copies);
     let changes_copies = batch.is_some_and(|it| it != catalog.copies.batch)
         || segment.is_some_and(|it| it != catalog.copies.segment);
-    if *catalog.rules_of(&catalog.versions[&0]) != rules || (changes_copies && !catalog.batches.is_empty()) {
+    if *catalog.rules_of(&catalog.main.versions[&0]) != rules
+        || (changes_copies && !catalog.batches.is_empty())
+    {
         return Err(Problem::conflict(
             "the cluster exists already, with other settings; see `tessera admin`",
         ));
     }
     if batch.or(segment).is_some() && catalog.batches.is_empty() {
-        change(&node, Command::NameCopies { batch, segment }).await
+        change(&node, Command::SetCopies { batch, segment }).await
     } else {
         Ok(Json(describe(&node, &catalog)))
     }
@@ -52,7 +54,7 @@ pub(crate) async fn set_rules(
     if !node.consensus.local().rule_sets.values().any(|earlier| *earlier == rules) {
         node.check_room_for_rules_or_rebuild()?;
     }
-    change(&node, Command::SetRulesAt { rules, at_ms: now_ms() }).await
+    change(&node, Command::SetRules { rules, at_ms: now_ms() }).await
 }
 
 pub(crate) async fn set_copies(
@@ -66,7 +68,7 @@ pub(crate) async fn set_copies(
         batch.unwrap_or(now.batch),
         segment.unwrap_or(now.segment)
     ));
-    change(&node, Command::NameCopies { batch, segment }).await
+    change(&node, Command::SetCopies { batch, segment }).await
 }
 
 pub(crate) async fn keep_versions(

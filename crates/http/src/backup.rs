@@ -39,8 +39,8 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
-    let versions = catalog.versions.values().map(|record| (&**record, catalog.rules_of(record)));
-    let mut history = describe_history(&catalog.rules, versions, std::iter::empty());
+    let versions = catalog.main.versions.values().map(|record| (&**record, catalog.rules_of(record)));
+    let mut history = describe_history(&catalog.main.rules, versions, std::iter::empty());
     describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     let text = serde_json::to_string(&api::History {
         cluster: Some(catalog.cluster),

@@ -118,7 +118,7 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
     let status = describe(node, catalog);
     let published = catalog.reports.values().rfind(|report| report.has_made_version());
     let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
-    let round = catalog.run.as_ref().and_then(|run| run.round).unwrap_or(0);
+    let round = catalog.main.run.as_ref().and_then(|run| run.round).unwrap_or(0);
     vec![
         ("version", "The latest published version.", status.version),
         ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),

@@ -88,7 +88,7 @@ async fn report(
     Path(run): Path<u64>,
     Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
-    let is_running = |catalog: &Arc<Catalog>| catalog.run.as_ref().is_some_and(|it| it.id == run);
+    let is_running = |catalog: &Arc<Catalog>| catalog.main.run.as_ref().is_some_and(|it| it.id == run);
     let mut catalog = node.catalog().await?;
     if wait_ms > 0 && wait_for.is_pending(&catalog, run) {
         let mut catalogs = node.consensus.watch();
@@ -114,8 +114,7 @@ async fn report(
 /// For a report that has no changes. `None` if they may yet come, or if there is no version to have any.
 fn why_no_changes(catalog: &Catalog, report: &Report) -> Option<String> {
     match &report.changes {
-        // Release 0.2 noted no reason.
-        Some(json) => Some(serde_json::from_str(json).unwrap_or_else(|_| "the leader's log says why".into())),
+        Some(json) => serde_json::from_str(json).ok(),
         None if !report.has_made_version() || catalog.is_readable(report.version) => None,
         None if report.version < catalog.last_purge.version => Some("a purge has dropped its version".into()),
         None => Some("its version is no longer kept".into()),

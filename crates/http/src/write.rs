@@ -98,8 +98,9 @@ async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
         return Ok(true);
     }
     let (run, mut catalogs) = (start_run(node, false).await?, node.consensus.watch());
-    let is_over =
-        |catalog: &Arc<Catalog>| is_published(catalog) || catalog.run.as_ref().is_none_or(|it| it.id != run);
+    let is_over = |catalog: &Arc<Catalog>| {
+        is_published(catalog) || catalog.main.run.as_ref().is_none_or(|it| it.id != run)
+    };
     while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
         node.catalog().await?;
     }

@@ -118,7 +118,7 @@ pub async fn begin_restore(
         node.propose(Command::RestorePart { job: job.id(), part }).await?;
     }
     let parts = job.as_ref().map(|job| job.id());
-    node.propose(Command::RestoreWithChanges {
+    node.propose(Command::Restore {
         backup,
         last_seen,
         history,

@@ -133,7 +133,7 @@ impl Uploads {
             &self.node.consensus.local(),
             self.node.config.memory().imports(),
         )?;
-        let upload = Upload { content_hash, chunks, source, if_match: None };
+        let upload = Upload { content_hash, chunks, source, ..Upload::default() };
         let mut batch = Unsaved { id, job: state.job, upload, read_at: None };
         match self.save_if(&mut batch, condition.as_ref(), is_patient).await {
             Err(Error::Refused(Refusal::SharedNodes(_))) if kind == BatchKind::Replace => {
@@ -238,7 +238,7 @@ impl Uploads {
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
-        let upload = Upload { content_hash, chunks, source, if_match: None };
+        let upload = Upload { content_hash, chunks, source, ..Upload::default() };
         self.save(&mut Unsaved { id, job: state.job, upload, read_at: None }, None, false).await
     }
 
@@ -369,11 +369,8 @@ impl Uploads {
                 self.read_back(files).await?;
             }
             let started = *first_try.get_or_insert_with(Instant::now);
-            let (batch, upload) = (id.clone(), upload.clone());
-            let save = match after {
-                None => Command::SaveBatch { job, batch, upload },
-                Some(sequence) => Command::SaveBatchAfter { job, batch, upload: upload.into(), sequence },
-            };
+            let upload = Box::new(Upload { if_after: after, ..upload.clone() });
+            let save = Command::SaveBatch { job, batch: id.clone(), upload };
             match self.node.consensus.propose(save).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");

@@ -15,7 +15,9 @@ use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Raised whenever anything under the data directory changes its encoding.
-const FORMAT: &str = "tessera data format 13";
+const FORMAT: &str = "tessera data format 14";
+/// That of releases 0.2 and 0.3. Each of its files says so itself, and is converted when it is loaded.
+const FORMAT_CONVERTED: u32 = 13;
 const FORMAT_OF_FIRST_RELEASE: u32 = 7;
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.
@@ -40,10 +42,11 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
     file.read_to_end(&mut found)?;
     let found = String::from_utf8_lossy(&found);
     if found.trim_end() != FORMAT {
-        if let Some(other) = number_of(&found) {
+        if let Some(other) = number_of(&found).filter(|it| *it != FORMAT_CONVERTED) {
             bail!("it holds {:?}, but this build reads {FORMAT:?}. {}", found.trim_end(), way_on(other));
         }
-        // New, or torn by a power loss. Everything else here is checked when it is read.
+        // New, torn by a power loss, or about to be converted, after which its own release must not open it.
+        // Everything else here is checked when it is read.
         file.set_len(0)?;
         file.write_all(format!("{FORMAT}\n").as_bytes())?;
         file.sync_all()?;

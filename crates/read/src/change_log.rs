@@ -202,10 +202,3 @@ fn rows_that_no_leader_records_are_refused() {
     assert!(is_refused(&[&longest[..], b"\nA", &longest].concat()));
     assert!(is_refused(&b"A <e:s> <e:p> <e:o> .\n".repeat(256)));
 }
-
-#[test]
-fn the_steps_of_release_0_2_can_be_read() {
-    let rows = PackedRows { count: 1, bytes: [2].into() };
-    let read = |rows: Option<&PackedRows>| postcard::from_bytes(&postcard::to_stdvec(&rows).unwrap());
-    assert_eq!([read(None), read(Some(&rows))], [Ok(StepRows::LargeAmongFew), Ok(StepRows::Small(rows))]);
-}

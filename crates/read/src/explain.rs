@@ -45,7 +45,7 @@ impl Queries {
         let _until_answered = reader.closure.clone();
         let turn = self.versions.admission.export().await?;
         let _stop = reader.stop_on_drop();
-        let rules = catalog.rules_of(&catalog.versions[&version]).clone();
+        let rules = catalog.rules_of(&catalog.main.versions[&version]).clone();
         let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
         let prove = spawn_blocking(move || {
             let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;

@@ -41,7 +41,7 @@ impl Versions {
     ) -> Result<(u64, Output), Error> {
         let catalog = self.node.catalog().await?;
         let version = find_version(&catalog, number)?.version;
-        let before = || catalog.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+        let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
         let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
         let gone =
             || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));

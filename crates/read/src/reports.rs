@@ -47,7 +47,7 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
 
 async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let node = &versions.node;
-    let since = catalog.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let since = catalog.main.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
     let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
     for reader in [&earlier, &later] {
@@ -57,7 +57,7 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.stop_on_drop();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = match RuleSet::parse(catalog.rules_of(&catalog.versions[&version])) {
+    let rules = match RuleSet::parse(catalog.rules_of(&catalog.main.versions[&version])) {
         Ok(rules) => rules,
         Err(problem) => return give_up(node, run, problem.to_string()).await,
     };

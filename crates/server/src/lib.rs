@@ -75,6 +75,9 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     }
     node.stopped.cancel();
     node.consensus.shutdown().await;
+    if let Err(error) = node.consensus.fold_log().await {
+        tracing::warn!(%error, "cannot fold the catalog's log, so only this release can start on it");
+    }
     Ok(Sequel::Exit)
 }
 

@@ -130,7 +130,7 @@ impl Coordinator {
         if observed.now < self.not_before {
             return Step::Wait(self.not_before);
         }
-        let (command, pause) = match (&catalog.run, answering) {
+        let (command, pause) = match (&catalog.main.run, answering) {
             (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
                 (Some(Command::FailRun { run: run.id, reason, at_ms: observed.at_ms }), PAUSES.0)
@@ -148,7 +148,7 @@ impl Coordinator {
     /// Takes note of the attempts and runs that have ended or begun.
     fn follow(&mut self, catalog: &Catalog, now: Instant) {
         let ended = self.tracker.take_if(|tracker| catalog.is_closed(tracker.attempt()));
-        let progress = catalog.run.as_ref().map(|run| (run.id, run.round));
+        let progress = catalog.main.run.as_ref().map(|run| (run.id, run.round));
         if self.tracker.is_some() {
             return;
         } else if progress != self.tries.progress {

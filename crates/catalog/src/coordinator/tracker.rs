@@ -154,7 +154,7 @@ impl AttemptTracker {
             return Ok(Step::Propose(Command::TurnToRebuild { attempt }));
         }
         if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
-            let run = catalog.run.as_ref().expect("an attempt has a run").id;
+            let run = catalog.main.run.as_ref().expect("an attempt has a run").id;
             return Ok(Step::Propose(Command::FailRun { run, reason, at_ms: observed.at_ms }));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {

@@ -17,6 +17,7 @@ impl WaitForHolders {
     /// For how long the closure of the run in progress has been out of reach, if it is.
     pub fn look(&mut self, catalog: &Catalog, now: Instant) -> Option<Duration> {
         let waiting = catalog
+            .main
             .run
             .as_ref()
             .filter(|run| run.closure.as_ref().is_some_and(|it| catalog.is_unreachable(it)));

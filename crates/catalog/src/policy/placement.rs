@@ -15,7 +15,7 @@ use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
 /// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
 /// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
 pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
-    let run = catalog.run.as_ref()?;
+    let run = catalog.main.run.as_ref()?;
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
     let mut placement = place(catalog, closure, nodes)?;
     if let Some(closure) = closure {

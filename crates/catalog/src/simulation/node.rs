@@ -101,7 +101,8 @@ impl Process {
         // As if the first in line were always late.
         fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
         if !release.is_empty() {
-            self.propose(Command::Release { node: me.node, files: release }).await;
+            let files = release.into_iter().map(|id| (id, view.nodes.keys().copied().collect())).collect();
+            self.propose(Command::Release { node: me.node, files }).await;
         }
         if planted("fetch-without-job") {
             fetch.retain(|id| world.can_read(*id) && world.put(me.node, *id));
@@ -145,8 +146,13 @@ impl Process {
             let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
             let content_hash = [self.world.one_in(4).into(); 32];
             let kind = if job.0.is_multiple_of(7) { BatchKind::Patch } else { BatchKind::Add };
-            let upload =
-                Upload { content_hash, chunks, source: Source { kind, ..Source::default() }, if_match: None };
+            let upload = Upload {
+                content_hash,
+                chunks,
+                source: Source { kind, ..Source::default() },
+                ..Upload::default()
+            }
+            .into();
             self.propose(Command::SaveBatch { job, batch, upload }).await
         };
         if self.world.has_clients() {
@@ -156,7 +162,7 @@ impl Process {
 
     async fn merge(self) -> Option<()> {
         let (world, view) = (&self.world, self.world.view(self.me.node));
-        let closure = view.closures.values().next_back().filter(|_| world.has_clients())?;
+        let closure = view.main.closures.values().next_back().filter(|_| world.has_clients())?;
         let segments = world.pick(closure.partitions.iter().filter(|segments| segments.len() > 1))?;
         let replaced = segments[world.below(segments.len() - 1)..][..2].to_vec();
         let work = async |job| {
@@ -174,7 +180,8 @@ impl Process {
 
     async fn read(self) -> Option<()> {
         let world = &self.world;
-        let version = *world.view(self.me.node).closures.keys().next().filter(|_| world.has_clients())?;
+        let version =
+            *world.view(self.me.node).main.closures.keys().next().filter(|_| world.has_clients())?;
         let work = async |job| {
             world.state().being_read.push((job, version));
             world.idle(100).await;

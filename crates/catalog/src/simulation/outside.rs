@@ -137,11 +137,13 @@ pub async fn keep_changes(world: World) {
         world.idle(60).await;
         if let Some((since, version)) = next {
             let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
-            // Mostly the kind that keeps few closures, so that versions go while they are read.
-            let large = if version % 4 == 0 { StepRows::Large } else { StepRows::LargeAmongFew };
-            let rows = rows.map_or(large, StepRows::Small);
+            let rows = rows.map_or(StepRows::Large, StepRows::Small);
             let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows });
             world.propose(Command::RecordStep { step }).await;
+            // Mostly few closures are kept, so that versions go while they are read.
+            if version % 4 != 0 {
+                world.propose(Command::FreeLargeSteps { before: since }).await;
+            }
         }
         if world.has_faults() && world.one_in(10) {
             world.propose(Command::FreeOldVersions).await;
@@ -168,7 +170,7 @@ fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
         0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone(), if_match: None },
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };
-            Command::SetRules { rules: Arc::new(vec![file; world.below(2)]) }
+            Command::SetRules { rules: Arc::new(vec![file; world.below(2)]), at_ms: 0 }
         }
         3 => Command::Drain { node: *world.pick(catalog.nodes.keys())?, draining: true },
         4 => Command::Remove { node: world.pick(draining)? },

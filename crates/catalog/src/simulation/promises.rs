@@ -34,15 +34,15 @@ pub fn check_command(
         let files: Vec<_> = now.batches[batch].chunks.iter().map(|chunk| chunk.file).collect();
         ensure(machines_with(state, &files) >= 3, "copies", || format!("{batch} was acknowledged early"))?;
     }
-    if now.versions.len() > before.versions.len() {
+    if now.main.versions.len() > before.main.versions.len() {
         check_exact(state, now.latest().version)?;
         check_listed(now)?;
-        for segments in &now.closures[&now.latest().version].partitions {
+        for segments in &now.main.closures[&now.latest().version].partitions {
             ensure(machines_with(state, segments) >= 2, "copies", || format!("{segments:?} is not durable"))?;
         }
     }
     if matches!(command, Command::Merge { .. }) {
-        now.closures.keys().try_for_each(|version| check_exact(state, *version))?;
+        now.main.closures.keys().try_for_each(|version| check_exact(state, *version))?;
     }
     check_records(state)
 }
@@ -54,7 +54,7 @@ fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: 
             .reports
             .get(run)
             .is_some_and(|report| !matches!(report.state, RunState::Erasing | RunState::Published));
-        let goes_on = now.run.as_ref().is_some_and(|it| it.id == *run);
+        let goes_on = now.main.run.as_ref().is_some_and(|it| it.id == *run);
         ensure(was_accepted == is_due && !goes_on, "cancelled", || format!("run {run}"))?;
     }
     let Some((run, report)) = before.reports.get_max() else { return Ok(()) };
@@ -67,11 +67,11 @@ fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: 
 
 /// A version holds exactly what follows from the batches that the records list, less the withdrawn.
 fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
-    let records = || state.catalog.versions.values().take(version as usize + 1);
+    let records = || state.catalog.main.versions.values().take(version as usize + 1);
     let withdrawn: BTreeSet<_> = records().flat_map(|record| &record.withdrawn).collect();
     let batches: BTreeSet<_> = records().flat_map(|record| &record.batches).collect();
     let rules = state.catalog.rules_of(state.catalog.version(version).unwrap()).len();
-    for (partition, segments) in state.catalog.closures[&version].partitions.iter().enumerate() {
+    for (partition, segments) in state.catalog.main.closures[&version].partitions.iter().enumerate() {
         let touching = batches.difference(&withdrawn).filter(|batch| touches(batch, partition));
         let expected = touching.flat_map(|batch| {
             (0..DEPTH).map(|depth| Fact { batch: batch.to_string(), rules, partition, depth })
@@ -138,7 +138,10 @@ pub fn is_settled(world: &World) -> bool {
     };
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
-    (catalog.run.is_none() && catalog.jobs.is_empty() && !catalog.has_news() && catalog.next_step().is_none())
+    (catalog.main.run.is_none()
+        && catalog.jobs.is_empty()
+        && !catalog.has_news()
+        && catalog.next_step().is_none())
         && catalog
             .reports
             .values()

@@ -89,7 +89,9 @@ pub fn check_command(
 
 fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> {
     let (now, version) = (&state.catalog, state.catalog.latest().version);
-    ensure(now.closures.keys().eq([&version]), "erased", || format!("a version before {version} is kept"))?;
+    ensure(now.main.closures.keys().eq([&version]), "erased", || {
+        format!("a version before {version} is kept")
+    })?;
     let mut to_erase = BTreeSet::from_iter(state.contents.keys().copied());
     to_erase.retain(|id| id.job < state.purges.rewritten_by);
     for (id, is_withdrawn) in &state.purges.is_withdrawn {

@@ -83,9 +83,6 @@ pub struct Args {
     /// How long a node may be silent before its copies are made anew elsewhere
     #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
     gone_after: Duration,
-    /// Has no effect. It is still taken, so that the settings of 0.2 start a node
-    #[arg(long, hide = true)]
-    wait_for_voters: Option<String>,
     /// How long a file stays after it has ceased to be needed, unless the disk is short of room
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,

@@ -110,7 +110,7 @@ fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
 #[test]
 fn a_small_node_that_is_down_still_counts_after_a_restart_of_all() {
     let (mut cluster, small) = with_a_small_node();
-    let noted = postcard::to_stdvec(&small.unwrap()).unwrap();
+    let noted = u32::try_from(small.unwrap()).unwrap().to_be_bytes();
     for node in 0..3 {
         wait_until("its room is on the disk", || {
             let rooms = std::fs::read(cluster.data(node).join("rooms")).unwrap_or_default();

@@ -163,7 +163,7 @@ mod tests {
         let through = |sequence, last_seen: Option<u64>, version| {
             let mut catalog = Catalog::default();
             catalog.batches.insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
-            catalog.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
+            catalog.main.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
             let (backup, awaited, left_here) = Default::default();
             catalog.restore = last_seen.map(|last_seen| Restore { backup, last_seen, awaited, left_here });
             Confirmed::through("batch", Epoch::default(), &catalog)

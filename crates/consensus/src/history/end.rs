@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use serde_bytes::{ByteArray, Bytes};
 use tessera_disk as disk;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,11 +64,13 @@ impl End {
     }
 
     fn read(&self) -> Option<Note> {
-        checked::decode(&read_uncached(&self.0).ok()?).ok()
+        let bytes = read_uncached(&self.0).ok()?;
+        let note: ByteArray<16> = checked::decode(&bytes, tessera_legacy::history_end).ok()?;
+        note.as_chunks().0.try_into().ok()
     }
 
     fn write(&self, note: Note) -> io::Result<File> {
-        let bytes = checked::encode(&note);
+        let bytes = checked::encode(&Bytes::new(note.as_flattened()));
         disk::watched(|| {
             let file = disk::create(&mut File::options(), &self.0)?;
             file.write_all_at(&bytes, 0)?;

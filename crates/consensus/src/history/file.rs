@@ -43,7 +43,7 @@ pub struct Record {
 
 /// The records of a history file, the oldest first, with `None` in the place of damaged ones.
 pub fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
-    record_file::read(path)
+    record_file::read(path, |bytes| checked::decode(bytes, tessera_legacy::history_record))
 }
 
 /// Whether a node's disk shows that both copies of its history file lack records, sound as they may look.
@@ -241,8 +241,8 @@ impl Item {
     fn is_in(&self, catalog: &Catalog) -> bool {
         match self {
             Self::Batch(id, batch, _) => catalog.batches.get(id) == Some(batch),
-            Self::Version(record) => catalog.versions.get(&record.version) == Some(record),
-            Self::Rules(rules) => catalog.rules == *rules,
+            Self::Version(record) => catalog.main.versions.get(&record.version) == Some(record),
+            Self::Rules(rules) => catalog.main.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
             Self::Change(event) => !catalog.lacks(event),
         }
@@ -281,9 +281,10 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
         Item::Batch(id.clone(), batch.clone(), labels.collect())
     });
     let rule_sets = changed(&before.rule_sets, &now.rule_sets).map(|(_, it)| Item::RuleSet(it.clone()));
-    let versions = changed(&before.versions, &now.versions).map(|(_, it)| Item::Version(it.clone()));
-    let rules = (before.rules != now.rules || before.is_created() != now.is_created())
-        .then(|| Item::Rules(now.rules.clone()));
+    let versions =
+        changed(&before.main.versions, &now.main.versions).map(|(_, it)| Item::Version(it.clone()));
+    let rules = (before.main.rules != now.main.rules || before.is_created() != now.is_created())
+        .then(|| Item::Rules(now.main.rules.clone()));
     let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
     let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules);

@@ -4,6 +4,9 @@
 //! holds up no heartbeat. Votes are not stored: an instance never votes again once its process has ended.
 //!
 //! All that is synced together is one record. So a crash can tear only the last, which nobody was told of.
+//!
+//! What a command does may change with any release, so none replays another's entries. A node that is stopped [folds](fold) its
+//! log into a snapshot. Only for data format 13, whose releases did not, is there a frozen copy of the state machine.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,12 +17,15 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::checked::{self, Sound};
 use crate::entry::Entry;
 use crate::record_file::{self, RecordFile};
 use crate::replica::Replica;
 
 /// A disk with less room than this is not given a log.
 const ROOM_BYTES_MIN: u64 = 1 << 20;
+/// Releases that differ only in their third number must have the same state machine.
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
 
 #[derive(Serialize, Deserialize)]
 pub enum Write {
@@ -27,7 +33,17 @@ pub enum Write {
     /// Removes the entries from this index on.
     Truncate(u64),
     /// Starts the file anew, with a snapshot and the entries after it.
-    Replace(Option<Box<Replica>>, Vec<Entry>),
+    Replace {
+        release: String,
+        snapshot: Option<Box<Replica>>,
+        entries: Vec<Entry>,
+    },
+}
+
+impl Write {
+    pub fn replace(snapshot: Option<Replica>, entries: Vec<Entry>) -> Self {
+        Self::Replace { release: RELEASE.to_owned(), snapshot: snapshot.map(Box::new), entries }
+    }
 }
 
 /// Told once a write is durable, or has failed.
@@ -78,7 +94,7 @@ fn serve(file: &Mutex<RecordFile>, queue: &mpsc::Receiver<(Write, Done)>) -> boo
 
 fn commit(file: &mut RecordFile, writes: &[Write]) -> io::Result<()> {
     tessera_failpoints::failpoint("catalog-before-sync");
-    match writes.iter().rposition(|write| matches!(write, Write::Replace(..))) {
+    match writes.iter().rposition(|write| matches!(write, Write::Replace { .. })) {
         Some(start) => *file = RecordFile::create(file.path(), &[&writes[start..]])?,
         None => file.append(&[writes])?,
     }
@@ -87,37 +103,102 @@ fn commit(file: &mut RecordFile, writes: &[Write]) -> io::Result<()> {
 
 /// Writes a log from which [`load`] gives `replica`.
 pub fn save(path: &Path, replica: Replica) -> io::Result<()> {
-    RecordFile::create(path, &[vec![Write::Replace(Some(Box::new(replica)), Vec::new())]]).map(drop)
+    RecordFile::create(path, &[vec![Write::replace(Some(replica), Vec::new())]]).map(drop)
+}
+
+/// Leaves the log with no entries after its snapshot, so that any later release can read it.
+pub fn fold(path: &Path) -> io::Result<()> {
+    load(path)?.map_or(Ok(()), |replica| save(path, replica))
+}
+
+enum Record {
+    Writes(Vec<Write>),
+    Legacy(Vec<u8>),
+}
+
+fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
+    record_file::read(path, |bytes| match checked::check(bytes)? {
+        Sound::Current(body) => checked::parse(body).map(Record::Writes),
+        Sound::Legacy(body) => Ok(Record::Legacy(body.to_vec())),
+    })
 }
 
 /// Whether the file is sound, and starts with a snapshot from the purge of `version` or later.
 pub fn starts_after_purge(path: &Path, version: u64) -> bool {
-    let records = record_file::read::<Vec<Write>>(path).ok().and_then(Option::<Vec<_>>::from_iter);
-    let first = records.into_iter().flatten().flatten().next();
-    matches!(first, Some(Write::Replace(Some(replica), _)) if replica.catalog.last_purge.version >= version)
+    let records = read(path).ok().and_then(Option::<Vec<_>>::from_iter).unwrap_or_default();
+    let Some(Record::Writes(writes)) = records.first() else { return false };
+    matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.last_purge.version >= version)
 }
 
 /// The state after every entry in the file, committed or not. `None` if the instance never had any.
+/// A file of data format 13 is converted, all at once. If that cannot be written, the old one still serves.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
-    let damaged = |how| io::Error::new(io::ErrorKind::InvalidData, how);
-    let mut records = record_file::read::<Vec<Write>>(path)?;
+    let mut records = read(path)?;
     records.truncate(records.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
-    let records: Option<Vec<_>> = records.into_iter().collect();
-    let (mut snapshot, mut entries) = (None, BTreeMap::new());
-    let indexed = |entries: Vec<Entry>| entries.into_iter().map(|entry| (entry.log_id.index, entry));
-    for write in records.ok_or(damaged("a record fails its checksum"))?.into_iter().flatten() {
-        match write {
-            Write::Append(appended) => entries.extend(indexed(appended)),
-            Write::Truncate(from) => drop(entries.split_off(&from)),
-            Write::Replace(replica, later) => (snapshot, entries) = (replica, indexed(later).collect()),
+    let (mut writes, mut legacy) = (Vec::new(), Vec::new());
+    for record in records {
+        match record.ok_or_else(|| damaged("a record fails its checksum"))? {
+            Record::Writes(more) => writes.extend(more),
+            Record::Legacy(body) => legacy.push(body),
         }
     }
-    let Some(mut replica) = snapshot else { return Ok(None) };
-    for (index, entry) in entries {
+    if legacy.is_empty() {
+        return replay(writes);
+    }
+    let replica: Option<Replica> = checked::parse_converted(tessera_legacy::log(&legacy))?;
+    match replica.clone().map(|replica| save(path, replica)) {
+        Some(Ok(())) => tracing::info!("converted the catalog's log from data format 13"),
+        Some(Err(error)) => tracing::warn!(%error, "cannot store the catalog's log in the new format yet"),
+        None => {}
+    }
+    Ok(replica)
+}
+
+fn replay(writes: Vec<Write>) -> io::Result<Option<Replica>> {
+    let (mut written_by, mut first, mut later) = (String::new(), None, BTreeMap::new());
+    let indexed = |entries: Vec<Entry>| entries.into_iter().map(|entry| (entry.log_id.index, entry));
+    for write in writes {
+        match write {
+            Write::Append(appended) => later.extend(indexed(appended)),
+            Write::Truncate(from) => drop(later.split_off(&from)),
+            Write::Replace { release, snapshot, entries } => {
+                (written_by, first, later) = (release, snapshot, indexed(entries).collect())
+            }
+        }
+    }
+    let Some(mut replica) = first else { return Ok(None) };
+    if written_by != RELEASE && !later.is_empty() {
+        return Err(checked::unsupported(format!(
+            "release {written_by} was killed here. Start it on this directory once more, and stop it with SIGTERM"
+        )));
+    }
+    for (index, entry) in later {
         if index != replica.position().index + 1 {
             return Err(damaged("the log has a hole"));
         }
         replica.apply(&entry);
     }
     Ok(Some(*replica))
+}
+
+fn damaged(how: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, how)
+}
+
+#[test]
+fn the_entries_of_another_release_are_never_replayed_and_a_folded_log_has_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("seat");
+    let blank =
+        Entry { log_id: crate::entry::LogId::new_term_index(7, 1), payload: openraft::EntryPayload::Blank };
+    let as_another_release = || {
+        let Some(Some(Record::Writes(mut writes))) = read(&path).unwrap().pop() else { unreachable!() };
+        let Write::Replace { release, .. } = &mut writes[0] else { unreachable!() };
+        *release = "0.0".into();
+        replay(writes)
+    };
+    RecordFile::create(&path, &[[Write::replace(Some(Replica::default()), vec![blank])]]).unwrap();
+    assert!(as_another_release().unwrap_err().to_string().contains("release 0.0 was killed"));
+    fold(&path).unwrap();
+    assert_eq!(as_another_release().unwrap().unwrap().catalog.term, 7);
 }

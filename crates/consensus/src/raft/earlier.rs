@@ -66,6 +66,11 @@ pub fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
     Ok(best)
 }
 
+/// For a node that has stopped for good.
+pub fn fold_logs(dir: &Path) -> io::Result<()> {
+    instance_files(dir)?.iter().map(|path| disk::fold(path)).fold(Ok(()), Result::and)
+}
+
 /// If no file but the `live` one holds the log of an earlier instance any more, puts a good one in their place.
 pub fn scrub_earlier_log(dir: &Path, live: Option<PathBuf>, earlier: Replica) -> Option<io::Result<()>> {
     let mut files = instance_files(dir).ok()?;

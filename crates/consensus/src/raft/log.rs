@@ -57,7 +57,7 @@ impl Contents {
     fn rewritten(&self) -> impl Future<Output = io::Result<()>> + use<> {
         let covered = self.snapshot.as_ref().and_then(|snapshot| snapshot.applied);
         let later = self.entries.range(covered.next_index()..).map(|(_, entry)| entry.clone());
-        self.written(Write::Replace(self.snapshot.clone().map(Box::new), later.collect()))
+        self.written(Write::replace(self.snapshot.clone(), later.collect()))
     }
 }
 

@@ -161,7 +161,7 @@ mod tests {
             let (_dir, mut log, _) = Builder.build().await.unwrap();
             let mut replica = Replica::default();
             let catalog = Arc::make_mut(&mut replica.catalog);
-            catalog.versions.insert(0, Arc::default());
+            catalog.main.versions.insert(0, Arc::default());
             (catalog.last_purge.version, catalog.last_purge.next_job) = (2, JobId(8));
             log.save_snapshot(replica).await.unwrap();
             let payload = EntryPayload::Normal(Proposal::new(0, command));

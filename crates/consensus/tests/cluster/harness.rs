@@ -272,7 +272,7 @@ impl Cluster {
         retry(async || {
             let job = node.open(Purpose::Write).await?;
             let (batch, content_hash) = (batch.clone(), [0; 32]);
-            let upload = tessera_catalog::Upload { content_hash, ..Default::default() };
+            let upload = tessera_catalog::Upload { content_hash, ..Default::default() }.into();
             let saved = node.propose(Command::SaveBatch { job: job.id(), batch, upload }).await;
             // With too few machines up, no client is told that it is saved. Once they all have it, it must not be lost even so.
             let catalog = node.local();
@@ -290,7 +290,7 @@ impl Cluster {
     pub async fn publish(&self, through: usize) {
         let node = self.node(through);
         node.propose(Command::StartRun { rebuild: true, at_ms: 0 }).await.unwrap();
-        let (term, run) = (node.local().term, node.local().run.as_ref().unwrap().id);
+        let (term, run) = (node.local().term, node.local().main.run.as_ref().unwrap().id);
         let placement = Placement { homes: vec![node.status().voters] };
         let start = Command::StartAttempt { term, run, placement, afresh: true, at_ms: 0 };
         let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };

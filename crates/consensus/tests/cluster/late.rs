@@ -87,7 +87,7 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
     let (leader, far) = (cluster.node(cluster.voters()[0]), cluster.node(1 - cluster.voters()[0]));
     let rules = |name: &str| {
         let file = tessera_rules::RuleFile { name: name.into(), text: String::new() };
-        Command::SetRules { rules: Arc::new(vec![file]) }
+        Command::SetRules { rules: Arc::new(vec![file]), at_ms: 0 }
     };
     let drain = |draining| Command::Drain { node: NodeId(1), draining };
     let cases = [
@@ -105,7 +105,7 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
         retry(async || leader.propose(new.clone()).await).await;
         let settings = |it: Arc<Catalog>| {
             (
-                it.rules.clone(),
+                it.main.rules.clone(),
                 it.versions_kept,
                 it.changes_kept_ms,
                 it.nodes[&NodeId(1)].draining,

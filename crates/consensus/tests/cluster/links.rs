@@ -96,7 +96,7 @@ async fn a_leader_that_takes_no_new_connections_hands_over_although_the_voters_h
     let firewall = link(cluster.intercept(leader).await, |_| Some(Duration::ZERO));
     for voter in &voters {
         // Leaves it with connections to spare.
-        let (node, command) = (cluster.node(*voter), Command::SetRules { rules: Rules::default() });
+        let (node, command) = (cluster.node(*voter), Command::SetRules { rules: Rules::default(), at_ms: 0 });
         futures::future::join_all((0..10).map(|_| retry(async || node.propose(command.clone()).await))).await;
     }
     firewall.abort();
@@ -113,7 +113,7 @@ async fn a_leader_that_receives_only_small_packets_hands_over() {
     let leads = |node: usize| cluster.node(node).leadership().borrow().is_some();
     eventually("another leader", || (0..4).any(|node| node != leader && leads(node))).await;
     let node = cluster.node((leader + 1) % 4);
-    retry(async || node.propose(Command::SetRules { rules: rules_of(5000) }).await).await;
+    retry(async || node.propose(Command::SetRules { rules: rules_of(5000), at_ms: 0 }).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

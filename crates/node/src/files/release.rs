@@ -34,7 +34,7 @@ pub(super) async fn keep_releasing(node: Arc<Node>, mut spare: watch::Receiver<S
             let files = node.sound_elsewhere(holder, files).await;
             if files.is_empty() {
                 tokio::time::sleep(RETRY_AFTER).await;
-            } else if let Err(error) = node.propose(Command::ReleaseChecked { node: holder, files }).await {
+            } else if let Err(error) = node.propose(Command::Release { node: holder, files }).await {
                 tracing::warn!(%error, "cannot give up spare copies");
             }
         }

@@ -38,7 +38,7 @@ async fn node(reserve_bytes: u64) -> (Served, TempDir) {
 /// A node whose catalog has these `labels` on record.
 async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Served, TempDir) {
     let mut catalog = Catalog::default();
-    catalog.versions.insert(0, Arc::default());
+    catalog.main.versions.insert(0, Arc::default());
     for &Label { id, bytes, checksums } in labels {
         catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
     }
@@ -198,7 +198,7 @@ fn a_purge_spares_lost_chunks_only_for_another_member_that_is_away() {
 #[tokio::test]
 async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it() {
     let mut catalog = Catalog::default();
-    catalog.versions.insert(0, Arc::default());
+    catalog.main.versions.insert(0, Arc::default());
     catalog.apply(&Command::Recovered { jobs_skipped: 1 }).unwrap();
     let (node, _directory) = node_with(catalog.clone(), 0).await;
     let collect =

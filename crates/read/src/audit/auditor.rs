@@ -166,7 +166,7 @@ impl Auditor {
         let reader = versions.open(Some(spec.version)).await?.without_hold();
         reader.replicas.weigh(Weight::Audit);
         let catalog = node.consensus.local();
-        let rules = RuleSet::parse(catalog.rules_of(&catalog.versions[&spec.version]))
+        let rules = RuleSet::parse(catalog.rules_of(&catalog.main.versions[&spec.version]))
             .map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());

@@ -162,7 +162,7 @@ impl AuditCoordinator {
             findings.check_sums();
             (findings.fingerprint.lines(), take(&mut findings.leaves), take(&mut findings.quads))
         };
-        let recorded = self.catalog.versions[&self.version].triples;
+        let recorded = self.catalog.main.versions[&self.version].triples;
         if lines != recorded {
             self.report(format!("it has {lines} triples, but was published with {recorded}"));
         }

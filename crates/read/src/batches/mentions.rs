@@ -235,7 +235,7 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
         [*id].into_iter().chain(&batch.source.graph).chain(&batch.source.imports).any(is_wanted)
     });
     let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
-    for files in catalog.rule_sets.values().chain([&catalog.rules]) {
+    for files in catalog.rule_sets.values().chain([&catalog.main.rules]) {
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
         // A file that cannot be read may have any term.
         if files.iter().any(|file| file.has_any(terms).unwrap_or(true)) && !records.contains(&record) {

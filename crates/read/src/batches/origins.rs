@@ -189,7 +189,7 @@ async fn keep_summarising(batches: Arc<Batches>) {
         let me = node.consensus.ready().await.node;
         tokio::time::sleep(SUMMARISE_EVERY).await;
         let catalog = changes.borrow_and_update().clone();
-        let Some(&latest) = catalog.closures.keys().next_back().filter(|_| catalog.attempt().is_none())
+        let Some(&latest) = catalog.main.closures.keys().next_back().filter(|_| catalog.attempt().is_none())
         else {
             continue;
         };

@@ -149,6 +149,6 @@ impl Routes {
 
     pub fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
         self.servers[partition]
-            .get_or_init(|| self.catalog.servers(&self.catalog.closures[&version], partition as u32))
+            .get_or_init(|| self.catalog.servers(&self.catalog.main.closures[&version], partition as u32))
     }
 }

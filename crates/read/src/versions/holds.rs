@@ -38,7 +38,7 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
         sleep(WATCH_AFTER).await;
         let mut catalogs = node.consensus.watch();
         drop(timeout(HOLD_AFTER, catalogs.wait_for(|it| latest(it) > version.number)).await);
-        while node.consensus.local().closures.contains_key(&version.number) {
+        while node.consensus.local().main.closures.contains_key(&version.number) {
             if let Ok(_job) = hold_now(&node, &version).await {
                 return std::future::pending().await;
             }
@@ -48,5 +48,5 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
 }
 
 pub(super) fn latest(catalog: &Catalog) -> u64 {
-    catalog.closures.keys().next_back().copied().unwrap_or(0)
+    catalog.main.closures.keys().next_back().copied().unwrap_or(0)
 }

@@ -49,7 +49,7 @@ fn work_out(
 ) -> Result<Reply, FileError> {
     let files_of = |number: u64| {
         let dropped = || FileError::Io(format!("the node does not have version {number}"));
-        catalog.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
+        catalog.main.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
     };
     let partition = |files: &Vec<FileId>| {
         let segments =
@@ -96,7 +96,7 @@ pub(super) async fn open_published(versions: Arc<Versions>) {
     loop {
         let me = node.consensus.ready().await.node;
         let catalog = changes.borrow_and_update().clone();
-        let latest = catalog.closures.values().next_back().cloned();
+        let latest = catalog.main.closures.values().next_back().cloned();
         if latest.as_ref().map(Arc::as_ptr) != opened.as_ref().map(Arc::as_ptr) {
             let is_held = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me));
             // Every merge anywhere comes by here, so other nodes' partitions must cost nothing.

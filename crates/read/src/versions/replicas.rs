@@ -179,7 +179,7 @@ impl Replicas {
         while let Some(open) = pending.iter().find(|request| request.reply.is_none()) {
             let (routes, partition, version) = (self.routes()?, open.sent.0, self.version.number);
             let is_lost =
-                || routes.catalog.is_any_lost(&routes.catalog.closures[&version].partitions[partition]);
+                || routes.catalog.is_any_lost(&routes.catalog.main.closures[&version].partitions[partition]);
             let is_hopeless = (!matches!(weight, Weight::Heavy | Weight::Task) && tries == LOOK_UP_TRIES_MAX)
                 || (tries > 0 && is_lost());
             if started.elapsed() > timeouts.limit || is_hopeless {
@@ -231,7 +231,7 @@ impl Replicas {
     fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
         let &Request::Compare(other, span) = request else { return None };
         let catalog = self.versions.node.consensus.local();
-        let segments = |version| catalog.closures.get(&version)?.partitions.get(*partition);
+        let segments = |version| catalog.main.closures.get(&version)?.partitions.get(*partition);
         (segments(self.version.number)? == segments(other)?)
             .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))
     }

@@ -40,7 +40,7 @@ pub struct AttemptStatistics {
 
 impl AttemptStatistics {
     pub fn new(catalog: &Catalog) -> Self {
-        let rules = RuleSet::parse(&catalog.rules).unwrap_or_default();
+        let rules = RuleSet::parse(&catalog.main.rules).unwrap_or_default();
         Self {
             straggler: None,
             derived: BTreeMap::new(),
@@ -104,7 +104,7 @@ impl AttemptStatistics {
         let phases = self.phase_seconds.iter().copied().chain([("finish", rest)]);
         let load =
             Vec::from_iter(self.work.iter().map(|(node, work)| Load { node: node.0, work: work.clone() }));
-        let closure = catalog.run.iter().flat_map(|run| &run.closure);
+        let closure = catalog.main.run.iter().flat_map(|run| &run.closure);
         let files = closure.flat_map(|closure| closure.partitions.iter().flatten());
         let details = tessera_api::Run {
             work_max_over_mean: Load::max_over_mean(&load),

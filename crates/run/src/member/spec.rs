@@ -15,7 +15,7 @@ use crate::pipe::AttemptSpec;
 
 /// What the open attempt starts from.
 pub fn start(catalog: &Catalog) -> &ClosureFiles {
-    catalog.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
+    catalog.main.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
 }
 
 pub fn prepare(
@@ -58,7 +58,7 @@ pub fn prepare(
         rules: closure.rules.clone(),
         start,
         first_round: catalog.next_round(),
-        is_rebuild: catalog.run.as_ref().is_some_and(|run| catalog.reports[&run.id].rebuild),
+        is_rebuild: catalog.main.run.as_ref().is_some_and(|run| catalog.reports[&run.id].rebuild),
         workers,
         owners: homes.iter().map(owner).collect(),
         segments: closure.partitions.iter().zip(homes).map(own).collect(),

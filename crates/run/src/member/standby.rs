@@ -52,9 +52,9 @@ fn oldest_upload(catalog: &Catalog) -> Option<JobId> {
 
 /// A guess at what the next run takes of each node's memory.
 fn expected_bytes(catalog: &Catalog, is_arriving: bool) -> u64 {
-    let Some((_, latest)) = catalog.versions.get_max() else { return 0 };
-    let triples = match catalog.closures.get(&latest.version) {
-        Some(closure) if closure.rules != catalog.rules => latest.triples,
+    let Some((_, latest)) = catalog.main.versions.get_max() else { return 0 };
+    let triples = match catalog.main.closures.get(&latest.version) {
+        Some(closure) if closure.rules != catalog.main.rules => latest.triples,
         _ => catalog.pending_batches().map(|(_, batch)| batch.triples()).sum(),
     };
     let triples = if is_arriving { triples.max(latest.triples / NIGHT_PART) } else { triples };

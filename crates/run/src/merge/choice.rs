@@ -33,8 +33,8 @@ pub struct Merge {
 /// The merges that shorten this node's stacks the most, as far as there is disk for them beside the
 /// `uncollected_bytes` that earlier merges have replaced.
 pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec<Merge> {
-    let bytes_max = if catalog.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
-    let mut closures = catalog.closures.values().rev();
+    let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
+    let mut closures = catalog.main.closures.values().rev();
     let Some(latest) = closures.next() else { return Vec::new() };
     let older = Vec::from_iter(closures.filter(|closure| closure.layout == latest.layout));
     let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files[id].bytes));
@@ -49,7 +49,7 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
         let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
         let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
         let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
-        let is_due = (catalog.run.is_none() || is_urgent) && is_here && has_homes;
+        let is_due = (catalog.main.run.is_none() || is_urgent) && is_here && has_homes;
         is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
     }));
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
@@ -64,7 +64,7 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
 ///
 /// But a node that has yet to erase waits for the merge to close its parts, and the run may be waiting for that node.
 pub fn may_go_on(catalog: &Catalog, me: NodeId) -> bool {
-    catalog.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0).is_empty()
+    catalog.main.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0).is_empty()
 }
 
 /// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only

@@ -60,7 +60,7 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     let (catalog, mut done) = (node.consensus.local(), Vec::new());
     let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
     for (number, Merge { replaced, backups, is_urgent }) in (0..).zip(merges) {
-        if number > 0 && !is_urgent && node.consensus.local().run.is_some() {
+        if number > 0 && !is_urgent && node.consensus.local().main.run.is_some() {
             break;
         }
         // Named before the copies are made, so that a node which restarts meanwhile does not count.
@@ -89,7 +89,7 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     try_join_all(by_backup.into_iter().map(copy)).await?;
 
     // A run has its own list of these segments. Once it has published, the merges apply to that too.
-    _ = node.consensus.watch().wait_for(|catalog| catalog.run.is_none()).await;
+    _ = node.consensus.watch().wait_for(|catalog| catalog.main.run.is_none()).await;
     failpoint("merge-before-commit");
     node.propose(Command::Merge { job: job.id(), merges: done }).await?;
     failpoint("merge-after-commit");

@@ -1,0 +1,31 @@
+//! What belongs to one closure, as opposed to the cluster.
+//!
+//! Nodes, jobs, files, layouts, batches, reports and purges are the cluster's, and are fields of [`Catalog`](crate::Catalog).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::change_log::ChangeLog;
+use crate::changes::RulesInForce;
+use crate::{ClosureFiles, Rules, Run, Version, read_map};
+
+/// A closure over the cluster's batches, through time: its rules, its versions, and the run that makes the next one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The rules of the next version.
+    pub rules: Rules,
+    pub(crate) rules_in_force: RulesInForce,
+    /// The batches whose saving or withdrawal no version lists yet. A run looks only at these, unless it is a rebuild.
+    pub(crate) pending: OrdSet<String>,
+    /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
+    #[serde(deserialize_with = "read_map")]
+    pub versions: OrdMap<u64, Arc<Version>>,
+    /// The closures of the versions that are kept. Version 0 is empty and needs none.
+    pub closures: BTreeMap<u64, Arc<ClosureFiles>>,
+    /// The run in progress.
+    pub run: Option<Run>,
+    pub(crate) change_log: ChangeLog,
+}
