@@ -4,7 +4,7 @@ use tessera_api::{BatchKind, Purged, Source};
 use tessera_catalog::Command::*;
 use tessera_catalog::{
     Batch, Catalog, Command, Event, History, Holder, JobId, NodeId, Outcome, Profile, Purpose, Refusal,
-    Rules, RulesId, Upload, Version,
+    Rules, RulesId, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -63,7 +63,7 @@ fn supply(catalog: &mut Catalog) {
     for batch in Vec::from_iter(catalog.restore.iter().flat_map(|it| it.awaited.keys().cloned())) {
         let open = Open { owner: Holder { node: NodeId(0), incarnation: 0 }, purpose: Purpose::Write };
         let Ok(Outcome::Job(job)) = catalog.apply(&open) else { panic!("no job") };
-        catalog.apply(&SaveBatch { job, batch, upload: Upload::default() }).unwrap();
+        catalog.apply(&SaveBatch { job, batch, upload: Box::default() }).unwrap();
     }
 }
 

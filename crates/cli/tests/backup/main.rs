@@ -2,6 +2,7 @@
 
 mod buckets;
 mod places;
+mod third_release;
 mod upgrade;
 
 use std::fs;

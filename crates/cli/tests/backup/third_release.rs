@@ -1,0 +1,220 @@
+//! What release 0.3 has left behind opens whole. `data-0.3/make.py` tells the stories of these data directories and backups.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::{TESSERA, files, get, refused};
+
+/// Those of the `purged` story. One of them does not vote.
+const NODES: usize = 6;
+
+/// A cluster of which nothing runs yet, on the data directories of a story.
+fn unpacked(story: &str, nodes: usize) -> Cluster {
+    let mut cluster = Cluster::stopped(TESSERA, nodes);
+    cluster.set_seeds(nodes.min(3));
+    let archive = format!("{}/tests/data-0.3/{story}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    fs::create_dir(old(&cluster, "")).unwrap();
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.args(["--no-same-owner", "-xzf", &archive, "-C", &old(&cluster, "")]).status().unwrap().success()
+    );
+    (0..nodes).for_each(|node| put(&cluster, &format!("node-{node}"), node));
+    cluster
+}
+
+/// The path of something in the story's archive.
+fn old(cluster: &Cluster, name: &str) -> String {
+    cluster.directory().join("old").join(name).display().to_string()
+}
+
+fn put(cluster: &Cluster, name: &str, node: usize) {
+    _ = fs::remove_dir_all(cluster.data(node));
+    let mut copy = Command::new("cp");
+    assert!(copy.args(["-rT", &old(cluster, name)]).arg(cluster.data(node)).status().unwrap().success());
+}
+
+fn start(cluster: &mut Cluster) {
+    cluster.start_all();
+    cluster.wait_ready();
+}
+
+/// The status and text that release 0.3 gave for each path.
+fn answers(cluster: &Cluster) -> BTreeMap<String, (u16, String)> {
+    serde_json::from_slice(&fs::read(old(cluster, "answers.json")).unwrap()).unwrap()
+}
+
+/// Objects may have gained members.
+fn is_within(old: &Value, new: &Value) -> bool {
+    match (old, new) {
+        (Value::Object(old), _) => old.iter().all(|(key, it)| key == "revision" || is_within(it, &new[key])),
+        (Value::Array(old), Value::Array(new)) => {
+            old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_within(old, new))
+        }
+        _ => old == new,
+    }
+}
+
+fn sorted(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    lines
+}
+
+#[track_caller]
+fn assert_answers(cluster: &Cluster, expected: impl IntoIterator<Item = (String, (u16, String))>) {
+    let nodes = cluster.running().into_iter().cycle();
+    for ((path, (status, text)), node) in expected.into_iter().zip(nodes) {
+        let answer = retried(|| cluster.get(node, &path));
+        assert_eq!(answer.status, status, "{path}: {}", answer.text);
+        match serde_json::from_str(&text) {
+            _ if status != 200 => {}
+            Ok(json) => assert!(is_within(&json, &answer.json()), "{path}: {}\nand not {text}", answer.text),
+            Err(_) => assert_eq!(sorted(&answer.text), sorted(&text), "{path}"),
+        }
+    }
+}
+
+/// What release 0.3 had as the latest version of a story, in both forms.
+fn last_closure(cluster: &Cluster) -> [(String, (u16, String)); 2] {
+    let answers = answers(cluster);
+    let version = &serde_json::from_str::<Value>(&answers["/versions/latest"].1).unwrap()["version"];
+    ["triples", "triples?form=canonical"]
+        .map(|it| (format!("/versions/latest/{it}"), answers[&format!("/versions/{version}/{it}")].clone()))
+}
+
+/// The `restored` story has published the batch and the withdrawal that the `purged` one left waiting.
+fn assert_goes_on(cluster: &Cluster) {
+    cluster.tessera(&["run"]);
+    assert_answers(cluster, last_closure(&unpacked("restored", 1)));
+    cluster.tessera(&["verify"]);
+}
+
+/// The catalog's files that are still in the encoding of data format 13. That is the first byte of each value.
+fn unconverted(data: &Path) -> Vec<PathBuf> {
+    let mut paths = files(data.join("catalog"));
+    paths.extend(["history", "history.end"].map(|name| data.join(name)));
+    // A file of records starts with a zero and a byte of their framing.
+    paths.retain(|path| matches!(fs::read(path).unwrap_or_default()[..], [1, ..] | [0, _, 1, ..]));
+    paths
+}
+
+fn assert_converted(cluster: &Cluster) {
+    for data in cluster.running().into_iter().map(|node| cluster.data(node)) {
+        wait_until("all is converted", || unconverted(&data).is_empty());
+        assert!(!fs::read_to_string(data.join("FORMAT")).unwrap().contains("13"));
+    }
+}
+
+#[test]
+fn every_batch_record_kept_version_and_change_is_found_and_again_after_a_restart() {
+    for (story, nodes) in [("purged", NODES), ("restored", 1), ("forked", 3)] {
+        let mut cluster = unpacked(story, nodes);
+        assert!(unconverted(&cluster.data(0)).len() >= 5);
+        for _ in 0..2 {
+            (cluster.running().into_iter()).for_each(|node| cluster.kill(node));
+            start(&mut cluster);
+            assert_answers(&cluster, answers(&cluster));
+            assert_converted(&cluster);
+        }
+        cluster.tessera(&["verify"]);
+        if story == "purged" {
+            assert_goes_on(&cluster);
+        }
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_the_conversion_loses_nothing() {
+    // The two files of the identity, the log, the same again for the new group of voters, and the two history files.
+    for step in 1..=8 {
+        let mut cluster = unpacked("restored", 1);
+        cluster.start_node(0, &[("TESSERA_FAILPOINTS", &format!("catalog-before-rename=crash@{step}"))]);
+        assert_eq!(cluster.wait_for_exit(0).code(), None);
+        assert!(!unconverted(&cluster.data(0)).is_empty(), "step {step} is one of the conversion");
+        start(&mut cluster);
+        assert_answers(&cluster, answers(&cluster));
+        assert_converted(&cluster);
+    }
+}
+
+#[test]
+fn voters_and_others_may_crash_at_different_steps() {
+    let mut cluster = unpacked("purged", NODES);
+    for node in 0..NODES {
+        let failpoint = format!("catalog-before-rename=crash@{}", 1 + node % 2);
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", &failpoint)]);
+        assert_eq!(cluster.wait_for_exit(node).code(), None);
+    }
+    start(&mut cluster);
+    assert_answers(&cluster, answers(&cluster));
+    assert_converted(&cluster);
+}
+
+#[test]
+fn old_disks_that_come_back_after_the_upgrade_catch_up_or_stay_out() {
+    let mut cluster = unpacked("purged", NODES);
+    start(&mut cluster);
+    assert_goes_on(&cluster);
+    for (name, node) in [("before-the-purge", 1), ("node-5", 5)] {
+        cluster.kill(node);
+        put(&cluster, name, node);
+        let chunks = Vec::from_iter(cluster.files(node).into_iter().filter(|path| has_secret(path)));
+        assert!(node == 5 || !chunks.is_empty());
+        start(&mut cluster);
+        assert!(!chunks.iter().any(|path| path.exists()), "it has erased before it is ready");
+        assert_converted(&cluster);
+        assert_goes_on(&cluster);
+    }
+    put(&cluster, "removed", NODES);
+    cluster.start_node(NODES, &[]);
+    wait_until("it is turned away", || cluster.log(NODES).contains("was removed from the cluster"));
+}
+
+fn has_secret(path: &Path) -> bool {
+    // Every file ends in a trailer of 16 bytes.
+    let file = fs::read(path).unwrap();
+    let chunk = tessera_rdf::Chunk::decode(&file[..file.len() - 16]).unwrap_or_default();
+    chunk.terms.iter().any(|term| term.ends_with(b"/secret>"))
+}
+
+#[test]
+fn a_backup_and_a_salvage_of_old_directories_are_restored() {
+    let (source, restored) = (unpacked("purged", NODES), unpacked("restored", 1));
+    let salvaged = old(&source, "salvaged");
+    let mut salvage = source.command(&["salvage", "--to", &salvaged]);
+    assert!(salvage.args((0..NODES).map(|node| source.data(node))).status().unwrap().success());
+    assert!(unconverted(&source.data(0)).len() >= 5, "a salvage only reads");
+    for place in [old(&source, "backup"), salvaged] {
+        let new = Cluster::start(TESSERA, 1);
+        new.tessera(&["restore", &place, "--last-seen", "20"]);
+        let is_kept = |path: &String| path.starts_with("/batches/") || path.starts_with("/versions/");
+        assert_answers(&new, answers(&restored).into_iter().filter(|(path, _)| is_kept(path)));
+    }
+}
+
+#[test]
+fn an_alarm_of_lost_history_outlasts_the_upgrade_until_a_salvage_is_restored() {
+    for by_old_release in [true, false] {
+        let mut cluster = unpacked("forked", 3);
+        (0..3).for_each(|node| put(&cluster, &format!("alarm-{node}"), node));
+        cluster.start_all();
+        wait_until("the alarm is raised", || {
+            cluster.get(0, "/versions/latest").text.contains("batch theirs")
+        });
+        let place = old(&cluster, if by_old_release { "salvage" } else { "new-salvage" });
+        if !by_old_release {
+            let mut salvage = cluster.command(&["salvage", "--to", &place]);
+            assert!(salvage.args((0..3).map(|node| cluster.data(node))).status().unwrap().success());
+        }
+        refused(&cluster, &["restore", &place, "--last-seen", "1"], 2, "at least 2");
+        cluster.tessera(&["restore", &place, "--last-seen", "5"]);
+        assert_eq!(get(&cluster, "/versions/latest")["version"], 6);
+        let is_of_it = |path: &String| path == "/versions/6" || path.starts_with("/versions/6/triples");
+        assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| is_of_it(path)));
+    }
+}
