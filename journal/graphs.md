@@ -57,6 +57,8 @@ it over for ever. So a loss that throws work away counts as a setback, and the g
 and patches too. A loss in a run's first feed does not count, or every night with a deletion would refuse them.
 
 ## Blank nodes
+This has since been [replaced by a comparison](keeping-blank-nodes.md).
+
 Labels are local to a file, so a plain replacement replaces every triple with a blank node. They are now labelled by their connected
 component: a hash of its Weisfeiler-Leman colours, a number among the components that look alike, and a rank within it. Any one-to-one
 labelling is right, so no canonical form is needed, and colours that tie cost only churn. It is done while saving, from the batch's

@@ -1,5 +1,7 @@
 # Blank nodes of two releases became one
 
+The fix below has since been [replaced](../keeping-blank-nodes.md).
+
 **How it showed.** `input-staged-blank-nodes-merge`: a file was put into a graph and moved on, and the next file's node of the same shape was the same node.
 
 **Cause.** A replacement labels its nodes by their structure and graph alone, although a label may have been carried into another graph.

@@ -30,12 +30,6 @@ pub struct Source {
 pub struct Traces {
     /// If it is an update that reads, the SHA-256 of its text and parameters. Its content cannot tell a retry from another request.
     pub request: Option<String>,
-    /// A bit for each group of graphs whose replacements gave it a blank node that it adds a triple about.
-    pub shared_nodes: u64,
-    /// If it is a replacement whose blank nodes are labelled by their structure, the bit of its graph's group.
-    pub labelled_nodes: u64,
-    /// The sequence of the last batch that it knew of, when it labelled those nodes or read them.
-    pub last_known: Option<u64>,
     /// Tells a retry from other content that was made to have its hash. Release 0.2 recorded none, and a purge makes up for that.
     pub keyed_hash: Option<KeyedHash>,
 }
@@ -47,13 +41,6 @@ pub struct KeyedHash {
     pub key: [u8; 16],
     /// Of the rows' hashes under that key.
     pub sum: [u8; 8],
-}
-
-impl Traces {
-    /// Whether one of the two may give the labels that the other carries off.
-    pub fn may_share_nodes_with(&self, other: &Self) -> bool {
-        (self.shared_nodes & other.labelled_nodes) | (self.labelled_nodes & other.shared_nodes) != 0
-    }
 }
 
 /// What lists of batches show of a [`Source`].

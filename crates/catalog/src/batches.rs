@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source, Traces};
+use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
 use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules};
 
@@ -197,9 +197,6 @@ impl Catalog {
             return Err(Refusal::Restoring);
         }
         self.check_unchanged(if_match)?;
-        if restored.is_none() {
-            self.check_nodes_apart(&source.traces)?;
-        }
         self.check_unsealed()?;
         if source.kind != BatchKind::Add {
             // It may take a triple from its last graph, which would undo the run's work.
@@ -287,16 +284,6 @@ impl Catalog {
 
     fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
         since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
-    }
-
-    /// Of a replacement, and a batch that carries off its graph's blank nodes, the later must have known of the earlier.
-    fn check_nodes_apart(&self, traces: &Traces) -> Result<(), Refusal> {
-        let Some(known) = traces.last_known.filter(|known| *known < self.last_sequence) else {
-            return Ok(());
-        };
-        let mut missed = self.batches.iter().filter(|(_, batch)| batch.sequence > known);
-        let other = missed.find(|(_, batch)| batch.source.traces.may_share_nodes_with(traces));
-        other.map_or(Ok(()), |(id, _)| Err(Refusal::SharedNodes(id.clone())))
     }
 
     fn check_unsealed(&self) -> Result<(), Refusal> {

@@ -104,8 +104,6 @@ pub enum Refusal {
     ReplacedSince { lost: String, by: String },
     #[error("a later request of an operator, or a new leader, has ended this request's turn")]
     TurnIsOver,
-    #[error("batch {0} has come meanwhile, and its blank nodes would be confused with those of this one")]
-    SharedNodes(String),
     #[error(
         "the lost batch {lost} may hold triples that {by} has since removed, and a purge has erased which those were; say --accept-data-loss to restore such batches as withdrawn, or --keep-lost-batches to take them as they are"
     )]

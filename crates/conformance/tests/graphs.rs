@@ -15,7 +15,6 @@ mod upper;
 mod waiting;
 
 use std::collections::BTreeSet;
-use std::fs::File;
 
 use common::{check, cramped, with_a_chain, workers};
 use fastrand::Rng;
@@ -23,9 +22,7 @@ use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
 use tessera_conformance::{Case, check_cases, turtle};
 use tessera_engine::Header;
-use tessera_rdf::{
-    Action, Budget, Chunk, ChunkBuilder, Compression, Format, Pieces, Scope, label_by_component,
-};
+use tessera_rdf::{Action, ChunkBuilder};
 use tessera_rules::RuleSet;
 use tessera_store::{Flags, Id, Order, Segment, Span};
 
@@ -340,35 +337,4 @@ fn a_giant_subject_and_many_graphs_are_netted_evenly_in_little_memory() {
         .filter(|it| it.generation > first.header.generation);
     assert!(written.map(|segment| segment.bytes()).sum::<u64>() < 50_000, "only what changed is written");
     assert_eq!(dataset(&second), giant().map(|(_, graph, triple)| (graph, triple)).collect());
-}
-
-/// The triples of a release, with its blank nodes labelled as in a replacement.
-fn release(name: &str) -> Option<BTreeSet<Vec<u8>>> {
-    let file = File::open(tessera_testkit::shared(&format!("data/releases/{name}.nt.gz"))?).unwrap();
-    let pieces =
-        Pieces::new(file, Format::NTriples, Compression::Gzip, Scope::of_batch(name), &Budget::unlimited());
-    let mut chunks =
-        Vec::from_iter(pieces.with_piece_bytes(200_000).map(|piece| piece.unwrap().parse().unwrap()));
-    let lines =
-        |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(Chunk::iter).map(|it| it.join(&b' ')));
-    let terms = |chunks: &[Chunk]| BTreeSet::from_iter(chunks.iter().flat_map(|it| it.terms.iter())).len();
-    let before = (lines(&chunks).len(), terms(&chunks));
-    label_by_component(&mut chunks, Some(b"<g:1>"), "");
-    assert_eq!((lines(&chunks).len(), terms(&chunks)), before, "no two nodes got one label");
-    Some(lines(&chunks))
-}
-
-#[test]
-fn the_next_release_keeps_the_blank_nodes_of_what_did_not_change() {
-    // (old, new, triples that were really removed, triples that were only relabelled)
-    for (old, new, removed, relabelled) in [
-        ("ro-v2025-06-24", "ro-v2025-12-17", 135, 3_854),
-        ("pato-base-v2025-02-01", "pato-base-v2025-05-14", 2, 12_387),
-        ("obib-v2021-11-12", "obib-v2023-04-05", 2_368, 5_594),
-    ] {
-        let (Some(old), Some(new)) = (release(old), release(new)) else { return };
-        let gone = old.difference(&new).count();
-        println!("{gone} triples go, of which {removed} must");
-        assert!(gone < removed + relabelled / 10, "{gone} triples go");
-    }
 }

@@ -120,7 +120,7 @@ impl Update<'_> {
                 ));
             }
             let (reader, mut new) = (Arc::new(self.reads.versions.open(None).await?), self.batch());
-            new.request = Some((self.request.digest(), reader.version));
+            new.request = Some(self.request.digest());
             new.condition.get_or_insert(Condition::Unchanged(reader.version));
             match self.save(reader, new).await {
                 Err(Error::Refused(Refusal::Changed(_))) if !is_conditional => {}

@@ -13,6 +13,7 @@ mod comparison;
 mod content;
 mod content_hash;
 mod copies;
+mod labels;
 pub mod prefixes;
 mod purge;
 mod record;
@@ -33,6 +34,7 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
+pub use self::labels::{ReadStructures, TakeRoom};
 pub use self::shared::Uploads;
 use self::turns::{Pace, Timed, Turns};
 
@@ -59,8 +61,8 @@ pub struct NewBatch {
     pub imports: Vec<String>,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
-    /// If it is an update that reads: the digest of the request, and the version that it has read.
-    pub request: Option<(String, u64)>,
+    /// If it is an update that reads: the digest of the request.
+    pub request: Option<String>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
@@ -93,12 +95,13 @@ impl NewBatch {
 
 impl Uploads {
     /// Also starts this node's part in rewriting batches for a purge.
-    pub fn start(node: &Arc<Node>) -> Arc<Self> {
+    pub fn start(node: &Arc<Node>, read_structures: ReadStructures) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
             blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
+            read_structures,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),

@@ -10,6 +10,7 @@ use tessera_node::Node;
 use tessera_rdf::Budget;
 use tokio::sync::Semaphore;
 
+use crate::ReadStructures;
 use crate::turns::Turns;
 
 /// The uploads to this node.
@@ -19,6 +20,7 @@ pub struct Uploads {
     pub(crate) memory: Budget,
     /// In KiB, for the blank nodes of replacements.
     pub(crate) blank_memory: Arc<Semaphore>,
+    pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
     /// Pieces between being cut and having their copies.
     pub(crate) pieces: Arc<Semaphore>,

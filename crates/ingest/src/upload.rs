@@ -14,7 +14,7 @@ use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
 use tessera_node::files::label_of;
 use tessera_node::{Error, now_ms};
-use tessera_rdf::{Chunk, Opening, Piece, Scope, Survivors};
+use tessera_rdf::{Chunk, Opening, Piece, Survivors};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,6 +22,7 @@ use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
+use crate::labels::Labels;
 use crate::turns::Turn;
 use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
 
@@ -52,6 +53,18 @@ struct Unsaved {
     upload: Upload,
     /// When its copies were last read back.
     read_at: Option<Instant>,
+    /// While it is a replacement that keeps stored blank nodes.
+    closing: Option<Closing>,
+}
+
+/// The last chunks of a replacement, which have its blank nodes.
+struct Closing {
+    labels: Arc<Labels>,
+    state: Arc<UploadState>,
+    /// The position of the first.
+    first: usize,
+    /// The last sequence that the labels took into account, once the chunks have been written.
+    known: Option<u64>,
 }
 
 /// Turns a parsed chunk into the one to save.
@@ -108,16 +121,15 @@ impl Uploads {
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
-        let (shared, catalog) = (state.clone(), self.node.consensus.local());
-        let close = move || {
-            let held = shared.content.closing(&catalog);
-            (shared.content.traces(&held, &catalog, request), held)
-        };
-        let (traces, mut held) = tokio::task::spawn_blocking(close).await.map_err(Error::internal)?;
-        let first_closing = chunks.len();
-        let closing = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
-        chunks.extend(self.digest_all(closing, &state, AS_IT_IS).await?.1);
-        drop(held);
+        let (mut held, mut closing) = (state.content.take_held(), None);
+        if !held.is_whole {
+            tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
+            let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
+            chunks.extend(self.digest_all(rest, &state, AS_IT_IS).await?.1);
+        } else if !held.chunks.is_empty() {
+            let labels = Arc::new(self.labels(&id, state.content.graph.clone(), held).await?);
+            closing = Some(Closing { labels, state: state.clone(), first: chunks.len(), known: None });
+        }
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
@@ -125,7 +137,7 @@ impl Uploads {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
-            traces: Traces { keyed_hash: Some(state.sent.keyed_hash(sent)), ..traces },
+            traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)) },
             ..source
         };
         record::check_room(
@@ -134,36 +146,35 @@ impl Uploads {
             self.node.config.memory().imports(),
         )?;
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        let mut batch = Unsaved { id, job: state.job, upload, read_at: None };
-        match self.save_if(&mut batch, condition.as_ref(), is_patient).await {
-            Err(Error::Refused(Refusal::SharedNodes(_))) if kind == BatchKind::Replace => {
-                self.relabel(&mut batch, first_closing, &state).await?;
-                self.save_if(&mut batch, condition.as_ref(), is_patient).await
-            }
-            outcome => outcome,
-        }
+        let mut batch = Unsaved { id, job: state.job, upload, read_at: None, closing };
+        self.write_closing(&mut batch, true).await?;
+        self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
 
-    /// Writes the chunks from the `first` on anew, with blank nodes that only this batch can have.
-    async fn relabel(
+    /// Brings the labels of a replacement up to date, and writes the chunks that have them unless that changes nothing.
+    /// If any stored node is kept, gives the sequence that the batch must come right after.
+    async fn write_closing(
         self: &Arc<Self>,
-        Unsaved { id, upload, read_at, .. }: &mut Unsaved,
-        first: usize,
-        state: &Arc<UploadState>,
-    ) -> Result<(), Error> {
-        for old in upload.chunks.split_off(first) {
-            let (bytes, scope) = (self.read_new(&old.file).await?, Scope::of_batch(id));
-            let new = move || Ok(Chunk::decode(&bytes).map_err(Error::internal)?.in_scope(&scope));
-            let pieces = self.pieces_of(std::iter::once_with(new));
-            upload.chunks.extend(self.digest_all(pieces, state, AS_IT_IS).await?.1);
+        batch: &mut Unsaved,
+        may_keep: bool,
+    ) -> Result<Option<u64>, Error> {
+        let Some(Closing { labels, state, first, known }) = &mut batch.closing else { return Ok(None) };
+        if !may_keep {
+            labels.keep_none();
         }
-        let keyed_hash = upload.source.traces.keyed_hash;
-        (upload.source.traces, *read_at) = (Traces { keyed_hash, ..Traces::default() }, None);
-        Ok(())
+        let (sequence, is_changed) = self.catch_up(labels, known.unwrap_or(0)).await;
+        if known.replace(sequence).is_none() || is_changed || !may_keep {
+            let pieces = self.pieces_of(labels.clone().chunks().map(Ok));
+            let (_, chunks) = self.digest_all(pieces, state, AS_IT_IS).await?;
+            batch.upload.chunks.splice(*first.., chunks);
+            batch.read_at = None;
+        }
+        batch.closing.take_if(|closing| !closing.labels.keeps_any());
+        Ok(batch.closing.is_some().then_some(sequence))
     }
 
     async fn save_if(
-        &self,
+        self: &Arc<Self>,
         batch: &mut Unsaved,
         condition: Option<&Condition>,
         is_patient: bool,
@@ -194,7 +205,7 @@ impl Uploads {
 
     /// Each try tests only the batches that have come since the one before.
     async fn save_since(
-        &self,
+        self: &Arc<Self>,
         batch: &mut Unsaved,
         mut sequence: u64,
         test: &LaterTest,
@@ -239,7 +250,8 @@ impl Uploads {
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        self.save(&mut Unsaved { id, job: state.job, upload, read_at: None }, None, false).await
+        self.save(&mut Unsaved { id, job: state.job, upload, read_at: None, closing: None }, None, false)
+            .await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before. One that is not `new` is being restored.
@@ -349,9 +361,27 @@ impl Uploads {
         Ok((hash, Some(NewChunk { file, triples })))
     }
 
+    /// Has the catalog record a batch, unless there is one `after` that sequence.
     async fn save(
+        self: &Arc<Self>,
+        batch: &mut Unsaved,
+        after: Option<u64>,
+        is_patient: bool,
+    ) -> Result<(bool, Batch), Error> {
+        // With a condition, a later batch is the caller's business.
+        let (has_condition, mut tries) = (after.is_some() || batch.upload.if_match.is_some(), 0);
+        loop {
+            let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
+            match self.propose(batch, after.into_iter().chain(known).min(), is_patient).await {
+                Err(Error::Refused(Refusal::Changed(_))) if known.is_some() && !has_condition => tries += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn propose(
         &self,
-        Unsaved { id, job, upload, read_at }: &mut Unsaved,
+        Unsaved { id, job, upload, read_at, .. }: &mut Unsaved,
         after: Option<u64>,
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {

@@ -92,9 +92,7 @@ impl Interner {
     /// The position of `term`. If it is new, it is added only if `admit` says so.
     #[inline]
     pub(crate) fn intern_if(&mut self, term: Tagged, admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
-        let Tagged { text: term, tag } = term;
-        let place =
-            self.probe(tag, |slot| slot.tag == tag && self.terms.get(slot.number as usize - 1) == term);
+        let (place, Tagged { text: term, tag }) = (self.place(term), term);
         if let Some(position) = self.slots[place].number.checked_sub(1) {
             return Some(position);
         }
@@ -107,6 +105,17 @@ impl Interner {
             }
             number - 1
         })
+    }
+
+    /// The position of `term`, if it has one.
+    pub(crate) fn position(&self, term: &[u8]) -> Option<u32> {
+        self.slots[self.place(Tagged::new(term))].number.checked_sub(1)
+    }
+
+    /// Where a term is, or would go.
+    #[inline]
+    fn place(&self, Tagged { text, tag }: Tagged) -> usize {
+        self.probe(tag, |slot| slot.tag == tag && self.terms.get(slot.number as usize - 1) == text)
     }
 
     /// The first place for `tag` that is free or `is_wanted`.

@@ -44,16 +44,9 @@ impl Scope {
         Self { prefix: format!("{STORED}b{hash:024x}"), graph: None }
     }
 
-    /// The scope of the blank nodes of one structure, by its graph's group and its hash.
-    pub(crate) fn of_component(group: u8, hash: u128) -> Self {
-        Self { prefix: format!("{STORED}g{group:02}{:024x}", hash >> 32), graph: None }
-    }
-
-    /// That group, if `term` is a node of such a scope.
-    #[inline]
-    pub(crate) fn group_of_node(term: &[u8]) -> Option<u8> {
-        let rest = term.strip_prefix(b"_:")?.strip_prefix(STORED.as_bytes())?.strip_prefix(b"g")?;
-        str::from_utf8(rest.get(..2)?).ok()?.parse().ok()
+    /// Whether a batch gave the blank node `term` its label, and not a rule. Those with a `g` are from replacements of 0.2 and 0.3.
+    pub(crate) fn is_from_input(term: &[u8]) -> bool {
+        matches!(term[2..].strip_prefix(STORED.as_bytes()), Some([b'b' | b'g', ..]))
     }
 
     /// Puts the triples that name no graph in this one, and not in the unnamed graph.

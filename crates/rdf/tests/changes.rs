@@ -1,10 +1,6 @@
-//! Graphs, patches, and the labels of blank nodes.
+//! Graphs and patches.
 
-use std::collections::BTreeSet;
-
-use tessera_rdf::{
-    Budget, Chunk, Compression, Error, Format, Pieces, Scope, label_by_component, parse_document,
-};
+use tessera_rdf::{Budget, Chunk, Compression, Error, Format, Pieces, Scope};
 
 /// The rows of a document that is sent to `<e:default>`, after they have been saved and read again.
 fn rows(text: &str, format: Format) -> Result<Vec<String>, Error> {
@@ -62,18 +58,4 @@ fn a_patch_is_read_row_by_row() {
         let error = rows(&format!("TX .\n{bad}\n"), Format::Patch).unwrap_err().to_string();
         assert!(error.starts_with(&format!("input:2:{column}: ")), "{bad}: {error}");
     }
-}
-
-#[test]
-fn structures_that_are_alike_get_the_same_labels_but_never_share_a_node() {
-    let labelled = |turtle: &str, graph: &str| {
-        let mut chunks = [parse_document(turtle, Format::Turtle).unwrap()];
-        label_by_component(&mut chunks, Some(graph.as_bytes()), "");
-        BTreeSet::from_iter(chunks[0].iter().map(|triple| triple.join(&b' ')))
-    };
-    let (twice, list) = ("<e:s> <e:p> [ <e:q> 1 ], [ <e:q> 1 ] .", "<e:s> <e:p> (1 1 [ <e:q> [], [] ] 1) .");
-    let old = labelled(&format!("{twice} {list} [] <e:p> 2 ."), "<e:g>");
-    let new = labelled(&format!("[] <e:p> 3 . {list} {twice}"), "<e:g>");
-    assert_eq!((old.len(), new.len(), old.intersection(&new).count()), (16, 16, 15));
-    assert!(labelled(list, "<e:other>").is_disjoint(&old));
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
 use tessera_catalog::Command;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk};
+use tessera_rdf::{Action, Chunk, Structures};
 
 use crate::batches::{batches_in, with_chunk};
 use crate::versions::{VersionReader, Versions};
@@ -40,6 +40,22 @@ impl Versions {
             }
         };
         Ok(Graphs { version, graphs: page.graphs.into_iter().map(listed).collect(), next: page.next })
+    }
+
+    /// [`Closure::add_structures`](tessera_query::Closure::add_structures) in the latest version, whose number it also gives.
+    pub async fn add_structures(
+        self: Arc<Self>,
+        graph: Option<Vec<u8>>,
+        mut structures: Structures,
+        take_room: impl Fn(usize) -> bool + Send + 'static,
+    ) -> Result<(u64, Structures), Error> {
+        let reader = self.open(None).await?;
+        reader.mark_heavy();
+        let version = reader.version;
+        let add = reader.run(move |closure| {
+            closure.add_structures(graph.as_deref(), &mut structures, take_room).map(|()| structures)
+        });
+        Ok((version, add.await?))
     }
 
     /// What a batch did, if its version can be read. An error in its place would make a client doubt that it took effect.

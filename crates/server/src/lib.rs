@@ -49,7 +49,14 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     let peers = listen(&offset_port(&config.listen, 1)?).await?;
 
     let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
-    let (uploads, reads) = (Uploads::start(&node), Reads::start(&node));
+    let reads = Reads::start(&node);
+    let versions = reads.versions.clone();
+    let uploads = Uploads::start(
+        &node,
+        Box::new(move |graph, structures, room| {
+            Box::pin(versions.clone().add_structures(graph, structures, room))
+        }),
+    );
     files::start(&node, reads.clone());
     tessera_run::start(&node);
     node.spawn("peers", node.network.clone().serve(peers));

@@ -50,8 +50,13 @@ fn answers(cluster: &Cluster) -> BTreeMap<String, (u16, String)> {
 
 /// Objects may have gained members.
 fn is_within(old: &Value, new: &Value) -> bool {
+    /// With these, 0.3 kept the labels of blank nodes apart. They say nothing of the data.
+    const UNUSED: [&str; 3] = ["shared_nodes", "labelled_nodes", "last_known"];
     match (old, new) {
-        (Value::Object(old), _) => old.iter().all(|(key, it)| key == "revision" || is_within(it, &new[key])),
+        (Value::Object(old), _) => old
+            .iter()
+            .filter(|(name, _)| !UNUSED.contains(&name.as_str()))
+            .all(|(key, it)| key == "revision" || is_within(it, &new[key])),
         (Value::Array(old), Value::Array(new)) => {
             old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_within(old, new))
         }

@@ -10,6 +10,7 @@ mod manifest;
 mod moves;
 mod parameters;
 mod protocol;
+mod releases;
 mod replicas;
 mod results;
 mod running;

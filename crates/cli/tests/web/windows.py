@@ -101,7 +101,9 @@ def the_queries_of_two_windows_are_kept(browser):
 
 def open_pages_show_the_news(browser):
     insert(browser, "<e:tube> a <e:Material> . <e:Material> owl:disjointWith <e:Process>")
-    contradictions, browse, graphs, term = (window(browser, it) for it in ["contradictions", "browse", "graphs", "term/e:tube"])
+    contradictions, browse, graphs, term = (
+        window(browser, it) for it in ["contradictions", "browse", "graphs", "term/e:tube"]
+    )
     counted = browse.locator("dl div", has_text="contradictions").locator("dd")
     expect(contradictions.locator("main")).to_contain_text("has none")
     expect(counted).to_have_text("0")
@@ -119,7 +121,14 @@ def open_pages_show_the_news(browser):
 
 def a_silent_node_makes_its_state_unknown(browser):
     insert(browser, "<e:a> <e:b> <e:c>")
-    live = {"nodes": "leader", "contradictions": "why|has none", "versions": "Batches", "run": "published", "graphs": "last batch", "browse": "declared classes"}
+    live = {
+        "nodes": "leader",
+        "contradictions": "why|has none",
+        "versions": "Batches",
+        "run": "published",
+        "graphs": "last batch",
+        "browse": "declared classes",
+    }
     pages = {window(browser, name): text for name, text in live.items()}
     # A page that was refused must go on watching too.
     refused = window(browser, "changes/9999")
@@ -143,7 +152,12 @@ def main():
     expect.set_options(timeout=PATIENCE_MS)
     with sync_playwright() as playwright:
         chromium = playwright.chromium.launch(executable_path=CHROMIUM)
-        for step in a_link_runs_its_own_query, the_queries_of_two_windows_are_kept, open_pages_show_the_news, a_silent_node_makes_its_state_unknown:
+        for step in (
+            a_link_runs_its_own_query,
+            the_queries_of_two_windows_are_kept,
+            open_pages_show_the_news,
+            a_silent_node_makes_its_state_unknown,
+        ):
             if step.__name__ in CHOSEN or not CHOSEN:
                 browser, mishaps = chromium.new_context(), []
                 browser.set_default_timeout(PATIENCE_MS)

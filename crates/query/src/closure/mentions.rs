@@ -112,7 +112,7 @@ impl Closure {
 }
 
 /// The pattern that has only `term`, at one place.
-fn at(place: usize, term: Id) -> Pattern {
+pub(super) fn at(place: usize, term: Id) -> Pattern {
     [0, 1, 2].map(|other| (other == place).then_some(term))
 }
 

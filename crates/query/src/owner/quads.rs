@@ -1,5 +1,6 @@
 //! Answers the requests that go through the quads of a partition.
 
+use tessera_rdf::Kind;
 use tessera_store::{Change, Entry, Order, Partition, Quad, Span};
 
 use crate::Reply;
@@ -20,11 +21,9 @@ const EFFECT_TRIPLES_MAX: usize = 1 << 16;
 impl QuadRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
         let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
-        let mut reader = match &self.graphs {
-            GraphFilter::Among(graphs) => partition.quads_of(graphs),
-            GraphFilter::All | GraphFilter::Named => partition.quads(),
-        };
+        let mut reader = self.graphs.listed().map_or_else(|| partition.quads(), |it| partition.quads_of(it));
         let (mut last, may_part) = (None, !matches!(self.graphs, GraphFilter::Among(_)));
+        let wants_plain = !matches!(self.graphs, GraphFilter::WithBlankNodesIn(_));
         for &(position, pattern) in &self.patterns {
             let mut span = if pattern[1].is_some() { span(Order::BySubject, pattern) } else { Span::ALL };
             span.start = span.start.max(page.from.0);
@@ -39,7 +38,8 @@ impl QuadRequest {
                 }
                 page.work += 1;
                 let triple = entry.triple(Order::BySubject);
-                if self.graphs.contains(graph) && is_match(pattern, triple) {
+                let is_wanted = wants_plain || triple.iter().any(|term| term.kind() == Kind::Blank);
+                if is_wanted && self.graphs.contains(graph) && is_match(pattern, triple) {
                     page.found.push((position, triple, graph));
                 }
             }

@@ -21,6 +21,8 @@ pub(crate) enum GraphFilter {
     Named,
     /// In order.
     Among(Vec<Id>),
+    /// One graph, and there only the triples that have a blank node.
+    WithBlankNodesIn(Id),
 }
 
 impl GraphFilter {
@@ -28,11 +30,21 @@ impl GraphFilter {
         Self::Among(BTreeSet::from_iter(graphs).into_iter().collect())
     }
 
+    /// The graphs in order, unless they are open-ended.
+    pub fn listed(&self) -> Option<&[Id]> {
+        match self {
+            Self::All | Self::Named => None,
+            Self::Among(graphs) => Some(graphs),
+            Self::WithBlankNodesIn(graph) => Some(std::slice::from_ref(graph)),
+        }
+    }
+
     pub fn contains(&self, graph: Id) -> bool {
         match self {
             Self::All => true,
             Self::Named => graph != Id::UNNAMED_GRAPH,
             Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
+            Self::WithBlankNodesIn(only) => graph == *only,
         }
     }
 }

@@ -100,10 +100,10 @@ impl Evaluator<'_> {
                 None => {}
             }
         }
-        let all = match &self.context.dataset.named {
+        let all = match self.context.dataset.named.listed() {
             _ if open.is_empty() => &[],
-            GraphFilter::Among(graphs) => &graphs[..],
-            GraphFilter::All | GraphFilter::Named => self.closure.named_graphs()?,
+            Some(graphs) => graphs,
+            None => self.closure.named_graphs()?,
         };
         for (graph, rows) in by_graph.into_iter().chain(all.iter().map(|&graph| (graph, open.clone()))) {
             if self.context.dataset.named.contains(graph)

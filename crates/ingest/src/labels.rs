@@ -1,0 +1,184 @@
+//! Gives the structures that a replacement did not change the blank nodes that its graph already has.
+//!
+//! The graph's structures are read from the latest version and from the batches that wait, however they came there.
+//! A structure is kept only if no other graph has one of its nodes, since that graph speaks of the earlier release.
+//! For that to hold at the replacement's place in the order, it is saved on condition that it knows of every batch before it.
+//!
+//! Keeping a node only spares changes. So if anything cannot be read, or does not fit in memory, all nodes are new ones.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tessera_api::BatchKind;
+use tessera_catalog::{Batch, Catalog};
+use tessera_failpoints::failpoint;
+use tessera_node::Error;
+use tessera_rdf::{Chunk, Relabelling, Scope, Structures};
+use tokio::task::spawn_blocking;
+
+use crate::Uploads;
+use crate::content::{Held, Reservation};
+
+/// So much is read of the batches that wait. Their nodes matter only if a run publishes them before the replacement.
+const WAITING_TRIPLES_MAX: u64 = 5_000_000;
+
+/// Adds what a graph, given as a term, holds in the latest version to some structures, and withholds those of them that another graph
+/// has a node of. It asks for room for the triples as they come, and also gives the version.
+pub type ReadStructures = Box<
+    dyn Fn(Option<Vec<u8>>, Structures, TakeRoom) -> BoxFuture<'static, Result<(u64, Structures), Error>>
+        + Send
+        + Sync,
+>;
+
+/// Reserves memory for so many more triples, unless there is none.
+pub type TakeRoom = Box<dyn Fn(usize) -> bool + Send>;
+
+/// The triples of a replacement that have blank nodes, and the labels for those.
+pub(crate) struct Labels {
+    held: Held,
+    graph: Option<Vec<u8>>,
+    scope: Scope,
+    relabelling: Mutex<Relabelling>,
+    /// The version that was read.
+    version: u64,
+    /// The sequences of the waiting batches that were read.
+    waiting: BTreeSet<u64>,
+}
+
+impl Labels {
+    pub fn keeps_any(&self) -> bool {
+        self.relabelling.lock().keeps_any()
+    }
+
+    pub fn keep_none(&self) {
+        self.relabelling.lock().keep_none();
+    }
+
+    /// The chunks to save.
+    pub fn chunks(self: Arc<Self>) -> impl Iterator<Item = Chunk> {
+        (0..self.held.chunks.len())
+            .map(move |at| self.relabelling.lock().apply(&self.held.chunks[at], &self.scope))
+    }
+}
+
+/// Any other batch has only blank nodes of its own, or of the graph that it replaces.
+fn may_name_stored_nodes(batch: &Batch) -> bool {
+    batch.source.kind == BatchKind::Patch || batch.source.traces.request.is_some()
+}
+
+/// The batches that `version` has yet to take in, and whose sequence is above `sequence`.
+fn later(catalog: &Catalog, version: u64, sequence: u64) -> impl Iterator<Item = &Batch> {
+    let is_later =
+        move |it: &&Batch| it.version > version && it.sequence > sequence && it.withdrawn.is_none();
+    catalog.batches.values().map(Arc::as_ref).filter(is_later)
+}
+
+/// The waiting batches that may give `graph` nodes, back to its last replacement or as far as is worth reading.
+fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch> {
+    let iri = graph.map(|term| &term[1..term.len() - 1]);
+    let mut batches = Vec::from_iter(later(catalog, catalog.latest().version, 0).filter(|batch| {
+        let named = batch.source.graph.as_ref().map(String::as_bytes);
+        named == iri || (named.is_none() && batch.source.kind != BatchKind::Replace)
+    }));
+    batches.sort_by_key(|batch| batch.sequence);
+    batches.drain(..batches.iter().rposition(|batch| batch.source.kind == BatchKind::Replace).unwrap_or(0));
+    let mut triples_left = WAITING_TRIPLES_MAX;
+    batches.retain(|batch| {
+        let left = triples_left.checked_sub(batch.chunks.iter().map(|chunk| chunk.triples).sum());
+        left.inspect(|left| triples_left = *left).is_some()
+    });
+    batches
+}
+
+impl Uploads {
+    /// The labels for what the replacement `id` of `graph` has `held`. They have yet to [catch up](Self::catch_up).
+    pub(crate) async fn labels(&self, id: &str, graph: Option<Vec<u8>>, held: Held) -> Result<Labels, Error> {
+        let catalog = self.node.consensus.local();
+        let waiting = waiting_for(&catalog, graph.as_deref());
+        let (version, stored) = self.stored(&graph, &waiting, &held.room).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
+            (catalog.latest().version, Structures::default())
+        });
+        let (scope, waiting) = (Scope::of_batch(id), waiting.iter().map(|batch| batch.sequence).collect());
+        let label = move || {
+            let mut relabelling = Relabelling::new(&held.chunks, stored);
+            relabelling.pair();
+            failpoint("upload-labelled");
+            Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting }
+        };
+        spawn_blocking(label).await.map_err(Error::internal)
+    }
+
+    async fn stored(
+        &self,
+        graph: &Option<Vec<u8>>,
+        waiting: &[&Batch],
+        room: &Reservation,
+    ) -> Result<(u64, Structures), Error> {
+        let mut stored = Structures::default();
+        for chunk in waiting.iter().flat_map(|batch| &batch.chunks) {
+            let (graph, room) = (graph.clone(), room.clone());
+            let add = move |chunk: Chunk| {
+                let added = || chunk.added_with_blank_nodes().filter(|(to, _)| *to == graph.as_deref());
+                room.take(added().count() * Structures::TRIPLE_BYTES).then(|| {
+                    added().for_each(|(_, triple)| stored.add(triple));
+                    stored
+                })
+            };
+            let added = self.with_chunk(chunk, add).await?;
+            stored = added.ok_or_else(|| Error::unavailable("the graph has too many blank nodes"))?;
+        }
+        let room = room.clone();
+        let take_room = Box::new(move |triples| room.take(triples * Structures::TRIPLE_BYTES));
+        (self.read_structures)(graph.clone(), stored, take_room).await
+    }
+
+    /// Gives up the structures of which a batch after `sequence` has added a node to another graph. Returns the last sequence
+    /// on record, and whether the labels may have changed.
+    pub(crate) async fn catch_up(&self, labels: &Arc<Labels>, sequence: u64) -> (u64, bool) {
+        let (catalog, mut is_changed) = (self.node.consensus.local(), false);
+        if !labels.keeps_any() {
+            return (catalog.last_sequence, false);
+        }
+        let mut batches = Vec::from_iter(later(&catalog, labels.version, sequence));
+        batches.retain(|it| {
+            may_name_stored_nodes(it)
+                || (it.source.kind == BatchKind::Add && labels.waiting.contains(&it.sequence))
+        });
+        for chunk in batches.into_iter().flat_map(|batch| &batch.chunks) {
+            let shared = labels.clone();
+            let withhold = move |chunk: Chunk| {
+                let mut relabelling = shared.relabelling.lock();
+                let elsewhere =
+                    chunk.added_with_blank_nodes().filter(|(to, _)| *to != shared.graph.as_deref());
+                let terms = elsewhere.flat_map(|(_, triple)| triple);
+                let has_news = terms.fold(false, |any, term| relabelling.stored().withhold(term) | any);
+                if has_news {
+                    relabelling.pair();
+                }
+                has_news
+            };
+            match self.with_chunk(chunk, withhold).await {
+                Ok(has_news) => is_changed |= has_news,
+                Err(error) => {
+                    tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
+                    labels.keep_none();
+                    return (catalog.last_sequence, true);
+                }
+            }
+        }
+        (catalog.last_sequence, is_changed)
+    }
+
+    async fn with_chunk<T: Send + 'static>(
+        &self,
+        chunk: &tessera_catalog::Chunk,
+        work: impl FnOnce(Chunk) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let bytes = self.node.read_file(chunk.file).await.map_err(Error::unavailable)?;
+        let done = spawn_blocking(move || Chunk::decode(&bytes).map(work)).await.map_err(Error::internal)?;
+        done.map_err(Error::internal)
+    }
+}

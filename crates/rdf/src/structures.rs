@@ -1,0 +1,174 @@
+//! Finds the structures of blank nodes that two releases of a graph have in common, so that the later can keep their labels.
+//!
+//! A *structure* is a connected component: blank nodes that triples join, with all their triples. Its nodes are put in an
+//! order that does not depend on their labels, and its *shape* is the hash of its triples with each node's rank for its label.
+//!
+//! No stored node is given out twice. So if an order depends on the labels after all, or two shapes collide, the
+//! worst outcome is that a structure seems to have changed.
+
+use hashbrown::{HashMap, HashSet};
+
+use crate::ranking::{End, Ranking, components, node};
+use crate::{Action, Chunk, ChunkBuilder, Interner, Kind, Scope, Terms, term_hash};
+
+impl Chunk {
+    /// The triples without a blank node, and those with one; unless there are none of those.
+    pub fn split_off_blank(&self) -> Option<[Self; 2]> {
+        self.terms.iter().find(|term| is_blank(term))?;
+        let mut parts = [ChunkBuilder::default(), ChunkBuilder::default()];
+        for (action, graph, triples) in self.changes() {
+            for triple in triples {
+                let triple = triple.map(|position| self.terms.get(position as usize));
+                parts[usize::from(triple.into_iter().any(is_blank))].push(action, self.graph(graph), triple);
+            }
+        }
+        Some(parts.map(ChunkBuilder::finish))
+    }
+
+    /// The triples with a blank node that it adds, each after its graph.
+    pub fn added_with_blank_nodes(&self) -> impl Iterator<Item = (Option<&[u8]>, [&[u8]; 3])> {
+        let has_any = self.terms.iter().any(is_blank);
+        let added = self.changes().filter(move |(action, ..)| has_any && *action == Action::Add);
+        let quads = added.flat_map(move |(_, graph, triples)| {
+            triples.iter().map(move |it| (self.graph(graph), it.map(|at| self.terms.get(at as usize))))
+        });
+        quads.filter(|(_, triple)| triple.iter().copied().any(is_blank))
+    }
+}
+
+fn is_blank(term: &[u8]) -> bool {
+    Kind::of(term) == Kind::Blank
+}
+
+/// The triples of one release that have blank nodes.
+#[derive(Debug, Default)]
+pub struct Structures {
+    nodes: Interner,
+    triples: Vec<[End; 3]>,
+    withheld: HashSet<usize>,
+}
+
+impl Structures {
+    /// About the memory that it takes for a triple, with its part of the nodes and of the matching.
+    pub const TRIPLE_BYTES: usize = 96;
+
+    /// Takes in a triple that has a blank node.
+    pub fn add(&mut self, triple: [&[u8]; 3]) {
+        let end =
+            |term| if is_blank(term) { self.nodes.intern(term).into() } else { term_hash(term) | 1 << 63 };
+        let triple = triple.map(end);
+        self.triples.push(triple);
+    }
+
+    /// The blank nodes.
+    pub fn nodes(&self) -> &Terms {
+        self.nodes.terms()
+    }
+
+    /// Keeps the structure of `term` from being matched, if that is one of the nodes. Says whether that is news.
+    pub fn withhold(&mut self, term: &[u8]) -> bool {
+        self.nodes.position(term).is_some_and(|node| self.withheld.insert(node as usize))
+    }
+
+    /// A node that a rule made is the rule's too, even if an update has put it in a graph.
+    fn is_free(&self, node: usize) -> bool {
+        !self.withheld.contains(&node) && Scope::is_from_input(self.nodes().get(node))
+    }
+
+    /// Uses up the triples.
+    fn shapes(&mut self) -> Shapes {
+        let (mut triples, count) = (std::mem::take(&mut self.triples), self.nodes().len());
+        let roots = components(&triples, count);
+        let root = |triple: &[End; 3]| triple.iter().find_map(|&end| node(end)).map(|node| roots[node]);
+        triples.sort_unstable_by_key(|triple| (root(triple), *triple));
+        triples.dedup();
+        let mut ranking = Ranking::new(count);
+        let mut shapes = Shapes::default();
+        for structure in triples.chunk_by(|one, other| root(one) == root(other)) {
+            let (shape, nodes) = ranking.rank(structure);
+            shapes.structures.push((shape, shapes.nodes.len()..shapes.nodes.len() + nodes.len()));
+            shapes.nodes.extend(nodes.into_iter().map(|node| node as u32));
+        }
+        shapes
+    }
+}
+
+/// Each structure's shape, and its nodes by rank.
+#[derive(Debug, Default)]
+struct Shapes {
+    structures: Vec<(u64, std::ops::Range<usize>)>,
+    nodes: Vec<u32>,
+}
+
+impl Shapes {
+    fn iter(&self) -> impl Iterator<Item = (u64, &[u32])> {
+        self.structures.iter().map(|(shape, range)| (*shape, &self.nodes[range.clone()]))
+    }
+}
+
+/// A new release, and the stored nodes that it may keep.
+#[derive(Debug)]
+pub struct Relabelling {
+    new: (Structures, Shapes),
+    stored: (Structures, Shapes),
+    /// For each new node, the stored node that it is to be.
+    kept: Vec<Option<u32>>,
+}
+
+impl Relabelling {
+    /// The `chunks` must hold every triple of the release that has a blank node. No node is kept until [`Self::pair`].
+    pub fn new(chunks: &[Chunk], mut stored: Structures) -> Self {
+        let mut new = Structures::default();
+        chunks.iter().flat_map(Chunk::added_with_blank_nodes).for_each(|(_, triple)| new.add(triple));
+        let of_stored = stored.shapes();
+        let of_new = if of_stored.nodes.is_empty() { Shapes::default() } else { new.shapes() };
+        Self { kept: vec![None; new.nodes().len()], new: (new, of_new), stored: (stored, of_stored) }
+    }
+
+    /// The stored nodes, of which more may be withheld.
+    pub fn stored(&mut self) -> &mut Structures {
+        &mut self.stored.0
+    }
+
+    /// Gives each new structure a stored one of its shape, while there is one that is not withheld. Of several, the one that was
+    /// added last goes first.
+    pub fn pair(&mut self) {
+        let (stored, shapes) = &self.stored;
+        let mut offered = HashMap::<_, Vec<_>>::new();
+        for (shape, nodes) in shapes.iter() {
+            if nodes.iter().all(|&node| stored.is_free(node as usize)) {
+                offered.entry((shape, nodes.len())).or_default().push(nodes);
+            }
+        }
+        self.kept.fill(None);
+        for (shape, nodes) in self.new.1.iter() {
+            let partners = offered.get_mut(&(shape, nodes.len())).and_then(Vec::pop).unwrap_or_default();
+            nodes.iter().zip(partners).for_each(|(&node, &partner)| self.kept[node as usize] = Some(partner));
+        }
+    }
+
+    /// Undoes [`Self::pair`].
+    pub fn keep_none(&mut self) {
+        self.kept.fill(None);
+    }
+
+    /// Whether any new node is to be a stored one.
+    pub fn keeps_any(&self) -> bool {
+        self.kept.iter().any(Option::is_some)
+    }
+
+    /// One of the release's chunks, with the labels that are kept, and otherwise with new ones in `scope`.
+    pub fn apply(&self, chunk: &Chunk, scope: &Scope) -> Chunk {
+        let mut terms = Terms::default();
+        for term in chunk.terms.iter() {
+            let node = is_blank(term).then(|| self.new.0.nodes.position(term)).flatten();
+            match node.map(|node| (node, self.kept[node as usize])) {
+                None => terms.push(term),
+                Some((_, Some(kept))) => terms.push(self.stored.0.nodes().get(kept as usize)),
+                // No label of a file begins so.
+                Some((node, None)) => terms.push(&scope.label(format!("-{node}").as_bytes())),
+            }
+        }
+        Chunk { terms, triples: chunk.triples.clone(), operations: chunk.operations.clone(), ..*chunk }
+    }
+}

@@ -1,0 +1,41 @@
+# Which blank nodes a replacement keeps
+
+**The problem.** OBIB's release of 2021 was ingested plainly, and then replaced by that of 2023. The canonical diff had 25,530 rows about 888 named things, led by axioms that had not changed.
+Had the first release been a replacement too, it would have had 8,752 rows about 341. But one note on one blank node, in another graph, brought back the 25,530.
+
+Both came from [deriving labels from a hash](graphs.md#blank-nodes) of the structure and its graph. Only a replacement could match a replacement. And since a label could be
+[carried into another graph](bugs/staged-blank-nodes-merge.md) and then be given again, any update about such a node changed a salt, for its whole graph and one in 64 others.
+
+| option | |
+|---|---|
+| Leave equal structures out of the diff | The patch must turn one export into the other, labels included. The run would still delete and derive them all. |
+| Derive the labels of additions from their structure too | Two files with equal structures would share nodes, every upload would pay, and stored data would gain nothing. |
+| A salt for each structure | The catalog would have to list nodes. It mends the update, and not the plain ingest. |
+| **Compare the release with what the graph holds, and reuse those labels** | Built. The others were only reasoned about. |
+
+## How it works
+A replacement reads its graph's triples with blank nodes from the latest version, and from the batches that wait. It pairs structures of equal shape, each stored one at most once.
+It leaves out a structure of which another graph has a node, and one with a node that a rule made. All other nodes get labels of the new batch. The chunks hold the final labels, so withdrawals,
+purges and backups know nothing of this. A label means nothing any more, so the data of 0.3 needs no conversion.
+
+A `COPY` may come between that reading and the saving. So the batch is saved on condition that it knows of the last one on record, which the catalog could already check. If it does not, it reads the patches and
+updates that it missed, and writes its last chunks again only if they concern it. The opposite race, an update that has missed a replacement, went away when updates became serializable.
+That removed three fields of a batch's record, a refusal, the catalog's check, and the second way to relabel.
+
+After 500 tries it keeps no node, so it cannot starve. Beside 32 clients that saved about 330 batches a second, three replacements in a row kept every node, and took 1.3 to 2.6 s with their runs.
+
+**Ranks.** The old order within a structure was by colour, with ties in the order of the file. That worked only because two releases are written alike. Stored triples come in the order of their ids, so
+equal branches would be paired crosswise. A walk from the rarest colour keeps each branch together, in linear time. A full canonical form (RDFC-1.0) can take exponential time, and a miss here costs only a change.
+
+## Results
+| OBIB 2021, then replaced by 2023: rows and named things in the canonical diff | 0.3 | now | first release stored by 0.3 |
+|---|--:|--:|--:|
+| ingested plainly | 25,530 and 888 | 8,752 and 341 | 8,752 and 341 |
+| a replacement, and then a note on one node | 25,530 and 888 | 8,762 and 341 | 8,762 and 341 |
+
+**Cost.** Additions and patches do none of this. Saving a replacement of 600,000 triples, half of them with blank nodes, took a node 2.2 to 2.9 CPU seconds in a test build, against 0.5 to 0.7 in a release build of 0.3.
+
+## What is left
+- Only what other graphs hold *now* counts. Copy a graph, drop the copy, replace the graph, and withdraw the drop: the copy then shares the unchanged structures with the new release. To see that coming would take reading every patch ever saved.
+- A release that comes by `MOVE` from a staging graph has the staging graph's nodes, since an update must keep the nodes that it reads.
+- Both releases' triples with blank nodes must fit in memory, as one had to before.
