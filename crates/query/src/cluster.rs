@@ -56,12 +56,12 @@ pub struct SpillExtent {
     pub bytes: Range<u64>,
 }
 
-/// Sizes that change the speed and the memory needed, but never an answer.
+/// Sizes that change the speed and the memory needed, and the order of rows that no ORDER BY decides. So all nodes have the same.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Thresholds {
     /// How many entries and terms a trial may have read.
     pub trial_work: usize,
-    /// How much a task groups or sorts before it passes that on and starts afresh.
+    /// How much a task groups before it passes that on and starts afresh. The smallest node must hold a few times as much.
     pub state_bytes: usize,
     /// An output of so many bytes is sent with the task's reply, and not spilled.
     pub reply_bytes: usize,
@@ -72,7 +72,7 @@ pub struct Thresholds {
 impl Thresholds {
     /// For real data.
     pub const USUAL: Self =
-        Self { trial_work: 1 << 16, state_bytes: 16 << 20, reply_bytes: 8 << 10, share_bytes: 2 << 20 };
+        Self { trial_work: 1 << 16, state_bytes: 4 << 20, reply_bytes: 8 << 10, share_bytes: 2 << 20 };
     /// Every query is spread, and nearly everything is spilled.
     pub const LOWEST: Self =
         Self { trial_work: 0, state_bytes: 256 << 10, reply_bytes: 16, share_bytes: 256 };

@@ -5,7 +5,7 @@
 //! each partition on its way once.
 //!
 //! What is cached is true of the version, whichever query it came for. Whatever is missing is asked for as usual, so
-//! dropping something costs a round trip, and never changes an answer. All versions have their entries in the same [`Caches`], so it
+//! dropping something costs a round trip, and never changes an answer or its order. All versions have their entries in the same [`Caches`], so it
 //! makes no difference to the memory how many are kept.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,6 @@ use tessera_rdf::{Kind, Terms};
 use tessera_store::{Id, Layout};
 
 use crate::request::counts::Aliases;
-use crate::request::pattern::is_match;
 use crate::request::search::{Prefetched, TERM_BYTES_MAX};
 use crate::{Estimate, Pattern, View};
 
@@ -42,7 +41,8 @@ struct Entries {
     /// The id and the representative of terms that were asked for.
     ids: Cache<TermKey, Option<(Id, Id)>>,
     estimates: Cache<(u64, Pattern), Estimate>,
-    matches: Cache<PatternKey, Arc<[[Id; 3]]>>,
+    /// `None` where they are many.
+    matches: Cache<PatternKey, Option<Arc<[[Id; 3]]>>>,
     /// Only of keys that stand for their own term and no other.
     texts: Cache<(u64, View, Id), Arc<[u8]>>,
     /// Large cliques, and those of hubs, whose members only all partitions together know.
@@ -101,16 +101,12 @@ impl VersionCache {
     }
 
     pub fn note_matches(&self, view: View, Prefetched { pattern, triples }: Prefetched) {
-        self.all.matches.insert((self.number, view, pattern), triples.into());
+        self.all.matches.insert((self.number, view, pattern), triples.map(Arc::from));
     }
 
-    /// All the matches of `pattern`, if they are known.
-    pub fn matches(&self, view: View, pattern: Pattern) -> Option<Vec<[Id; 3]>> {
-        let [subject, predicate, object] = pattern;
-        let of = |pattern: Pattern| self.all.matches.get(&(self.number, view, pattern));
-        let by_subject = subject.and_then(|_| of([subject, predicate, None]));
-        let known = by_subject.or_else(|| object.and(of([None, predicate, object])))?;
-        Some(known.iter().copied().filter(|&triple| is_match(pattern, triple)).collect())
+    /// What an owner has said of `pattern`, if that is known.
+    pub fn matches(&self, view: View, pattern: Pattern) -> Option<Option<Arc<[[Id; 3]]>>> {
+        self.all.matches.get(&(self.number, view, pattern))
     }
 
     pub fn note_text(&self, view: View, key: Id, text: &[u8]) {

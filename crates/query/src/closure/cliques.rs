@@ -127,6 +127,8 @@ impl Closure {
             members[position].push(alias);
             Ok(())
         })?;
+        // Those of a hub come in an order that depends on what else was asked for.
+        members.iter_mut().for_each(|members| members[1..].sort_unstable());
         Ok(members)
     }
 

@@ -10,6 +10,8 @@ use crate::{Closure, Reply, Request};
 
 /// The size of the first fetch of a reader that wants every row: enough to ask every partition at once.
 pub(crate) const FETCH_ROWS: usize = 1 << 14;
+/// The same for a reader that may stop early. The order of rows follows from the sizes of fetches, so a LIMIT has no say in them.
+pub(crate) const FIRST_FETCH_ROWS: usize = 1 << 8;
 pub(super) const PAGE_ROWS_MIN: usize = 4;
 
 /// The pages that are yet to be asked for. A cursor `C` says where a partition is to go on.

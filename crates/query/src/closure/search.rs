@@ -13,7 +13,7 @@ use super::pages::{FETCH_ROWS, PAGE_ROWS_MIN, Pages};
 use super::totals::CountSpec;
 use crate::error::Result;
 use crate::request::expect_reply;
-use crate::request::pattern::route;
+use crate::request::pattern::{is_match, route};
 use crate::request::search::{ALL_KEYS, Binding, PageRequest, PartialMatch, Search, Slot, UNASKED_MAX};
 use crate::request::totals::Total;
 use crate::{Closure, Pattern, Reply, Request, View};
@@ -117,6 +117,34 @@ impl Closure {
         Ok(if view == View::Canonical { self.keys(view, &[SAME_AS])?[0] } else { None })
     }
 
+    /// The matches of each of `patterns` whose subject, or else whose object, has few with its predicate. Most have been
+    /// [sent ahead](super::cache). The others are asked for, so that a search takes the same way whatever is cached.
+    pub(super) fn few_matches(&self, view: View, patterns: &[Pattern]) -> Result<Vec<Option<Vec<[Id; 3]>>>> {
+        let (mut found, mut unknown) = (vec![None; patterns.len()], BTreeMap::<usize, Vec<_>>::new());
+        let matching = |position: usize, triples: &[[Id; 3]]| {
+            Vec::from_iter(triples.iter().copied().filter(|&triple| is_match(patterns[position], triple)))
+        };
+        for (position, &[subject, predicate, object]) in patterns.iter().enumerate() {
+            let one_ended = [subject, predicate, object.filter(|_| subject.is_none())];
+            let Some(owner) = route(self.layout(), one_ended).0 else { continue };
+            match self.cache.matches(view, one_ended) {
+                Some(known) => found[position] = known.map(|triples| matching(position, &triples)),
+                None => unknown.entry(owner).or_default().push((position, one_ended)),
+            }
+        }
+        let aliases_as = if unknown.is_empty() { None } else { self.aliases_as(view)? };
+        let requests = unknown.iter().map(|(&owner, asked)| {
+            (owner, Request::FewMatches(view, aliases_as, asked.iter().map(|&(_, pattern)| pattern).collect()))
+        });
+        let replies = self.ask(requests.collect())?.into_iter();
+        let replies = replies.flat_map(|reply| expect_reply!(reply, Reply::FewMatches(matches) => matches));
+        for (&(position, _), matches) in unknown.values().flatten().zip(replies) {
+            found[position] = matches.triples.as_ref().map(|triples| matching(position, triples));
+            self.cache.note_matches(view, matches);
+        }
+        Ok(found)
+    }
+
     /// Hands `take` every extension of `seeds` that matches. The first fetch is for about `fetch_rows`.
     pub(crate) fn search(
         &self,
@@ -153,7 +181,9 @@ impl Closure {
         let pattern = search.patterns[depth];
         let constants = pattern.map(|slot| if let Slot::Constant(id) = slot { Some(id) } else { None });
         let only = search.partition.filter(|_| depth == 0);
-        if let Some(triples) = self.cache.matches(search.view, constants).filter(|_| only.is_none()) {
+        if only.is_none()
+            && let Some(triples) = self.few_matches(search.view, &[constants])?.remove(0)
+        {
             let mut found = bindings
                 .iter()
                 .flat_map(|binding| {

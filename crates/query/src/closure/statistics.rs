@@ -1,4 +1,6 @@
 //! Estimates for ordering joins. They are read off the segments on demand, so a run gathers no statistics.
+//!
+//! An estimate depends on nothing but the version and its pattern, so a query has one plan, whatever was asked before it.
 
 use tessera_expression::ValueRange;
 
@@ -9,40 +11,21 @@ use crate::{Closure, Estimate, Pattern, Reply, Request, View};
 
 /// Subjects are spread by hash, so a few partitions speak for all.
 const PARTITIONS_SAMPLED: usize = 4;
-const TYPICAL_MATCHES_MAX: f64 = 4.0;
 
 impl Closure {
-    /// An estimate for each of `patterns`, in one round trip at most. That also learns about their predicates, so
-    /// that the same query with other keys usually needs none.
+    /// An estimate for each of `patterns`, which is exact where they have few matches.
     pub(crate) fn estimates(&self, view: View, patterns: &[Pattern]) -> Result<Vec<Estimate>> {
-        let unknown = patterns.iter().filter(|&&pattern| self.known(view, pattern).is_none());
-        let predicates =
-            unknown.map(|&[_, predicate, _]| [None, predicate, None]).filter(|it| !patterns.contains(it));
-        let mut estimates =
-            self.fetch_estimates(view, &Vec::from_iter(patterns.iter().copied().chain(predicates)))?;
-        estimates.truncate(patterns.len());
-        Ok(estimates)
-    }
-
-    fn known(&self, view: View, pattern: Pattern) -> Option<Estimate> {
-        let exact = self.cache.matches(view, pattern).map(|triples| Estimate::distinct(triples.len() as f64));
-        exact
-            .or_else(|| self.guess(pattern))
-            .or_else(|| self.cache.estimate(pattern))
-            .or_else(|| self.typical(pattern))
-    }
-
-    /// A key that is no hub is taken to be like the others of its predicate, if those have few matches.
-    fn typical(&self, pattern @ [subject, predicate, _]: Pattern) -> Option<Estimate> {
-        route(self.layout(), pattern).0?;
-        let general = self.cache.estimate([None, predicate, None])?;
-        let triples = if subject.is_some() { general.per_subject() } else { general.per_object() };
-        (triples <= TYPICAL_MATCHES_MAX).then_some(Estimate::distinct(triples))
+        let exact = self.few_matches(view, patterns)?;
+        let others = patterns.iter().zip(&exact).filter(|(_, exact)| exact.is_none()).map(|(&it, _)| it);
+        let mut others = self.fetch_estimates(view, &Vec::from_iter(others))?.into_iter();
+        let counted = |triples: Vec<_>| Estimate::distinct(triples.len() as f64);
+        Ok(exact.into_iter().filter_map(|exact| exact.map(counted).or_else(|| others.next())).collect())
     }
 
     /// An estimate for each of `patterns`, from the partitions unless it is known.
     pub fn fetch_estimates(&self, view: View, patterns: &[Pattern]) -> Result<Vec<Estimate>> {
-        let mut estimates: Vec<_> = patterns.iter().map(|&pattern| self.known(view, pattern)).collect();
+        let known = |&pattern: &Pattern| self.guess(pattern).or_else(|| self.cache.estimate(pattern));
+        let mut estimates: Vec<_> = patterns.iter().map(known).collect();
         if let Some(upstream) = self.shards.upstream().filter(|_| estimates.iter().any(Option::is_none)) {
             let unknown = Vec::from_iter((0..patterns.len()).filter(|&at| estimates[at].is_none()));
             let measured = upstream.fetch_estimates(view, unknown.iter().map(|&at| patterns[at]).collect());

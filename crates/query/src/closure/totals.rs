@@ -10,6 +10,7 @@
 //! To count by object or by subject, that end stays a key that stands for its whole clique, and two sums are left.
 //! If only the largest counts are wanted, a first pass finds out which keys can have them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -126,7 +127,7 @@ impl Closure {
     pub fn apply_clique_sizes(&self, reply: &mut Reply) -> Result<()> {
         let Reply::Totals(page @ TotalsPage { awaits_sizes: true, .. }) = reply else { return Ok(()) };
         let sizes = self.sizes(View::Expanded, page.totals.iter().filter_map(|total| total.end))?;
-        let mut counts = HashMap::<Id, u64>::new();
+        let mut counts = BTreeMap::<Id, u64>::new();
         for Total { predicate, end, count } in page.totals.drain(..) {
             let sum = counts.entry(predicate).or_default();
             *sum = sum.saturating_add(count.saturating_mul(end.map_or(1, |end| sizes.of(end))));

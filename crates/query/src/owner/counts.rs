@@ -83,12 +83,17 @@ fn own_keys(partition: &Partition, order: Order, predicate: Id) -> f64 {
     let starts = Vec::from_iter(starts.map(|key| Span::key(predicate, key).start));
     let keys = starts.windows(2).map(|ends| {
         let (all, mut rest) = (reader.count(Span { start: ends[0], end: ends[1] }), ends[0]);
-        let mut own = 0;
-        for _ in 0..KEYS_SAMPLED {
+        let (mut own, mut sampled) = (0, 0);
+        while all > 0 && sampled < KEYS_SAMPLED {
             let Some(next) = reader.first_from(rest).filter(|&next| next < ends[1]) else { break };
-            // A hub is a key in every partition.
-            own += u64::from(next.key().partition() == partition.index);
-            rest = Span::key(predicate, next.key()).end;
+            let of_key = Span::key(predicate, next.key());
+            // A key without live triples is gone after a merge.
+            if reader.count(of_key) > 0 {
+                // A hub is a key in every partition.
+                own += u64::from(next.key().partition() == partition.index);
+                sampled += 1;
+            }
+            rest = of_key.end;
         }
         own as f64 * all as f64 / reader.count(Span { start: ends[0], end: rest }).max(1) as f64
     });

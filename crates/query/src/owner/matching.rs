@@ -34,24 +34,36 @@ const FAN_OUT_MAX: usize = 256;
 const SLACK: usize = 4;
 const SLACK_BYTES: usize = 256 << 10;
 
-/// The matches of those patterns of `prefetch` that have few, all of them here. `ids` are those of the request's terms.
+/// The [`few_matches`] of those patterns of `prefetch` that have all theirs here. `ids` are those of the request's terms.
 pub(super) fn prefetched(
     layout: &Layout,
     partition: &Partition,
     prefetch: &Prefetch,
     ids: &[Option<(Id, Id)>],
 ) -> Vec<Prefetched> {
-    let mut scanner = Scanner::new(partition, prefetch.view, prefetch.aliases_as);
-    let matches = |&(term, order, predicate): &(usize, Order, Option<Id>)| {
+    let pattern = |&(term, order, predicate): &(usize, Order, Option<Id>)| {
         let key = Some(prefetch.view.likely_key(ids[term]?));
         let pattern = if order == Order::BySubject { [key, predicate, None] } else { [None, predicate, key] };
-        route(layout, pattern).0.filter(|&owner| owner == partition.index)?;
-        let mut triples = Vec::new();
-        scanner
-            .gather(order, pattern, UNASKED_MAX, &mut 0, &mut triples)
-            .then_some(Prefetched { pattern, triples })
+        (route(layout, pattern).0 == Some(partition.index)).then_some(pattern)
     };
-    prefetch.patterns.iter().filter_map(matches).collect()
+    let patterns = Vec::from_iter(prefetch.patterns.iter().filter_map(pattern));
+    few_matches(layout, partition, prefetch.view, prefetch.aliases_as, &patterns)
+}
+
+pub(super) fn few_matches(
+    layout: &Layout,
+    partition: &Partition,
+    view: View,
+    aliases_as: Option<Id>,
+    patterns: &[Pattern],
+) -> Vec<Prefetched> {
+    let mut scanner = Scanner::new(partition, view, aliases_as);
+    let matches = |&pattern: &Pattern| {
+        let mut triples = Vec::new();
+        let is_all = scanner.gather(route(layout, pattern).1, pattern, UNASKED_MAX, &mut 0, &mut triples);
+        Prefetched { pattern, triples: is_all.then_some(triples) }
+    };
+    patterns.iter().map(matches).collect()
 }
 
 pub(super) fn page(layout: &Layout, partition: &Partition, request: &PageRequest) -> Page {

@@ -27,7 +27,8 @@ const TERMS_BYTES_MAX: usize = 16 << 20;
 /// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
 const SIZES_LOOKED_UP_MAX: usize = 16;
 
-/// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply.
+/// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply. For the pages and estimates
+/// of a query it is the very same, however the segments have been merged, since the order of its rows follows from them.
 /// `other` is the same partition of the version that a [`Request::Compare`] names; `None` counts as empty.
 pub fn answer(
     layout: &Layout,
@@ -49,6 +50,9 @@ pub fn answer(
             let ids = Vec::from_iter(ids.into_iter().map(|id| Some((id?, representatives.next()?))));
             let prefetched = matching::prefetched(layout, partition, prefetch, &ids);
             Reply::Ids(ids, prefetched)
+        }
+        Request::FewMatches(view, aliases_as, patterns) => {
+            Reply::FewMatches(matching::few_matches(layout, partition, *view, *aliases_as, patterns))
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
         Request::Sizes(ids) => {

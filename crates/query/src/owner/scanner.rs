@@ -16,6 +16,8 @@ pub(super) struct Scanner<'a> {
     aliases_as: Option<Id>,
     readers: [Option<Reader<'a>>; 2],
     predicates: [Option<Table<Id>>; 2],
+    /// For each order, what a look-up of any predicate costs.
+    any_work: [Option<usize>; 2],
     entries: Vec<Entry>,
     /// For each order, the keys that a pattern without one is matched for.
     pub keys: [Range<Id>; 2],
@@ -23,8 +25,8 @@ pub(super) struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     pub fn new(partition: &'a Partition, view: View, aliases_as: Option<Id>) -> Self {
-        let (readers, predicates) = Default::default();
-        Self { partition, view, aliases_as, readers, predicates, entries: Vec::new(), keys: ALL_KEYS }
+        let (readers, predicates, any_work) = Default::default();
+        Self { partition, view, aliases_as, readers, predicates, any_work, entries: Vec::new(), keys: ALL_KEYS }
     }
 
     /// Replaces `triples` with the matches of `pattern`, and says whether those are all. It stops after `matches_max`.
@@ -47,7 +49,8 @@ impl<'a> Scanner<'a> {
         self.scan(order, pattern, Entry::default(), work, collect).is_continue()
     }
 
-    /// Hands `take` each match from the entry `from` on, and adds the effort to `work`.
+    /// Hands `take` each match from the entry `from` on, and adds the effort to `work`. That leaves out the entries which a merge
+    /// may drop, so that pages end at the same places before and after it.
     /// If `take` breaks, it has declined that match, and scanning from the returned entry offers it again.
     pub fn scan(
         &mut self,
@@ -58,6 +61,13 @@ impl<'a> Scanner<'a> {
         mut take: impl FnMut([Id; 3], &mut usize) -> ControlFlow<()>,
     ) -> ControlFlow<Entry> {
         let reader = self.readers[order as usize].get_or_insert_with(|| self.partition.reader(order));
+        *work += match (predicate, &self.predicates[order as usize]) {
+            (None, Some(all)) => *self.any_work[order as usize].get_or_insert_with(|| {
+                1 + all.iter().filter(|&it| reader.count(Span::predicate(it)) > 0).count()
+            }),
+            // A single look-up is spared that count.
+            _ => 1,
+        };
         let any = predicate.is_none().then(|| {
             self.predicates[order as usize].get_or_insert_with(|| reader.predicates(Span::FACTS).collect())
         });
@@ -77,12 +87,11 @@ impl<'a> Scanner<'a> {
                 (None, _) => Span::keys(stored, self.keys[order as usize].clone()),
             };
             span.start = span.start.max(from);
-            *work += 1;
             while reader.read(&mut span, &mut self.entries) {
                 for entry in &self.entries {
-                    *work += 1;
-                    let [subject, _, object] = entry.triple(order);
-                    if self.view.shows(*entry) && take([subject, shown, object], work).is_break() {
+                    let (is_shown, [subject, _, object]) = (self.view.shows(*entry), entry.triple(order));
+                    *work += usize::from(is_shown || entry.is_live());
+                    if is_shown && take([subject, shown, object], work).is_break() {
                         return ControlFlow::Break(entry.bare());
                     }
                 }

@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 
-use hashbrown::HashMap;
+use hashbrown::DefaultHashBuilder;
+use indexmap::IndexMap;
 use tessera_store::{Entry, Id, Layout, Partition, Reader, Span, Table};
 
 use super::cliques::CliqueCursor;
@@ -12,6 +13,8 @@ use crate::request::totals::{Summand, Total, TotalsFilter, TotalsPage, TotalsReq
 
 /// Entries read for one page: a few tenths of a second at most.
 const WORK_MAX: usize = 1 << 22;
+/// The most that one key costs, whose further entries are only counted.
+const KEY_WORK_MAX: u64 = 1024;
 /// What a look-up costs, in entries.
 const LOOK_UP_WORK: usize = 8;
 /// The totals of a page that is reduced need not fit the size that was asked for.
@@ -26,7 +29,7 @@ pub(super) fn page(
     let mut reader = partition.reader(request.order);
     let awaits_sizes = request.sum == Summand::AliasesTimesValue;
     let totals_max = if request.is_reduced() { REDUCED_TOTALS_MAX } else { request.totals_max };
-    let mut sums = PageTotals { counts: HashMap::new(), totals_max, work: 0 };
+    let mut sums = PageTotals { counts: IndexMap::default(), totals_max, work: 0 };
 
     let mut cliques = None;
     let span = request.predicate.map_or(visible(), Span::predicate);
@@ -49,7 +52,7 @@ pub(super) fn page(
                 }
             }
         }
-        (!span.is_empty()).then_some(span.start)
+        sums.is_full().then_some(span.start)
     });
     let total = |((stored, end), count)| {
         let predicate = request.aliases_as.filter(|_| stored == Id::ALIAS_OF).unwrap_or(stored);
@@ -69,9 +72,10 @@ pub(super) fn page(
     TotalsPage { totals, awaits_sizes, left_out, next, work: sums.work }
 }
 
-/// Each way of counting takes something off the start of a span, which is of one predicate.
+/// Each way of counting takes something off the start of a span, which is of one predicate. A page ends right after
+/// the live entry or key that fills it, wherever blocks end and whatever retired entries there are.
 struct PageTotals {
-    counts: HashMap<(Id, Option<Id>), u64>,
+    counts: IndexMap<(Id, Option<Id>), u64, DefaultHashBuilder>,
     totals_max: usize,
     work: usize,
 }
@@ -88,27 +92,30 @@ impl PageTotals {
     }
 
     fn count_all(&mut self, reader: &mut Reader, span: &mut Span) {
-        self.add(span.start.predicate(), None, reader.count(*span));
-        self.work += LOOK_UP_WORK;
+        let count = reader.count(*span);
+        self.add(span.start.predicate(), None, count);
+        self.work += if count > 0 { LOOK_UP_WORK } else { 0 };
         span.start = span.end;
     }
 
     /// Reads some entries. Their last key may be a giant class, so its others are only counted.
     fn count_by_key(&mut self, reader: &mut Reader, span: &mut Span) {
         let (predicate, mut entries) = (span.start.predicate(), Vec::new());
-        reader.read(span, &mut entries);
-        self.work += entries.len();
-        for same in entries.chunk_by(|one, other| one.key() == other.key()) {
-            if self.counts.len() >= self.totals_max {
-                return span.start = same[0].bare();
-            }
-            self.add(predicate, Some(same[0].key()), same.iter().filter(|it| it.is_live()).count() as u64);
+        if !reader.read(span, &mut entries) {
+            span.start = span.end;
         }
-        let Some(last) = entries.last() else { return span.start = span.end };
-        let rest = Span { start: span.start, end: Span::key(predicate, last.key()).end };
-        if !rest.is_empty() {
-            self.add(predicate, Some(last.key()), reader.count(rest));
-            span.start = rest.end;
+        for same in entries.chunk_by(|one, other| one.key() == other.key()) {
+            let (key, mut count) = (same[0].key(), same.iter().filter(|it| it.is_live()).count() as u64);
+            let rest = Span { start: span.start, end: Span::key(predicate, key).end };
+            if !rest.is_empty() {
+                count += reader.count(rest);
+                span.start = rest.end;
+            }
+            self.add(predicate, Some(key), count);
+            self.work += count.min(KEY_WORK_MAX) as usize;
+            if self.is_full() {
+                return span.start = rest.end;
+            }
         }
     }
 
@@ -120,10 +127,9 @@ impl PageTotals {
         cliques: &mut CliqueCursor,
         sum: Summand,
     ) {
-        let mut clique_from = cliques.start();
+        let (mut clique_from, mut last_key) = (cliques.start(), None);
         let (predicate, mut entries, mut without_end) = (span.start.predicate(), Vec::new(), 0);
         while !span.is_empty() && !self.is_full() {
-            self.work += LOOK_UP_WORK;
             let key = reader.first_from(span.start).filter(|&first| first < span.end).map(Entry::key);
             let Some((clique, aliases)) = key.and_then(&mut clique_from) else {
                 span.start = span.end;
@@ -133,14 +139,19 @@ impl PageTotals {
             own.start = own.start.max(span.start);
             reader.read(&mut own, &mut entries);
             span.start = own.start;
-            self.work += entries.len();
-            for value in entries.iter().filter(|entry| entry.is_live()).map(|entry| entry.value()) {
+            for entry in entries.iter().filter(|entry| entry.is_live() && aliases > 0) {
+                let value = entry.value();
                 match sum {
                     Summand::AliasesByValue => self.add(predicate, Some(value), aliases),
                     Summand::AliasesTimesValue if value.is_resource() => {
                         self.add(predicate, Some(value), aliases)
                     }
                     _ => without_end += aliases,
+                }
+                self.work += if last_key.replace(clique) == Some(clique) { 1 } else { LOOK_UP_WORK };
+                if self.is_full() {
+                    span.start = Span::triple(*entry).end;
+                    break;
                 }
             }
         }

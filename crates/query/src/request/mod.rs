@@ -75,6 +75,8 @@ pub enum Request {
     Lower(#[serde(deserialize_with = "deserialize_lower")] Box<Request>),
     /// How many triples some predicates have.
     PredicateCounts(CountedPredicates),
+    /// The matches of some patterns that have one end here, if they are few. The id is [`Prefetch`]'s `aliases_as`.
+    FewMatches(View, Option<Id>, Vec<Pattern>),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -158,6 +160,8 @@ pub enum Reply {
     Labels(LabelsPage),
     /// In this partition, in order.
     PredicateCounts(Vec<(Id, u64)>),
+    /// One for each pattern.
+    FewMatches(Vec<Prefetched>),
 }
 
 impl Reply {
@@ -168,10 +172,10 @@ impl Reply {
 
     /// About how many entries and terms the owner had to look at.
     pub fn work(&self) -> usize {
+        let triples = |found: &[Prefetched]| found.iter().flat_map(|it| &it.triples).map(Vec::len).sum::<usize>();
         match self {
-            Self::Ids(items, prefetched) => {
-                items.len() + prefetched.iter().map(|it| it.triples.len()).sum::<usize>()
-            }
+            Self::Ids(items, prefetched) => items.len() + triples(prefetched),
+            Self::FewMatches(found) => triples(found),
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
             Self::Sizes(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),

@@ -155,11 +155,11 @@ pub struct Prefetch {
     pub(crate) patterns: Vec<(usize, Order, Option<Id>)>,
 }
 
-/// All the matches of a pattern that has one end.
+/// A pattern that has one end, with all its matches if they are few.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prefetched {
     pub(crate) pattern: Pattern,
-    pub(crate) triples: Vec<[Id; 3]>,
+    pub(crate) triples: Option<Vec<[Id; 3]>>,
 }
 
 /// Some texts, each with its id, and with its representative if the view may name it by a clique.

@@ -1,7 +1,6 @@
 //! Questions about a parsed query that need no data.
 
-use std::collections::HashSet;
-
+use indexmap::IndexSet;
 use oxrdf::{Variable, vocab::rdf};
 use spargebra::algebra::{
     AggregateExpression, Expression, Function, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -30,13 +29,13 @@ impl<'a> Subtree<'a> {
     }
 
     /// Every variable that is used or bound anywhere within.
-    pub fn mentioned(self) -> HashSet<&'a Variable> {
+    pub fn mentioned(self) -> IndexSet<&'a Variable> {
         self.descendants().flat_map(|(part, _)| part.own_variables()).collect()
     }
 
     /// Those that it names itself, and not through its children.
-    pub fn own_variables(self) -> HashSet<&'a Variable> {
-        let mut variables = HashSet::new();
+    pub fn own_variables(self) -> IndexSet<&'a Variable> {
+        let mut variables = IndexSet::new();
         match self {
             Self::Expression(Expression::Variable(variable) | Expression::Bound(variable))
             | Self::Pattern(GraphPattern::Extend { variable, .. }) => variables.extend([variable]),
@@ -180,33 +179,33 @@ pub(super) fn operands_mut(expression: &mut Expression) -> Vec<&mut Expression> 
 }
 
 /// The variables that a solution of `pattern` may bind.
-pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<&Variable> {
-    let mut variables = HashSet::new();
+pub(super) fn in_scope(pattern: &GraphPattern) -> IndexSet<&Variable> {
+    let mut variables = IndexSet::new();
     pattern.on_in_scope_variable(|variable| variables.extend([variable]));
     variables
 }
 
 /// Variables that every solution of `pattern` binds.
-pub(super) fn certain(pattern: &GraphPattern) -> HashSet<&Variable> {
+pub(super) fn certain(pattern: &GraphPattern) -> IndexSet<&Variable> {
     always_bound(pattern, false)
 }
 
 /// Those of them that it takes from a triple.
-pub(super) fn matched(pattern: &GraphPattern) -> HashSet<&Variable> {
+pub(super) fn matched(pattern: &GraphPattern) -> IndexSet<&Variable> {
     always_bound(pattern, true)
 }
 
-fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Variable> {
+fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> IndexSet<&Variable> {
     use GraphPattern::*;
     let within = |inner| always_bound(inner, only_by_triples);
     match pattern {
-        Path { .. } | Values { .. } if only_by_triples => HashSet::new(),
+        Path { .. } | Values { .. } if only_by_triples => IndexSet::new(),
         // The rank in the list of a search is computed.
         Bgp { patterns } if only_by_triples && has_search(patterns) => {
             let mut variables = in_scope(pattern);
             for item in patterns.iter().filter(|it| has_predicate(it, rdf::FIRST.as_str())) {
                 if let TermPattern::Variable(variable) = &item.object {
-                    variables.remove(variable);
+                    variables.swap_remove(variable);
                 }
             }
             variables
@@ -219,7 +218,7 @@ fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Varia
             variables.iter().enumerate().filter(always).map(|(_, variable)| variable).collect()
         }
         Project { inner, variables } | Group { inner, variables, .. } => {
-            &within(inner) & &variables.iter().collect()
+            &within(inner) & &IndexSet::<_>::from_iter(variables)
         }
         LeftJoin { left: inner, .. }
         | Minus { left: inner, .. }
@@ -231,18 +230,18 @@ fn always_bound(pattern: &GraphPattern, only_by_triples: bool) -> HashSet<&Varia
         | Slice { inner, .. } => within(inner),
         Graph { name: NamedNodePattern::Variable(name), inner } => &within(inner) | &[name].into(),
         Graph { inner, .. } => within(inner),
-        Service { .. } => HashSet::new(),
+        Service { .. } => IndexSet::new(),
     }
 }
 
 /// The variables that the outermost operator of `pattern` looks at or assigns, and that need not be bound before it. It would
 /// mean something else if it started from rows that bind one of them. `None` if it cannot start from rows at all.
-pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
+pub(super) fn exposed(pattern: &GraphPattern) -> Option<IndexSet<&Variable>> {
     use GraphPattern::*;
     let mentioned = |expression| Subtree::Expression(expression).mentioned();
     let (used, inner) = match pattern {
         Bgp { .. } | Path { .. } | Join { .. } | Graph { .. } | Union { .. } | Service { .. } => {
-            return Some(HashSet::new());
+            return Some(IndexSet::new());
         }
         Filter { expr, inner } => (mentioned(expr), inner),
         Extend { inner, variable, expression } => (&mentioned(expression) | &[variable].into(), inner),
@@ -257,8 +256,8 @@ pub(super) fn exposed(pattern: &GraphPattern) -> Option<HashSet<&Variable>> {
 
 /// The ends of `pattern`, if it is a path between variables with a part that may be empty. Such a part leads from any constant to itself, but
 /// between two variables only from the nodes of the graph.
-pub(super) fn ends_of_empty_path(pattern: &GraphPattern) -> HashSet<&Variable> {
-    let GraphPattern::Path { subject, path, object } = pattern else { return HashSet::new() };
+pub(super) fn ends_of_empty_path(pattern: &GraphPattern) -> IndexSet<&Variable> {
+    let GraphPattern::Path { subject, path, object } = pattern else { return IndexSet::new() };
     let mut parts = Subtree::Path(path).descendants();
     let may_be_empty =
         parts.any(|(part, _)| matches!(part, Subtree::Path(Path::ZeroOrMore(_) | Path::ZeroOrOne(_))));
@@ -266,13 +265,13 @@ pub(super) fn ends_of_empty_path(pattern: &GraphPattern) -> HashSet<&Variable> {
     if may_be_empty && !is_constant(subject) && !is_constant(object) {
         in_scope(pattern)
     } else {
-        HashSet::new()
+        IndexSet::new()
     }
 }
 
 /// The variables whose values can be chosen beforehand, without changing the solutions of `pattern` that have
 /// those values. A LIMIT has none, since it must see all solutions.
-pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {
+pub(super) fn restrictable(pattern: &GraphPattern) -> IndexSet<&Variable> {
     use GraphPattern::*;
     let mut core = pattern;
     while let Project { inner, .. }
@@ -285,7 +284,7 @@ pub(super) fn restrictable(pattern: &GraphPattern) -> HashSet<&Variable> {
     }
     let stands_alone =
         matches!(core, Slice { .. } | Values { .. }) || Subtree::Pattern(pattern).is_volatile();
-    if stands_alone { HashSet::new() } else { certain(pattern) }
+    if stands_alone { IndexSet::new() } else { certain(pattern) }
 }
 
 /// The pattern of a test that is `EXISTS` or `NOT EXISTS`, and whether it must exist.

@@ -17,16 +17,23 @@ pub struct Limits<'a> {
 pub(super) struct Budget<'a> {
     limits: Limits<'a>,
     used_bytes: Cell<usize>,
+    /// At most those of the limits.
+    allowed_bytes: Cell<usize>,
     ticks: Cell<u32>,
 }
 
 impl<'a> Budget<'a> {
     pub fn new(limits: Limits<'a>) -> Self {
-        Self { limits, used_bytes: Cell::new(0), ticks: Cell::new(0) }
+        Self { limits, used_bytes: Cell::new(0), allowed_bytes: limits.memory_bytes.into(), ticks: Cell::new(0) }
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.limits.memory_bytes
+    }
+
+    /// From now on, no more than so many `bytes` may be taken on top of those that are.
+    pub fn allow_only(&self, bytes: usize) {
+        self.allowed_bytes.set(self.used_bytes.get().saturating_add(bytes).min(self.limits.memory_bytes));
     }
 
     pub fn proceed(&self) -> Result<()> {
@@ -59,8 +66,8 @@ impl Reservation<'_> {
     }
 
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
-        let Budget { used_bytes, limits, .. } = self.budget;
-        if bytes > limits.memory_bytes - used_bytes.get() {
+        let Budget { used_bytes, allowed_bytes, limits, .. } = self.budget;
+        if bytes > allowed_bytes.get() - used_bytes.get() {
             return Err(Error::OverLimit(format!(
                 "the query needs more than its {} MiB of memory: make it more selective, add a LIMIT, \
                  or work on an export",

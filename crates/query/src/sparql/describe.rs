@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use super::plan::{Aggregate, CompiledQuery, Match, Place, Plan, Seek, Source, Step};
+use super::plan::{Direction, Aggregate, CompiledQuery, Match, Place, Plan, Seek, Source, Step};
 use super::row::Var;
 use crate::request::search::ClauseKind;
 
@@ -171,7 +171,7 @@ impl CompiledQuery {
             }
             Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),
             Step::Source(Source::Sort { keys, needed, .. }) => {
-                let keys: Vec<Var> = keys.iter().map(|&(key, _)| key).collect();
+                let keys: Vec<Var> = keys.iter().filter(|it| it.1 != Direction::TieBreak).map(|&(key, _)| key).collect();
                 format!(
                     "sort by {}{}",
                     list(&keys),

@@ -193,10 +193,10 @@ pub(super) enum Source {
         input: Plan,
         variables: Vec<Var>,
     },
-    /// Each key comes with whether it descends. Only the first `needed` solutions matter.
+    /// Only the first `needed` solutions matter.
     Sort {
         input: Plan,
-        keys: Vec<(Var, bool)>,
+        keys: Vec<(Var, Direction)>,
         needed: Option<usize>,
     },
     /// Enough rows of `input` to have the first `needed` by `key`. It is seeded with the sorted `values`, more of them each time.
@@ -208,6 +208,8 @@ pub(super) enum Source {
     },
     Slice {
         input: Plan,
+        /// For that of a whole query: a plan for the same rows that has its first ones sooner, if there is one.
+        quick: Option<Plan>,
         offset: usize,
         limit: Option<usize>,
     },
@@ -217,6 +219,28 @@ pub(super) enum Source {
         aggregates: Vec<Aggregate>,
     },
     Shuffled(Shuffled),
+}
+
+/// How a sort takes one of its keys.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Direction {
+    Ascending,
+    Descending,
+    /// In some fixed order that needs no decoding. Such keys come last, and leave no ties between rows that the answer tells apart.
+    TieBreak,
+}
+
+/// Whether the order of the rows of `plan` follows from their values, and so is the same however they are found.
+pub(super) fn is_sorted(plan: &[Step]) -> bool {
+    let keeps_order =
+        |step: &Step| matches!(step, Step::Forget { .. } | Step::Decode(_) | Step::Repeat | Step::Measure { .. });
+    match plan.split_first() {
+        Some((Step::Source(source), rest)) if rest.iter().all(keeps_order) => match source {
+            Source::Distinct { input, .. } | Source::Slice { input, .. } => is_sorted(input),
+            _ => matches!(source, Source::Sort { .. }),
+        },
+        _ => false,
+    }
 }
 
 impl Source {
@@ -406,7 +430,7 @@ pub(super) enum Shuffled {
         aggregates: Vec<Aggregate>,
     },
     /// The rows of some sorted runs, in order.
-    Sorted(Vec<(Var, bool)>),
+    Sorted(Vec<(Var, Direction)>),
     /// The rows of a stage that is started when they are wanted, and only on the node that was asked.
     Gathered {
         plan: Plan,

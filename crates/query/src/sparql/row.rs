@@ -17,7 +17,7 @@ use tessera_store::Id;
 pub(super) type Var = usize;
 pub(super) type Vars = BTreeSet<Var>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Value {
     #[default]
     Unbound,
@@ -66,6 +66,18 @@ impl PartialEq for Term {
 }
 
 impl Eq for Term {}
+
+impl Ord for Term {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.text.cmp(&other.text)
+    }
+}
+
+impl PartialOrd for Term {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Hash for Term {
     fn hash<H: Hasher>(&self, state: &mut H) {

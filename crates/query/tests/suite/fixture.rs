@@ -12,6 +12,7 @@ use tessera_query::{
 };
 use tessera_rdf::{Chunk, Format, parse_document};
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_store::{Partition, Segment};
 
 pub const PREFIXES: &str = "PREFIX : <http://e/> PREFIX owl: <http://www.w3.org/2002/07/owl#> \
     PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
@@ -70,7 +71,20 @@ impl Shards for Misleading {
 impl Metered {
     /// The closure of `nights` under equality, each night extending the last.
     pub fn build(nights: &[Chunk], partitions: usize, hub_entries_min: usize) -> Arc<Self> {
-        let local = Self::versions(nights, partitions, hub_entries_min).pop().unwrap();
+        Self::of(Self::versions(nights, partitions, hub_entries_min).pop().unwrap())
+    }
+
+    /// The same version, with the segments of each partition merged into one.
+    pub fn merged(&self) -> Arc<Self> {
+        let merged = |partition: &Partition| {
+            let segment = Segment::merge(&partition.segments, u64::MAX, &std::env::temp_dir());
+            Partition::new(partition.index, vec![segment.into()])
+        };
+        let partitions = self.local.partitions.iter().map(merged).collect();
+        Self::of(LocalShards { layout: self.local.layout.clone(), partitions })
+    }
+
+    fn of(local: LocalShards) -> Arc<Self> {
         Arc::new(Self {
             local,
             round_trips: 0.into(),

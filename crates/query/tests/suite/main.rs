@@ -10,6 +10,7 @@ mod first_questions;
 mod fixture;
 mod hostile;
 mod ignored;
+mod paging;
 mod planning;
 mod random;
 mod random_query;

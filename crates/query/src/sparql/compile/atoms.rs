@@ -4,9 +4,9 @@
 //! that has bound its variables. Atoms that are written after it may be moved ahead of it, unless they could bind a
 //! variable that it must find unbound. In that case it forms one atom together with what it applies to.
 
-use std::collections::HashSet;
 use std::ops::Range;
 
+use indexmap::IndexSet;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
@@ -168,7 +168,7 @@ impl Compiler<'_> {
     fn nested<'q>(
         &mut self,
         pattern: &'q GraphPattern,
-        exposed: Option<HashSet<&Variable>>,
+        exposed: Option<IndexSet<&Variable>>,
     ) -> QueryAtom<'q> {
         let exposed = exposed.map(|variables| self.variables(variables));
         let restrictable = self.variables(restrictable(pattern));
@@ -229,7 +229,7 @@ impl Compiler<'_> {
     /// What `part` must wait for, which reads these variables of the atoms `before`.
     fn waits(
         &mut self,
-        read: HashSet<&Variable>,
+        read: IndexSet<&Variable>,
         part: Subtree,
         before: Range<usize>,
         atoms: &[QueryAtom],

@@ -6,8 +6,8 @@ use spargebra::algebra::GraphPattern;
 
 use super::cardinality::Cardinality;
 use crate::sparql::algebra::Subtree;
-use crate::sparql::plan::{Plan, Source, Step};
-use crate::sparql::row::Vars;
+use crate::sparql::plan::{Direction, Plan, Source, Step};
+use crate::sparql::row::{Var, Vars};
 
 #[derive(Default)]
 pub(super) struct PlanBuilder {
@@ -134,6 +134,18 @@ impl PlanBuilder {
         for known in [&mut self.maybe, &mut self.certain, &mut self.maybe_decoded, &mut self.decoded] {
             known.retain(|variable| kept.contains(variable));
         }
+    }
+
+    /// Rows with equal `keys` go by the values that are `selected` of them.
+    pub fn sort(&mut self, mut keys: Vec<(Var, Direction)>, selected: &Vars) {
+        self.decode(keys.iter().map(|&(key, _)| key).chain(selected & &self.maybe_decoded).collect());
+        keys.extend(selected.intersection(&self.maybe).map(|&variable| (variable, Direction::TieBreak)));
+        self.steps = vec![Step::Source(Source::Sort { input: take(&mut self.steps), keys, needed: None })];
+    }
+
+    pub fn slice(&mut self, quick: Option<Plan>, offset: usize, limit: Option<usize>) {
+        self.size = self.size.sliced(offset, limit);
+        self.steps = vec![Step::Source(Source::Slice { input: take(&mut self.steps), quick, offset, limit })];
     }
 
     /// Two keys stand for the same terms or for none in common, so only a variable that may hold a key in one

@@ -27,7 +27,7 @@ impl Compiler<'_> {
     ) -> Result<()> {
         let atoms = self.atoms(plan, pattern, tests);
         let order = self.order(plan, &atoms)?;
-        if order.cost > CHEAP && self.rows_wanted > MANY_ROWS {
+        if order.cost > CHEAP {
             self.has_cliques = self.statistics.closure.aliases()?.all > 0;
         }
         // Several patterns with few solutions between them may be better joined as one.

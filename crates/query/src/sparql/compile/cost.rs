@@ -37,8 +37,8 @@ const BETWEEN: f64 = 0.02;
 /// That is a mere guess, so it is relied on only where the other ways cost more than this.
 const GUESSING: f64 = 30.0 * CHEAP;
 const LABEL_ROWS: f64 = 100.0;
-/// A table that must fit the memory is chosen only if there is so much for each of its rows. That leaves room for several.
-const MEMORY_BYTES_PER_TABLE_ROW: f64 = 8192.0;
+/// For a table that must fit the memory. Nodes of all sizes must choose the same plan, and the smallest has room for a few of these.
+const TABLE_ROWS_MAX: f64 = 16_384.0;
 
 /// The method and the cost of applying one more atom.
 #[derive(Clone, Copy)]
@@ -134,14 +134,15 @@ impl Compiler<'_> {
 
     /// All the parts of an EXISTS must see its row. And a query that stops early should not begin with a large table.
     fn may_evaluate_alone(&self, plan: &PlanBuilder, other: &CostEstimate, is_next: bool) -> bool {
-        plan.substituted.is_empty()
-            && other.cost <= CHEAP.max(self.rows_wanted * LOOK_UP)
-            && self.has_room_for(plan, other, is_next)
+        let is_possible = plan.substituted.is_empty() && self.has_room_for(plan, other, is_next);
+        let is_refused = is_possible && self.wants_first_rows && other.cost > CHEAP;
+        self.has_refused_table.set(self.has_refused_table.get() || is_refused);
+        is_possible && !is_refused
     }
 
     fn has_room_for(&self, plan: &PlanBuilder, table: &CostEstimate, is_next: bool) -> bool {
         plan.can_shuffle(is_next)
-            || table.size.rows * MEMORY_BYTES_PER_TABLE_ROW <= self.budget.memory_bytes() as f64
+            || table.size.rows <= TABLE_ROWS_MAX
     }
 }
 

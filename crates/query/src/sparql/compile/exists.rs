@@ -4,8 +4,7 @@
 //! them afterwards, where that comes to the same. Otherwise it starts from [`Source::Tested`], and the rows are tested one by one.
 //! What a subquery does not select is its own, whatever it is called.
 
-use std::collections::HashSet;
-
+use indexmap::IndexSet;
 use oxrdf::Variable;
 use spargebra::algebra::GraphPattern;
 
@@ -44,7 +43,7 @@ impl Compiler<'_> {
         if let GraphPattern::Extend { variable, .. } = pattern
             && !Subtree::Pattern(pattern).children().into_iter().any(|it| visible(it).contains(variable))
         {
-            names.remove(variable);
+            names.swap_remove(variable);
         }
         names.retain(|name| plan.substituted.contains(&self.variable(name)));
         if can_be_joined(Subtree::Pattern(pattern), &names) {
@@ -87,7 +86,7 @@ fn find_tested(plan: &[Step], variables: &mut Vars, joins: &mut Vec<usize>) -> b
 }
 
 /// The variables that `part` mentions, but for those that its subqueries keep to themselves.
-fn visible(part: Subtree<'_>) -> HashSet<&Variable> {
+fn visible(part: Subtree<'_>) -> IndexSet<&Variable> {
     let mut variables = part.own_variables();
     variables.extend(part.children().into_iter().flat_map(visible));
     if let Subtree::Pattern(GraphPattern::Project { variables: selected, .. }) = part {
@@ -97,7 +96,7 @@ fn visible(part: Subtree<'_>) -> HashSet<&Variable> {
 }
 
 /// Whether it is the same to put values for `variables` into `part`, or to join them with its solutions.
-fn can_be_joined(part: Subtree, variables: &HashSet<&Variable>) -> bool {
+fn can_be_joined(part: Subtree, variables: &IndexSet<&Variable>) -> bool {
     use GraphPattern::*;
     let variables = variables & &visible(part);
     let holds_here = || match part {

@@ -25,6 +25,7 @@ mod service;
 mod statistics;
 mod top_k;
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -64,7 +65,11 @@ pub(super) fn compile(
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
-    let pattern = &rewrite::rewritten(pattern);
+    let mut pattern = rewrite::rewritten(pattern);
+    if let Query::Construct { template, .. } = query {
+        modifiers::project_for(template, &mut pattern);
+    }
+    let pattern = &pattern;
     let dataset = DatasetIds::look_up(given.or(dataset.as_ref()), closure)?;
     let mut parts = Subtree::Pattern(pattern).descendants();
     let has_graph = parts.any(|(part, _)| matches!(part, Subtree::Pattern(GraphPattern::Graph { .. })));
@@ -90,10 +95,15 @@ pub(super) fn compile(
         is_shown,
         has_cliques: true,
         relations: HashMap::new(),
-        rows_wanted: if matches!(query, Query::Ask { .. }) { 1.0 } else { f64::INFINITY },
+        wants_first_rows: matches!(query, Query::Ask { .. }),
+        has_refused_table: false.into(),
     };
-    let counted = matches!(query, Query::Select { .. } | Query::Construct { .. });
-    let mut plan = compiler.alone(pattern, counted, PlanBuilder::default(), &[])?;
+    // Ties are broken in the order of the variables, which must not depend on the plans that are considered.
+    compiler.variables(Subtree::Pattern(pattern).mentioned());
+    let mut plan = match query {
+        Query::Select { .. } | Query::Construct { .. } => compiler.whole(pattern)?,
+        Query::Ask { .. } | Query::Describe { .. } => compiler.alone(pattern, false, PlanBuilder::default(), &[])?,
+    };
     let output = match query {
         Query::Ask { .. } => QueryForm::Ask,
         Query::Select { .. } => {
@@ -103,7 +113,7 @@ pub(super) fn compile(
             });
             QueryForm::Select(columns)
         }
-        Query::Construct { template, .. } => compiler.construct(template, &mut plan),
+        Query::Construct { template, .. } => compiler.construct(template),
         Query::Describe { .. } => compiler.describe(&mut plan),
     };
     if !matches!(output, QueryForm::Ask) {
@@ -133,8 +143,10 @@ struct Compiler<'a> {
     is_shown: bool,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
     relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
-    /// After how many rows a LIMIT will stop what is being compiled.
-    rows_wanted: f64,
+    /// Whether a LIMIT may stop what is being compiled. Its size has no say, since the order of rows follows from the plan.
+    wants_first_rows: bool,
+    /// Whether that has ruled out a hash join.
+    has_refused_table: Cell<bool>,
     /// Whether the closure may have cliques. Only for a large query is it worth asking.
     has_cliques: bool,
 }
@@ -226,7 +238,7 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn construct(&mut self, template: &[TriplePattern], plan: &mut PlanBuilder) -> QueryForm {
+    fn construct(&mut self, template: &[TriplePattern]) -> QueryForm {
         let mut fresh = HashMap::<BlankNode, Var>::new();
         let mut place = |term| match term {
             TermPattern::BlankNode(node) => {
@@ -235,7 +247,6 @@ impl<'a> Compiler<'a> {
             term => self.place(&term),
         };
         let template: Vec<_> = template.iter().map(|triple| positions(triple).map(&mut place)).collect();
-        plan.keep_only(&template.iter().flatten().filter_map(Place::variable).collect(), !fresh.is_empty());
         QueryForm::Construct { template, fresh: fresh.into_values().collect() }
     }
 

@@ -1,21 +1,139 @@
 //! Projection, grouping, ordering, DISTINCT and LIMIT: the parts that always come first in their plan.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use oxrdf::{Literal, Variable};
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
+use spargebra::term::{TermPattern, TriplePattern};
 use tessera_expression::Aggregate as Function;
 
 use super::Compiler;
 use super::builder::{Needed, PlanBuilder};
+use super::cost::MANY_ROWS;
 use super::rewrite::is_marker;
 use crate::Error;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, certain, in_scope};
-use crate::sparql::plan::{Aggregate, Match, Plan, Source, Step};
+use crate::sparql::algebra::{Subtree, certain, in_scope, positions};
+use crate::sparql::plan::{Aggregate, Direction, Match, Plan, Source, Step, is_sorted};
 use crate::sparql::row::{Var, Vars};
 
+/// Has `pattern` select only the variables of a CONSTRUCT's `template`, before its LIMIT.
+pub(super) fn project_for(template: &[TriplePattern], pattern: &mut GraphPattern) {
+    let variable = |term| if let TermPattern::Variable(variable) = term { Some(variable) } else { None };
+    let used = Vec::from_iter(template.iter().flat_map(positions).filter_map(variable));
+    match pattern {
+        GraphPattern::Slice { inner, .. } => project_for(template, inner),
+        GraphPattern::Project { variables, .. } => variables.retain(|variable| used.contains(variable)),
+        other => *other = GraphPattern::Project { inner: take(other).into(), variables: used },
+    }
+}
+
 impl Compiler<'_> {
+    /// The plan of a query whose rows are written. Unless those are sorted, only its last step depends on the LIMIT and the OFFSET.
+    pub(super) fn whole(&mut self, pattern: &GraphPattern) -> Result<PlanBuilder> {
+        let (inner, offset, limit) = match pattern {
+            GraphPattern::Slice { inner, start, length } => (&**inner, *start, *length),
+            _ => (pattern, 0, None),
+        };
+        let needed = limit.map(|limit| limit.saturating_add(offset));
+        self.wants_first_rows = true;
+        let (mut plan, mut quick) = (self.window(inner, needed, PlanBuilder::default(), &[], false)?, None);
+        // A small LIMIT never gets to the other plan, so it is shown the one that it runs.
+        let is_only_head = self.is_shown && needed.is_some_and(|needed| needed as f64 <= MANY_ROWS);
+        if self.has_refused_table.get() && !is_only_head {
+            (self.wants_first_rows, self.relations) = (false, Default::default());
+            let for_all = self.window(inner, needed, PlanBuilder::default(), &[], false)?;
+            quick = Some(replace(&mut plan, for_all).steps).filter(|quick| !is_same(quick, &plan.steps));
+        }
+        if offset > 0 || limit.is_some() || quick.is_some() && !self.is_shown {
+            plan.slice(quick, offset, limit);
+            self.measure(&mut plan);
+        }
+        Ok(plan)
+    }
+
+    /// The decoded rows of `pattern`, of which a slice takes some of the first `needed`.
+    fn window(
+        &mut self,
+        pattern: &GraphPattern,
+        needed: Option<usize>,
+        mut start: PlanBuilder,
+        tests: &[&Expression],
+        is_subquery: bool,
+    ) -> Result<PlanBuilder> {
+        if let GraphPattern::Project { inner, .. } = pattern
+            && let GraphPattern::OrderBy { .. } = **inner
+        {
+            start.first = needed;
+        }
+        let mut plan = self.alone(pattern, true, start, tests)?;
+        // Groups that are sorted can be made by the whole cluster.
+        if is_subquery
+            && let [Step::Source(Source::Group { .. }), rest @ ..] = &plan.steps[..]
+            && rest.iter().all(|it| it.only_reads().is_some() || matches!(it, Step::Bind(..) | Step::Forget { .. }))
+        {
+            plan.sort(Vec::new(), &plan.maybe.clone());
+        }
+        if let [Step::Source(Source::Sort { input, keys, needed: of_sort })]
+        | [Step::Source(Source::Sort { input, keys, needed: of_sort }), Step::Forget { .. }] = &mut plan.steps[..]
+        {
+            *of_sort = needed;
+            if let Some(counted) = self.sorted_by_count(input, keys) {
+                counted.largest = needed;
+            }
+        }
+        // Equal solutions may come as one row or as several, and must list the members of their cliques in the same order.
+        if is_sorted(&plan.steps) && !plan.maybe.is_subset(&plan.decoded) {
+            plan.steps.push(Step::Repeat);
+        }
+        plan.decode(plan.maybe.clone());
+        Ok(plan)
+    }
+
+    fn sorted(
+        &mut self,
+        pattern: &GraphPattern,
+        order: &[OrderExpression],
+        counted: bool,
+        mut start: PlanBuilder,
+        tests: &[&Expression],
+    ) -> Result<PlanBuilder> {
+        let selected = start.needed.as_ref().map(|needed| needed.variables.clone());
+        for OrderExpression::Asc(key) | OrderExpression::Desc(key) in order {
+            let read = self.variables(Subtree::Expression(key).mentioned());
+            start.needed.iter_mut().for_each(|needed| needed.variables.extend(&read));
+        }
+        let top_k = start.first.take().map(|first| self.top_k(pattern, &order[0], first, &start));
+        let top_k = top_k.transpose()?.flatten();
+        let mut plan = self.alone(pattern, counted, start, tests)?;
+        let selected = match selected {
+            Some(selected) => selected,
+            None => self.variables(in_scope(pattern)),
+        };
+        if let Some(mut top_k) = top_k {
+            // Keys and terms break ties differently, so both plans must have the same of each.
+            top_k.decode(&plan.maybe_decoded & &selected);
+            let mut decoded = &top_k.maybe_decoded & &selected;
+            for OrderExpression::Asc(key) | OrderExpression::Desc(key) in order {
+                if let Expression::Variable(key) = key {
+                    decoded.remove(&self.variable(key));
+                }
+            }
+            if decoded.is_subset(&plan.maybe_decoded) {
+                plan = top_k;
+            }
+        }
+        let mut keys = Vec::new();
+        for key in order {
+            keys.push(match key {
+                OrderExpression::Asc(key) => (self.operand(&mut plan, key)?, Direction::Ascending),
+                OrderExpression::Desc(key) => (self.operand(&mut plan, key)?, Direction::Descending),
+            });
+        }
+        plan.sort(keys, &selected);
+        Ok(plan)
+    }
+
     /// A plan for `pattern` by itself. Unless `counted`, it does not matter how often a solution comes.
     /// It makes only those that agree with the seeds of `start` and pass `tests`, all of whose variables must be restrictable.
     pub(super) fn alone(
@@ -25,13 +143,9 @@ impl Compiler<'_> {
         mut start: PlanBuilder,
         tests: &[&Expression],
     ) -> Result<PlanBuilder> {
-        let (mut plan, seeds, rows_wanted);
-        (seeds, rows_wanted) = (start.seeds.clone(), self.rows_wanted);
-        self.rows_wanted = match pattern {
-            GraphPattern::Slice { start, length: Some(length), .. } => length.saturating_add(*start) as f64,
-            GraphPattern::OrderBy { .. } | GraphPattern::Group { .. } => f64::INFINITY,
-            _ => rows_wanted,
-        };
+        let (mut plan, seeds, wants_first_rows);
+        (seeds, wants_first_rows) = (start.seeds.clone(), self.wants_first_rows);
+        self.wants_first_rows &= !matches!(pattern, GraphPattern::OrderBy { .. } | GraphPattern::Group { .. });
         match pattern {
             GraphPattern::Values { variables, bindings } if start.substituted.is_empty() => {
                 plan = self.values(variables, bindings)
@@ -49,44 +163,14 @@ impl Compiler<'_> {
                 plan = self.alone(inner, false, start, tests)?;
                 plan.distinct();
             }
-            GraphPattern::OrderBy { inner, expression } => {
-                for OrderExpression::Asc(key) | OrderExpression::Desc(key) in expression {
-                    let read = self.variables(Subtree::Expression(key).mentioned());
-                    start.needed.iter_mut().for_each(|needed| needed.variables.extend(&read));
-                }
-                let top_k = start.first.take().map(|first| self.top_k(inner, &expression[0], first, &start));
-                plan = match top_k.transpose()?.flatten() {
-                    Some(plan) => plan,
-                    None => self.alone(inner, counted, start, tests)?,
-                };
-                let mut keys = Vec::new();
-                for order @ (OrderExpression::Asc(key) | OrderExpression::Desc(key)) in expression {
-                    keys.push((self.operand(&mut plan, key)?, matches!(order, OrderExpression::Desc(_))));
-                }
-                plan.decode(keys.iter().map(|&(key, _)| key).collect());
-                plan.steps =
-                    vec![Step::Source(Source::Sort { input: take(&mut plan.steps), keys, needed: None })];
-            }
+            GraphPattern::OrderBy { inner, expression } => plan = self.sorted(inner, expression, counted, start, tests)?,
             GraphPattern::Slice { inner, start: offset, length } => {
-                if let GraphPattern::Project { inner, .. } = &**inner
-                    && let GraphPattern::OrderBy { .. } = **inner
-                {
-                    start.first = length.map(|length| length.saturating_add(*offset));
-                }
-                plan = self.alone(inner, true, start, tests)?;
-                if let [Step::Source(Source::Sort { input, keys, needed })]
-                | [Step::Source(Source::Sort { input, keys, needed }), Step::Forget { .. }] =
-                    &mut plan.steps[..]
-                {
-                    *needed = length.map(|length| length.saturating_add(*offset));
-                    if let Some(counted) = self.sorted_by_count(input, keys) {
-                        counted.largest = *needed;
-                    }
-                }
-                plan.decode(plan.maybe.clone());
-                let slice = Source::Slice { input: take(&mut plan.steps), offset: *offset, limit: *length };
-                plan.size = plan.size.sliced(*offset, *length);
-                plan.steps = vec![Step::Source(slice)];
+                // Which rows it takes follows from its plan, so nothing around it may have a say in that.
+                let outer = (take(&mut self.relations), replace(&mut self.has_cliques, true), self.has_refused_table.get());
+                self.wants_first_rows = true;
+                plan = self.window(inner, length.map(|length| length.saturating_add(*offset)), start, tests, true)?;
+                (self.relations, self.has_cliques, *self.has_refused_table.get_mut()) = outer;
+                plan.slice(None, *offset, *length);
             }
             GraphPattern::Group { inner, variables, aggregates } => {
                 let (read, counted) = read_by(aggregates, inner);
@@ -115,7 +199,7 @@ impl Compiler<'_> {
         {
             self.measure(&mut plan);
         }
-        self.rows_wanted = rows_wanted;
+        self.wants_first_rows = wants_first_rows;
         Ok(PlanBuilder { seeds, needed: None, ..plan })
     }
 
@@ -131,11 +215,11 @@ impl Compiler<'_> {
     }
 
     /// The match, if `plan` only groups its rows by one of its variables, and is sorted by falling `COUNT(*)`.
-    fn sorted_by_count<'p>(&self, plan: &'p mut Plan, order: &[(Var, bool)]) -> Option<&'p mut Match> {
+    fn sorted_by_count<'p>(&self, plan: &'p mut Plan, order: &[(Var, Direction)]) -> Option<&'p mut Match> {
         let [Step::Source(Source::Group { input, keys, aggregates }), rest @ ..] = &mut plan[..] else {
             return None;
         };
-        let ([Step::Match(counted), Step::Forget { .. }], &[key], &[(first, true), ..]) =
+        let ([Step::Match(counted), Step::Forget { .. }], &[key], &[(first, Direction::Descending), ..]) =
             (&mut input[..], &keys[..], order)
         else {
             return None;
@@ -212,6 +296,10 @@ impl Compiler<'_> {
             ..PlanBuilder::default()
         })
     }
+}
+
+fn is_same(one: &Plan, other: &Plan) -> bool {
+    postcard::to_stdvec(one) == postcard::to_stdvec(other)
 }
 
 /// Whether `call` is a plain count of something that each solution of `pattern` has.

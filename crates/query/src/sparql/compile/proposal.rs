@@ -1,7 +1,8 @@
 //! Tests that can *propose* the values of a variable, so that the patterns start from those instead of from everything.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
+use indexmap::IndexSet;
 use oxrdf::Variable;
 use oxrdf::vocab::{rdf, xsd};
 use spargebra::algebra::{Expression, GraphPattern};
@@ -186,7 +187,7 @@ pub(super) fn bounded_variables<'q>(tests: &[&'q Expression]) -> BTreeMap<&'q Va
 }
 
 /// The variable of a test such as `?x = <a> || ?x IN (<b>, "c")`, and exactly the terms with which it passes.
-fn allowed_terms(test: &Expression) -> Option<(&Variable, HashSet<GroundTerm>)> {
+fn allowed_terms(test: &Expression) -> Option<(&Variable, IndexSet<GroundTerm>)> {
     let (variable, allowed) = match test {
         Expression::Equal(one, other) | Expression::SameTerm(one, other) => match &**one {
             Expression::Variable(_) => (one, std::slice::from_ref(&**other)),

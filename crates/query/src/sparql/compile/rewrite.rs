@@ -120,7 +120,7 @@ fn sample_ungrouped(mut pattern: &mut GraphPattern) {
                 other => expressions.extend(operands_mut(other)),
             }
         }
-        binds.iter().for_each(|variable| _ = ungrouped.remove(variable));
+        binds.iter().for_each(|variable| _ = ungrouped.swap_remove(variable));
     }
 }
 

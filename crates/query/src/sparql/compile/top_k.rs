@@ -13,7 +13,7 @@ use super::cost::CHEAP;
 use super::{ActiveGraph, Compiler};
 use crate::error::Result;
 use crate::sparql::algebra::restrictable;
-use crate::sparql::plan::{Place, Source, Step};
+use crate::sparql::plan::{Direction, Place, Source, Step};
 use crate::sparql::row::Vars;
 
 /// The most values of the key, which are sorted on one node. With more, every node should rather sort its own rows.
@@ -59,7 +59,8 @@ impl Compiler<'_> {
         sorted.keep_only(&only_key, false);
         sorted.distinct();
         sorted.decode(only_key.clone());
-        let keys = vec![(key, matches!(order, OrderExpression::Desc(_)))];
+        let descends = matches!(order, OrderExpression::Desc(_));
+        let keys = vec![(key, if descends { Direction::Descending } else { Direction::Ascending })];
         let sorted = vec![Step::Source(Source::Sort { input: sorted.steps, keys, needed: None })];
 
         let seeds = Cardinality::of((needed as f64 * values / whole.size.rows).max(1.0), [key]);

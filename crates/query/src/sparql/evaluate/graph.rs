@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hashbrown::HashMap;
 use tessera_store::Id;
 
-use super::{Evaluator, Sink};
+use super::{Evaluator, OrderedMap, Sink};
 use crate::error::Result;
 use crate::request::quads::{GraphFilter, QuadMatch};
 use crate::sparql::plan::{GraphStep, Place};
@@ -24,7 +23,7 @@ impl Evaluator<'_> {
     ) -> Result<()> {
         let variables = Vec::from_iter(triple.iter().filter_map(Place::variable).chain(graph));
         self.look_up(&variables, &mut rows)?;
-        let mut rows_for = HashMap::<Pattern, Vec<Row>>::new();
+        let mut rows_for = OrderedMap::<Pattern, Vec<Row>>::default();
         for row in rows {
             let [subject, predicate, object] = triple.each_ref().map(|place| key(&place.value(&row)));
             let is_known = graph.is_none_or(|graph| key(&row.values[graph]).is_some());
@@ -103,11 +102,11 @@ impl Evaluator<'_> {
         let all = match self.context.dataset.named.listed() {
             _ if open.is_empty() => &[],
             Some(graphs) => graphs,
-            None => self.closure.named_graphs()?,
+            None => self.unmetered().named_graphs()?,
         };
         for (graph, rows) in by_graph.into_iter().chain(all.iter().map(|&graph| (graph, open.clone()))) {
             if self.context.dataset.named.contains(graph)
-                && (step.needs_a_triple || self.closure.has_graph(graph)?)
+                && (step.needs_a_triple || self.unmetered().has_graph(graph)?)
             {
                 self.inside(Some(graph)).run(&step.plan, rows, &mut |mut rows| {
                     inside.look_up(&variable, &mut rows)?;

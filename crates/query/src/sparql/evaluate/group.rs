@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Accumulator, Aggregate as Function, Value as Argument};
 
 use super::terms::bare_key;
-use super::{Evaluator, Sink};
+use super::{Evaluator, OrderedMap, OrderedSet, Sink};
 use crate::closure::names::CliqueSizes;
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
@@ -55,10 +54,10 @@ pub(super) struct Groups<'g, 'a> {
     evaluator: &'g Evaluator<'a>,
     aggregates: &'g [Aggregate],
     /// The position of each group's first accumulator.
-    positions: HashMap<Vec<Value>, usize>,
+    positions: OrderedMap<Vec<Value>, usize>,
     accumulators: Vec<Accumulator>,
     /// The arguments of DISTINCT aggregates, each with the position of its accumulator.
-    seen: HashSet<(usize, Vec<Value>)>,
+    seen: OrderedSet<(usize, Vec<Value>)>,
     /// Whether other tasks may see the same arguments. If so, those of DISTINCT aggregates are only collected.
     is_partial: bool,
     held: Reservation<'a>,
@@ -134,11 +133,10 @@ impl<'g, 'a> Groups<'g, 'a> {
     /// Takes out all that it has.
     pub fn drain(&mut self) -> impl Iterator<Item = PartialGroup> {
         self.held.release();
-        let mut groups = Vec::from_iter(self.positions.drain());
-        groups.sort_unstable_by_key(|&(_, position)| position);
+        let groups = Vec::from_iter(self.positions.drain(..));
         let (width, is_partial) = (self.aggregates.len(), self.is_partial);
         let unseen =
-            self.seen.drain().filter(|_| is_partial).map(|(position, arguments)| PartialGroup::Distinct {
+            self.seen.drain(..).filter(|_| is_partial).map(|(position, arguments)| PartialGroup::Distinct {
                 keys: groups[position / width].0.clone(),
                 aggregate: position % width,
                 arguments,
@@ -182,7 +180,7 @@ impl<'g, 'a> Groups<'g, 'a> {
     }
 
     fn sizes<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<CliqueSizes> {
-        self.evaluator.closure.sizes(self.evaluator.context.view, values.filter_map(bare_key))
+        self.evaluator.sizes(values.filter_map(bare_key))
     }
 
     fn add_distinct(&mut self, position: usize, arguments: Vec<Value>, sizes: &CliqueSizes) -> Result<()> {

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 
+use super::OrderedMap;
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
 use crate::sparql::plan::Join;
@@ -30,7 +31,7 @@ pub(super) struct JoinTable<'a> {
 #[derive(Default)]
 struct JoinIndex {
     /// For each set of shared variables, the positions of the rows that bind just those, by their hash.
-    groups: HashMap<Vec<Var>, HashMap<u64, Vec<usize>>>,
+    groups: OrderedMap<Vec<Var>, HashMap<u64, Vec<usize>>>,
     /// How many of the rows it covers.
     rows: usize,
 }

@@ -1,10 +1,9 @@
 //! Joins rows with triple patterns. Rows that agree on the patterns' variables share one look-up.
 
-use hashbrown::HashMap;
 use tessera_store::Id;
 
 use super::scan_order::scan_order;
-use super::{Evaluator, Sink};
+use super::{Evaluator, OrderedMap, Sink};
 use crate::View;
 use crate::error::Result;
 use crate::request::search::{Clause, PartialMatch, Search, Slot};
@@ -76,7 +75,7 @@ impl Evaluator<'_> {
             ..self.closure.search_for(self.context.view, patterns)?
         };
 
-        let mut rows_for = HashMap::<Vec<Option<Id>>, Vec<Row>>::new();
+        let mut rows_for = OrderedMap::<Vec<Option<Id>>, Vec<Row>>::default();
         for row in rows {
             rows_for.entry(variables.iter().map(|&at| row.values[at].key()).collect()).or_default().push(row);
         }

@@ -2,7 +2,11 @@
 //!
 //! Every step takes a whole batch to the closure at once, and passes on what it has made as soon as that is a
 //! batch. Only sorting, grouping, DISTINCT, hash joins and paths keep more, and they charge it to the budget.
+//!
+//! Invariant: on one version, a plan makes its rows in one order. That order follows from the sizes of batches and pages, so those
+//! depend on no LIMIT, no cache, no node's memory and no seed of a hash. [`answer`] keeps that for a query that is spread.
 
+mod answer;
 mod compute;
 mod graph;
 mod group;
@@ -20,12 +24,14 @@ mod terms;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use hashbrown::{HashMap, hash_map::Entry};
+use hashbrown::{DefaultHashBuilder, HashMap, hash_map::Entry};
+use indexmap::{IndexMap, IndexSet};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
 use self::join_table::JoinTable;
+use self::stages::Trial;
 pub use self::stages::run_task;
 use super::budget::Budget;
 use super::dataset::DatasetIds;
@@ -38,8 +44,13 @@ use crate::{Closure, Error, View};
 
 const BATCH_BYTES: usize = 2 << 20;
 
+/// For tables whose entries are gone through. They keep the order in which those were added.
+type OrderedMap<K, V> = IndexMap<K, V, DefaultHashBuilder>;
+type OrderedSet<T> = IndexSet<T, DefaultHashBuilder>;
+
 /// Takes the rows that a plan makes.
 type Sink<'a> = &'a mut dyn FnMut(Vec<Row>) -> Result<()>;
+type TakeRow<'a> = &'a mut dyn FnMut(Row) -> Result<()>;
 
 /// The other sides of the hash joins that have been reached, by their number and the graph that they were run for.
 type JoinTables<'a> = HashMap<(usize, Option<Id>), JoinTable<'a>>;
@@ -51,7 +62,7 @@ pub(super) struct Evaluator<'a> {
     /// The one graph for which the inside of a `GRAPH` is being run.
     graph: Option<Id>,
     pub budget: &'a Budget<'a>,
-    /// How many rows the innermost LIMIT or EXISTS is expected to need.
+    /// The size of a step's first fetch or batch. It starts small where a LIMIT or an EXISTS may stop early, and grows with the batches.
     wanted_rows: Cell<usize>,
     tables: Rc<RefCell<JoinTables<'a>>>,
     /// What a hash join hands to the start of its other side.
@@ -60,6 +71,8 @@ pub(super) struct Evaluator<'a> {
     tested: Option<Row>,
     /// Which rows it is for, if it runs a task.
     share: Rc<TaskShare>,
+    /// What bounds its work, if anything does.
+    trial: Option<&'a Trial<'a>>,
 }
 
 /// What an evaluator must know of its query, beside the plan.
@@ -83,7 +96,7 @@ impl<'a> Evaluator<'a> {
 
     fn within(closure: &'a Closure, budget: &'a Budget<'a>, context: QueryContext) -> Self {
         let (wanted_rows, (tables, seeds, share)) = (Cell::new(FETCH_ROWS), Default::default());
-        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, tested: None, share }
+        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, tested: None, share, trial: None }
     }
 
     /// The row that binds nothing.
@@ -140,6 +153,7 @@ impl<'a> Evaluator<'a> {
         // These hand the very same rows to the next step.
         let keeps_rows = !matches!(step, Step::Forget { .. } | Step::Measure { .. });
         let _in_flight = self.budget.hold(if keeps_rows { rows.iter().map(Row::bytes).sum() } else { 0 })?;
+        self.wanted_rows.set(self.wanted_rows.get().max(FETCH_ROWS.min(rows.len() * 4)));
         let next = &mut |rows| self.run(rest, rows, sink);
         let (step, only) =
             if let Step::Scan(inner) = step { (&**inner, self.share.partition) } else { (step, None) };

@@ -7,7 +7,7 @@
 use hashbrown::{HashMap, HashSet};
 use tessera_store::Id;
 
-use super::{Batcher, Evaluator, Sink};
+use super::{Batcher, Evaluator, OrderedSet, Sink};
 use crate::closure::pages::FETCH_ROWS;
 use crate::closure::search::SearchBounds;
 use crate::error::Result;
@@ -57,7 +57,7 @@ impl Evaluator<'_> {
 
     fn walk_from(&self, path: &Path, end: usize, rows: Vec<Row>, sink: Sink) -> Result<()> {
         let (automaton, near, far) = (&path.automata[end], &path.ends[end], &path.ends[1 - end]);
-        let starts: HashSet<Id> = rows.iter().filter_map(|row| near.value(row).key()).collect();
+        let starts: OrderedSet<Id> = rows.iter().filter_map(|row| near.value(row).key()).collect();
         let mut held = self.budget.hold(0)?;
         let crossings = self.explore(automaton, &starts, &mut held)?;
         // Between two variables, the empty path is only for terms that occur in the graph.
@@ -66,7 +66,7 @@ impl Evaluator<'_> {
         let is_tested = self.tested.as_ref().is_some_and(|tested| binds(tested, &path.perhaps_tested));
         let needs_node = |row: &Row| is_open && !is_tested && !binds(row, &path.tested);
         let nodes =
-            if rows.iter().any(needs_node) { self.nodes_among(starts, &crossings)? } else { HashSet::new() };
+            if rows.iter().any(needs_node) { self.nodes_among(starts, &crossings)? } else { OrderedSet::default() };
         self.batched(sink, |out| {
             for row in &rows {
                 let start = near.value(row);
@@ -75,7 +75,7 @@ impl Evaluator<'_> {
                     .map(|key| self.reach(automaton, &crossings, key))
                     .transpose()?
                     .unwrap_or_default();
-                let is = |set: &HashSet<Id>| start.key().is_some_and(|key| set.contains(&key));
+                let is = |set: &OrderedSet<Id>| start.key().is_some_and(|key| set.contains(&key));
                 if automaton.nullable && !is(&reached) && (!needs_node(row) || is(&nodes)) {
                     arrive(row, far, &start, out)?;
                 }
@@ -94,11 +94,11 @@ impl Evaluator<'_> {
     fn explore(
         &self,
         automaton: &Automaton,
-        starts: &HashSet<Id>,
+        starts: &OrderedSet<Id>,
         held: &mut Reservation,
     ) -> Result<Crossings> {
         let mut crossings = Crossings::new();
-        let mut frontier = vec![HashSet::new(); automaton.edges.len()];
+        let mut frontier = vec![OrderedSet::<Id>::default(); automaton.edges.len()];
         for &state in &automaton.first {
             held.grow(starts.len() * 16)?;
             frontier[state].extend(starts);
@@ -106,7 +106,7 @@ impl Evaluator<'_> {
         while let Some(state) =
             (0..frontier.len()).max_by_key(|&at| frontier[at].len()).filter(|&at| !frontier[at].is_empty())
         {
-            let nodes: Vec<Id> = frontier[state].drain().collect();
+            let nodes: Vec<Id> = frontier[state].drain(..).collect();
             held.grow(nodes.len() * 96)?;
             crossings.extend(nodes.iter().map(|&node| ((state, node), Vec::new())));
             self.cross(&automaton.edges[state], nodes.into_iter().map(Some).collect(), None, |from, to| {
@@ -120,9 +120,9 @@ impl Evaluator<'_> {
     }
 
     /// The nodes at the end of a path of at least one edge from `start`.
-    fn reach(&self, automaton: &Automaton, crossings: &Crossings, start: Id) -> Result<HashSet<Id>> {
+    fn reach(&self, automaton: &Automaton, crossings: &Crossings, start: Id) -> Result<OrderedSet<Id>> {
         let mut stack: Vec<_> = automaton.first.iter().map(|&state| (state, start)).collect();
-        let (mut visited, mut reached) = (stack.iter().copied().collect::<HashSet<_>>(), HashSet::new());
+        let (mut visited, mut reached) = (stack.iter().copied().collect::<HashSet<_>>(), OrderedSet::default());
         while let Some((state, node)) = stack.pop() {
             let targets = &crossings[&(state, node)];
             if automaton.last.contains(&state) {
@@ -138,9 +138,9 @@ impl Evaluator<'_> {
     }
 
     /// Those of `keys` that are the subject or the object of some triple.
-    fn nodes_among(&self, keys: HashSet<Id>, crossings: &Crossings) -> Result<HashSet<Id>> {
+    fn nodes_among(&self, keys: OrderedSet<Id>, crossings: &Crossings) -> Result<OrderedSet<Id>> {
         let crossed = crossings.iter().filter(|(_, targets)| !targets.is_empty());
-        let mut nodes: HashSet<Id> = crossed.map(|(&(_, from), _)| from).collect();
+        let mut nodes: OrderedSet<Id> = crossed.map(|(&(_, from), _)| from).collect();
         for backwards in [false, true] {
             let unsure = keys.difference(&nodes).map(|&key| Some(key)).collect();
             let any = Edge { backwards, predicate: EdgeLabel::Except(Vec::new()) };

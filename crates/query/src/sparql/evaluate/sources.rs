@@ -8,9 +8,9 @@ use tessera_expression::OrderKey;
 
 use super::{Evaluator, Sink};
 use crate::Error;
-use crate::closure::pages::FETCH_ROWS;
+use crate::closure::pages::{FETCH_ROWS, FIRST_FETCH_ROWS};
 use crate::error::Result;
-use crate::sparql::plan::{Plan, Source};
+use crate::sparql::plan::{Direction, Plan, Source};
 use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
 
 impl Evaluator<'_> {
@@ -43,7 +43,7 @@ impl Evaluator<'_> {
             Source::Distinct { input, variables } => self.distinct(input, variables, sink),
             Source::Sort { input, keys, needed } => self.sort(input, keys, *needed, sink),
             Source::TopK { values, key, input, needed } => self.top_k(values, *key, input, *needed, sink),
-            Source::Slice { input, offset, limit } => self.slice(input, *offset, *limit, sink),
+            Source::Slice { input, offset, limit, .. } => self.slice(input, *offset, *limit, sink),
             Source::Group { input, keys, aggregates } => self.group(input, keys, aggregates, sink),
             Source::Shuffled(shuffled) => self.shuffled(shuffled, sink),
         }
@@ -61,7 +61,7 @@ impl Evaluator<'_> {
         })
     }
 
-    fn sort(&self, input: &Plan, keys: &[(Var, bool)], needed: Option<usize>, sink: Sink) -> Result<()> {
+    fn sort(&self, input: &Plan, keys: &[(Var, Direction)], needed: Option<usize>, sink: Sink) -> Result<()> {
         self.sort_in_runs(input, keys, needed, usize::MAX, &mut |mut rows| {
             self.batched(sink, |out| (&mut rows).try_for_each(|row| out.push(row)))
         })
@@ -71,14 +71,18 @@ impl Evaluator<'_> {
     pub(super) fn sort_in_runs(
         &self,
         input: &Plan,
-        keys: &[(Var, bool)],
+        keys: &[(Var, Direction)],
         needed: Option<usize>,
         run_bytes: usize,
         take: &mut dyn FnMut(&mut dyn Iterator<Item = Row>) -> Result<()>,
     ) -> Result<()> {
         let compare = |(one, _): &(SortKey, Row), (other, _): &(SortKey, Row)| one.cmp(other);
         let bytes = |row: &Row| {
-            row.bytes() + keys.iter().map(|&(key, _)| 96 + 2 * row.values[key].bytes()).sum::<usize>()
+            let of_key = |&(key, direction): &(Var, Direction)| match direction {
+                Direction::TieBreak => size_of::<DirectedRank>(),
+                _ => 96 + 2 * row.values[key].bytes(),
+            };
+            row.bytes() + keys.iter().map(of_key).sum::<usize>()
         };
         // Every row is at least one solution, so the first `needed` rows are enough.
         let needed = needed.unwrap_or(usize::MAX);
@@ -120,7 +124,7 @@ impl Evaluator<'_> {
         let mut has_enough = false;
         let ended = self.for_each(values, |row| {
             // Terms of the same rank go together, since later keys decide between their rows.
-            let rank = |row| sort_key(row, &[(key, false)]);
+            let rank = |row| sort_key(row, &[(key, Direction::Ascending)]);
             if seeds.len() >= seeds_min && seeds.last().is_some_and(|last| rank(last) != rank(&row)) {
                 run(std::mem::take(&mut seeds))?;
                 seeds_min = (seeds_min * 8).min(FETCH_ROWS);
@@ -133,26 +137,45 @@ impl Evaluator<'_> {
     }
 
     fn slice(&self, input: &Plan, offset: usize, limit: Option<usize>, sink: Sink) -> Result<()> {
-        let (mut to_skip, mut room, mut full) = (offset as u64, limit.map(|limit| limit as u64), false);
-        if room == Some(0) {
+        let (mut window, outer) = (Window::new(offset, limit), self.wanted_rows.get());
+        if window.is_full() {
             return Ok(());
         }
-        let outer = self.wanted_rows.get();
+        let mut has_all = false;
         let mut cut = |mut rows: Vec<Row>| {
-            for row in &mut rows {
-                let skipped = to_skip.min(row.count);
-                to_skip -= skipped;
-                row.count = (row.count - skipped).min(room.unwrap_or(u64::MAX));
-                room = room.map(|room| room - row.count);
-            }
-            rows.retain(|row| row.count > 0);
+            rows.retain_mut(|row| window.admits(row));
             self.wanting(outer, || sink(rows))?;
-            full = room == Some(0);
-            if full { Err(Error::Cancelled) } else { Ok(()) }
+            has_all = window.is_full();
+            if has_all { Err(Error::Cancelled) } else { Ok(()) }
         };
-        let wanted = limit.map_or(outer, |limit| limit.saturating_add(offset).min(outer));
-        let ended = self.wanting(wanted, || self.run_from_start(input, &mut cut));
-        if full { Ok(()) } else { ended }
+        let ended = self.wanting(FIRST_FETCH_ROWS, || self.run_from_start(input, &mut cut));
+        if has_all { Ok(()) } else { ended }
+    }
+}
+
+/// What is left of an OFFSET and a LIMIT.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    to_skip: u64,
+    room: Option<u64>,
+}
+
+impl Window {
+    pub fn new(offset: usize, limit: Option<usize>) -> Self {
+        Self { to_skip: offset as u64, room: limit.map(|limit| limit as u64) }
+    }
+
+    /// Leaves the next `row` those of its solutions that are within, and says whether there are any.
+    pub fn admits(&mut self, row: &mut Row) -> bool {
+        let skipped = self.to_skip.min(row.count);
+        self.to_skip -= skipped;
+        row.count = (row.count - skipped).min(self.room.unwrap_or(u64::MAX));
+        self.room = self.room.map(|room| room - row.count);
+        row.count > 0
+    }
+
+    pub fn is_full(self) -> bool {
+        self.room == Some(0)
     }
 }
 
@@ -163,12 +186,15 @@ type SortKey = Vec<DirectedRank>;
 pub(super) enum DirectedRank {
     Ascending(OrderKey),
     Descending(Reverse<OrderKey>),
+    TieBreak(Value),
 }
 
-pub(super) fn sort_key(row: &Row, keys: &[(Var, bool)]) -> SortKey {
-    let directed = |&(key, descends): &(Var, bool)| {
-        let rank = OrderKey::of(row.values[key].term().map(Term::value).as_ref());
-        if descends { DirectedRank::Descending(Reverse(rank)) } else { DirectedRank::Ascending(rank) }
+pub(super) fn sort_key(row: &Row, keys: &[(Var, Direction)]) -> SortKey {
+    let rank = |key: Var| OrderKey::of(row.values[key].term().map(Term::value).as_ref());
+    let directed = |&(key, direction): &(Var, Direction)| match direction {
+        Direction::Ascending => DirectedRank::Ascending(rank(key)),
+        Direction::Descending => DirectedRank::Descending(Reverse(rank(key))),
+        Direction::TieBreak => DirectedRank::TieBreak(row.values[key].clone()),
     };
     keys.iter().map(directed).collect()
 }

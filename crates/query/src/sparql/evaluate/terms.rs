@@ -7,7 +7,9 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use tessera_store::Id;
 
-use super::{Batcher, Evaluator, Sink};
+use super::{Evaluator, Sink, TakeRow};
+use crate::View;
+use crate::closure::names::CliqueSizes;
 use crate::error::Result;
 use crate::sparql::row::{Row, Term, Value, Var};
 
@@ -40,6 +42,16 @@ impl Evaluator<'_> {
 
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
     pub(super) fn decode(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
+        self.charge_for_terms(variables, &rows);
+        self.batched(sink, |out| self.decode_into(variables, rows, &mut |row| out.push(row)))
+    }
+
+    pub(super) fn charge_for_terms(&self, variables: &[Var], rows: &[Row]) {
+        self.charge(cells(variables, rows).filter_map(bare_key));
+    }
+
+    /// The same as [`Self::decode`], a row at a time and at no cost to a trial.
+    pub(super) fn decode_into(&self, variables: &[Var], rows: Vec<Row>, take: TakeRow) -> Result<()> {
         let keys: Vec<Option<Id>> = cells(variables, &rows).map(bare_key).collect();
         let keys_of = |range: Range<usize>| {
             keys[range.start * variables.len()..range.end * variables.len()].iter().flatten().copied()
@@ -58,16 +70,19 @@ impl Evaluator<'_> {
                 }
             }
             drop(names);
-            let mut rows = rows.by_ref().take(range.len());
-            self.batched(sink, |out| rows.try_for_each(|row| decoded.choose(row, variables, out)))
+            rows.by_ref().take(range.len()).try_for_each(|row| decoded.choose(row, variables, take))
         })
+    }
+
+    pub(super) fn sizes(&self, keys: impl Iterator<Item = Id>) -> Result<CliqueSizes> {
+        let keys = Vec::from_iter(keys.filter(|key| key.is_resource() && self.context.view == View::Expanded));
+        self.charge(keys.iter().copied());
+        self.closure.sizes(self.context.view, keys.into_iter())
     }
 
     /// Unbinds `variables`. If `counted`, each row's count takes over the choices that their keys stood for.
     pub(super) fn forget(&self, variables: &[Var], counted: bool, mut rows: Vec<Row>) -> Result<Vec<Row>> {
-        let sizes = self
-            .closure
-            .sizes(self.context.view, cells(variables, &rows).filter_map(bare_key).filter(|_| counted))?;
+        let sizes = self.sizes(cells(variables, &rows).filter_map(bare_key).filter(|_| counted))?;
         for row in &mut rows {
             for &variable in variables {
                 let size =
@@ -87,18 +102,18 @@ struct Decoded {
 }
 
 impl Decoded {
-    fn choose(&self, mut row: Row, variables: &[Var], out: &mut Batcher) -> Result<()> {
+    fn choose(&self, mut row: Row, variables: &[Var], take: TakeRow) -> Result<()> {
         for (position, &variable) in variables.iter().enumerate() {
             let Value::Key(key) = row.values[variable] else { continue };
             let terms = &self.terms[self.places[&key].clone()];
             let (last, others) = terms.split_last().expect("a key stands for some term");
             for term in others {
                 row.values[variable] = Value::Term(term.clone());
-                self.choose(row.clone(), &variables[position + 1..], out)?;
+                self.choose(row.clone(), &variables[position + 1..], take)?;
             }
             row.values[variable] = Value::Term(last.clone());
         }
-        out.push(row)
+        take(row)
     }
 }
 

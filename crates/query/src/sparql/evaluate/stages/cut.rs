@@ -12,7 +12,7 @@ use crate::Thresholds;
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
 use crate::sparql::evaluate::Evaluator;
-use crate::sparql::plan::{Aggregate, Plan, Shuffled, Source, Step};
+use crate::sparql::plan::{Aggregate, Direction, Plan, Shuffled, Source, Step, is_sorted};
 use crate::sparql::row::{Row, Var};
 use crate::sparql::shuffle;
 use crate::sparql::shuffle::{ShuffleRun, TaskShare};
@@ -21,8 +21,6 @@ use crate::sparql::shuffle::{ShuffleRun, TaskShare};
 const BROADCAST_SHARES: usize = 128;
 /// The node that was asked keeps its own output in memory if it is no larger than so many replies.
 const KEPT_REPLIES: usize = 128;
-/// Up to this LIMIT, each task of a DISTINCT stops once it has enough, and nothing is shuffled.
-const FEW_DISTINCT_ROWS: usize = 1 << 14;
 
 /// A stage that has not been run, and can still take more steps.
 struct Pipeline {
@@ -75,12 +73,17 @@ struct StagePlanner<'c, 'a> {
 }
 
 impl Evaluator<'_> {
-    /// Hands `take` the rows of `plan`, which the whole cluster works on.
-    pub(super) fn spread(&self, plan: Plan, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
+    /// Hands `take` the rows of `plan` up to a `limit`, which makes no difference to their order. The whole cluster works on them.
+    pub(in crate::sparql::evaluate) fn spread(
+        &self,
+        plan: Plan,
+        limit: Option<usize>,
+        take: impl FnMut(Row) -> Result<()>,
+    ) -> Result<()> {
         let (thresholds, partitions) = (self.cluster().thresholds(), self.closure.layout().partitions);
         let planner =
             StagePlanner { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
-        let Pipeline { plan, mut shares, .. } = planner.cut(plan, None)?.gathered();
+        let Pipeline { plan, mut shares, .. } = planner.slice(plan, 0, limit)?;
         self.for_share(shares.remove(0)).for_each(&plan, take)
     }
 }
@@ -92,7 +95,7 @@ impl StagePlanner<'_, '_> {
             return self.extend(Pipeline::single(Plan::new()), plan);
         };
         let Step::Source(source) = plan.remove(0) else { unreachable!("it has just been seen") };
-        let keeps_rows = plan.iter().all(|step| matches!(step, Step::Decode(_)));
+        let keeps_rows = plan.iter().all(|step| matches!(step, Step::Decode(_) | Step::Repeat));
         let mut pipeline = match source {
             Source::Group { input, keys, aggregates } => {
                 self.group(self.cut(input, None)?, keys, aggregates)?
@@ -101,14 +104,9 @@ impl StagePlanner<'_, '_> {
                 self.distinct(input, variables, wanted.filter(|_| keeps_rows))?
             }
             Source::Sort { input, keys, needed } => self.sort(self.cut(input, None)?, keys, needed)?,
-            Source::Slice { input, offset, limit } => {
-                let wanted = limit.map(|limit| limit.saturating_add(offset));
-                let mut rows = self.cut(input, wanted)?;
-                if !rows.is_single() {
-                    rows = rows.within(|input| Source::Slice { input, offset: 0, limit: wanted });
-                }
-                rows.gathered().within(|input| Source::Slice { input, offset, limit })
-            }
+            Source::Slice { input, offset, limit, .. } if is_sorted(&input) => self.slice(input, offset, limit)?,
+            // Tasks would find other rows first than one thread does.
+            slice @ Source::Slice { .. } => Pipeline::single(vec![Step::Source(slice)]),
             given => return self.extend(Pipeline::single(vec![Step::Source(given)]), plan),
         };
         // What follows a few groups or the top ten is most often small.
@@ -254,18 +252,23 @@ impl StagePlanner<'_, '_> {
             unsorted.extend_from_slice(rest);
             return self.sort(self.distinct(take(unsorted), variables, None)?, take(keys), wanted);
         }
-        let mut rows = self.cut(input, None)?;
-        let distinct = |input| Source::Distinct { input, variables: variables.clone() };
-        if !rows.is_sorted && wanted.is_none_or(|wanted| wanted > FEW_DISTINCT_ROWS) {
-            return self.group(rows, variables, Vec::new());
+        let rows = self.cut(input, None)?;
+        match rows.is_sorted {
+            true => Ok(rows.within(|input| Source::Distinct { input, variables })),
+            false => self.group(rows, variables, Vec::new()),
         }
-        if !rows.is_single() {
-            rows = rows.within(distinct).within(|input| Source::Slice { input, offset: 0, limit: wanted });
-        }
-        Ok(rows.gathered().within(distinct))
     }
 
-    fn sort(&self, rows: Pipeline, keys: Vec<(Var, bool)>, needed: Option<usize>) -> Result<Pipeline> {
+    fn slice(&self, input: Plan, offset: usize, limit: Option<usize>) -> Result<Pipeline> {
+        let wanted = limit.map(|limit| limit.saturating_add(offset));
+        let mut rows = self.cut(input, wanted)?;
+        if !rows.is_single() {
+            rows = rows.within(|input| Source::Slice { input, quick: None, offset: 0, limit: wanted });
+        }
+        Ok(rows.gathered().within(|input| Source::Slice { input, quick: None, offset, limit }))
+    }
+
+    fn sort(&self, rows: Pipeline, keys: Vec<(Var, Direction)>, needed: Option<usize>) -> Result<Pipeline> {
         let runs = self.run(rows, |plan| Work::Sorted { plan, keys: keys.clone(), needed })?;
         let share = TaskShare { partition: None, inputs: vec![runs] };
         Ok(Pipeline { is_sorted: true, ..Pipeline::reading(Shuffled::Sorted(keys), vec![share]) })
@@ -295,7 +298,7 @@ impl StagePlanner<'_, '_> {
         let runs = self
             .evaluator
             .for_share(share)
-            .trial(&plan, true, |alone, _| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
+            .trial(&plan, true, |alone| alone.work(&work, self.thresholds.reply_bytes * KEPT_REPLIES))?;
         Ok(runs.map(Pipeline::of_rows))
     }
 

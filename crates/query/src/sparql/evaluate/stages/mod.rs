@@ -12,4 +12,6 @@ mod split;
 mod task;
 mod trial;
 
+pub(super) use self::split::contains;
 pub use self::task::run_task;
+pub(super) use self::trial::Trial;

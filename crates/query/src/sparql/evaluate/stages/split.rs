@@ -85,7 +85,7 @@ pub(super) fn must_run_once(step: &Step) -> bool {
     })
 }
 
-pub(super) fn contains(step: &Step, is_meant: &dyn Fn(&Step) -> bool) -> bool {
+pub(in crate::sparql::evaluate) fn contains(step: &Step, is_meant: &dyn Fn(&Step) -> bool) -> bool {
     is_meant(step) || step.plans().into_iter().flatten().any(|inner| contains(inner, is_meant))
 }
 

@@ -1,7 +1,7 @@
 //! What a task does: it reads its share of earlier stages' output, runs its plan, and writes its own.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::collections::binary_heap::PeekMut;
 use std::rc::Rc;
 
@@ -14,7 +14,7 @@ use crate::sparql::evaluate::group::{Groups, PartialGroup};
 use crate::sparql::evaluate::join_table::bucket;
 use crate::sparql::evaluate::sources::sort_key;
 use crate::sparql::evaluate::{Evaluator, QueryContext, Sink};
-use crate::sparql::plan::{Aggregate, Plan, Shuffled};
+use crate::sparql::plan::{Aggregate, Direction, Plan, Shuffled};
 use crate::sparql::row::{Row, Var};
 use crate::sparql::shuffle;
 use crate::sparql::shuffle::{ShuffleRun, ShuffleWriter, TaskShare, bucket_of};
@@ -30,7 +30,7 @@ pub(super) enum Work {
     /// Rows, so that those with the same `keys` meet. If `join`, a term also meets the rest of its clique.
     Rows { plan: Plan, keys: Vec<Var>, join: bool },
     /// Sorted runs.
-    Sorted { plan: Plan, keys: Vec<(Var, bool)>, needed: Option<usize> },
+    Sorted { plan: Plan, keys: Vec<(Var, Direction)>, needed: Option<usize> },
     /// Partial aggregates, so that those of a group meet, and values for DISTINCT aggregates, so that equal ones meet.
     Partials { plan: Plan, keys: Vec<Var>, aggregates: Vec<Aggregate> },
     /// Partial aggregates alone, from the first input, which has both.
@@ -49,8 +49,9 @@ pub fn run_task(closure: &Closure, limits: Limits, plan: &[u8], share: &[u8]) ->
     let (context, work): (QueryContext, Work) = postcard::from_bytes(plan).expect("the plan of a stage");
     let (budget, closure) = (Budget::new(limits), closure.within(limits.memory_bytes));
     let evaluator = Evaluator::within(&closure, &budget, context);
-    let evaluator = evaluator.for_share(postcard::from_bytes(share).expect("the share of a task"));
-    Ok(encode(&evaluator.work(&work, evaluator.cluster().thresholds().reply_bytes)?).into_vec())
+    let (number, share): (usize, _) = postcard::from_bytes(share).expect("the share of a task");
+    let runs = evaluator.for_share(share).work(&work, evaluator.cluster().thresholds().reply_bytes)?;
+    Ok(encode(&(number, runs)).into_vec())
 }
 
 fn encode(value: &impl Serialize) -> ByteBuf {
@@ -62,27 +63,34 @@ impl<'a> Evaluator<'a> {
         self.closure.shards.cluster().expect("a query is spread only if there is a cluster")
     }
 
-    /// The most that a task should hold of groups, of rows to sort, or of the table of a join.
+    /// The most that a task should hold of groups, or of the table of a join. It shapes the order of rows, so it is the same on every node.
     pub(super) fn state_bytes(&self) -> usize {
-        self.cluster().thresholds().state_bytes.min(self.budget.memory_bytes() / 6)
+        self.cluster().thresholds().state_bytes
     }
 
     pub(super) fn for_share(&self, share: TaskShare) -> Self {
         Self { share: Rc::new(share), tables: Rc::default(), ..self.clone() }
     }
 
-    /// Has the cluster do `work` for each of `shares`, and hands `take` each task's output.
+    /// Has the cluster do `work` for each of `shares`, and hands `take` each task's output, in the order of the shares.
     pub(super) fn run_stage(
         &self,
         work: &Work,
         shares: &[TaskShare],
         mut take: impl FnMut(Vec<ShuffleRun>) -> Result<()>,
     ) -> Result<()> {
-        let tasks = shares.iter().map(|share| Task { partition: share.partition, share: encode(share) });
+        let tasks = shares.iter().enumerate().map(|it| Task { partition: it.1.partition, share: encode(&it) });
         self.cluster().start(Stage { plan: encode(&(&self.context, work)), tasks: tasks.collect() })?;
-        shares.iter().try_for_each(|_| {
-            take(postcard::from_bytes(&self.cluster().next()?).expect("the output of a task"))
-        })
+        let mut early = BTreeMap::new();
+        for wanted in 0..shares.len() {
+            while !early.contains_key(&wanted) {
+                let (number, runs): (usize, _) =
+                    postcard::from_bytes(&self.cluster().next()?).expect("the output of a task");
+                early.insert(number, runs);
+            }
+            take(early.remove(&wanted).expect("an output that has come"))?;
+        }
+        Ok(())
     }
 
     /// Does `work` for this evaluator's share. Of its output, `kept_bytes` need not be spilled.
@@ -100,9 +108,11 @@ impl<'a> Evaluator<'a> {
                     let own_keys = keys.iter().map(|&key| &row.values[key]);
                     out.push(if *join { bucket_of(&bucket(row, keys)) } else { bucket_of(own_keys) }, row);
                 }
-                if out.bytes > state_bytes / 8 { out.end_run() } else { Ok(()) }
+                if out.bytes > state_bytes / 4 { out.end_run() } else { Ok(()) }
             })?,
             Work::Sorted { plan, keys, needed } => {
+                // Where sorted runs end makes no difference to the order.
+                let state_bytes = (4 * state_bytes).min(self.budget.memory_bytes() / 6);
                 self.sort_in_runs(plan, keys, *needed, state_bytes, &mut |rows| {
                     let block_bytes = state_bytes.div_ceil(SORTED_BLOCKS_PER_STATE);
                     rows.for_each(|row| out.push((out.bytes / block_bytes) as u32, &row));
@@ -148,7 +158,7 @@ impl<'a> Evaluator<'a> {
         Ok(groups)
     }
 
-    fn merge_sorted(&self, mut runs: Vec<ShuffleRun>, keys: &[(Var, bool)], sink: Sink) -> Result<()> {
+    fn merge_sorted(&self, mut runs: Vec<ShuffleRun>, keys: &[(Var, Direction)], sink: Sink) -> Result<()> {
         let next_blocks =
             |run: &mut ShuffleRun, count: usize| run.take_before(run.blocks().front()?.bucket + count as u32);
         // A LIMIT may need no more than these.

@@ -1,20 +1,29 @@
-//! Tries a plan on one thread, with a bound on what it may read. What a query will cost cannot be told from its text.
+//! Tries a plan on one thread, with a bound on what it may read and hold. What a query will cost cannot be told from its text.
+//!
+//! Invariant: on one version, the trial of a plan always ends at the same row. So a request that a cache may spare neither counts
+//! nor is refused. The evaluator charges for terms instead, wherever they come from.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hashbrown::HashSet;
+use tessera_store::Id;
+
 use super::split;
 use crate::error::Result;
 use crate::sparql::evaluate::Evaluator;
 use crate::sparql::plan::{Match, Plan, Source, Step};
-use crate::sparql::row::Row;
-use crate::{Cluster, Error, Reply, Request, Shards, Upstream};
+use crate::{Closure, Cluster, Error, Reply, Request, Shards, Thresholds, Upstream, View};
 
-/// Writing a term takes as long as so much reading. A query that reads no more than that is held up by its client, and stays on its
-/// one thread.
-const WORK_PER_TERM_WRITTEN: usize = 8;
-const HELD_BYTES_MAX: usize = 4 << 20;
+/// Half of what the smallest node has for a query.
+const MEMORY_BYTES: usize = 16 << 20;
+
+/// A trial that is under way.
+pub(in crate::sparql::evaluate) struct Trial<'a> {
+    meter: Arc<LimitedShards>,
+    unmetered: &'a Closure,
+}
 
 /// Cancels a read once it has done more work than it is allowed.
 struct LimitedShards {
@@ -28,23 +37,29 @@ impl LimitedShards {
         self.work.load(Relaxed) > self.work_max.load(Relaxed)
     }
 
-    fn allow(&self, work: usize) {
-        self.work_max.store(self.work_max.load(Relaxed).saturating_add(work), Relaxed);
+    fn is_lifted(&self) -> bool {
+        self.work_max.load(Relaxed) == usize::MAX
     }
 }
 
 impl Shards for LimitedShards {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
-        let names_rows = matches!(requests[..], [(_, Request::Texts(..) | Request::Sizes(_)), ..]);
-        // The owners already share those among their cores, and send back little.
-        let is_free = requests.iter().any(|(_, request)| request.is_long());
+        let is_metered = |(_, request): &(usize, Request)| match request {
+            // The members of cliques are searched for in that view.
+            Request::Search(page) => page.search.view != View::Stored,
+            // The owners already share the long ones among their cores, and send back little.
+            Request::Totals(_) => !request.is_long(),
+            _ => matches!(request, Request::Quads(_) | Request::Literals(_)),
+        };
+        if !requests.iter().any(is_metered) {
+            return self.shards.ask(requests);
+        }
         let replies = self.shards.ask(requests)?;
         let work =
             |reply: &Reply| if let Reply::Totals(page) = reply { page.totals.len() } else { reply.work() };
-        let work_before =
-            self.work.fetch_add(if is_free { 0 } else { replies.iter().map(work).sum() }, Relaxed);
+        let work_before = self.work.fetch_add(replies.iter().map(work).sum(), Relaxed);
         // The first rows may yet be written, which raises the limit.
-        let is_spared = names_rows || work_before < self.work_max.load(Relaxed) / 4;
+        let is_spared = work_before < self.work_max.load(Relaxed) / 4;
         if self.is_used_up() && !is_spared { Err(Error::Cancelled) } else { Ok(replies) }
     }
 
@@ -57,88 +72,54 @@ impl Shards for LimitedShards {
     }
 }
 
-impl Evaluator<'_> {
-    /// Hands `take` every row of the query's whole plan, with the help of the cluster if there is one and that pays.
-    pub(in crate::sparql) fn solutions(
-        &self,
-        plan: &Plan,
-        mut take: impl FnMut(Row) -> Result<()>,
-    ) -> Result<()> {
-        if !self.may_spread(plan) {
-            return self.for_each(plan, take);
-        }
-        let (mut held, mut held_bytes, may_stream) = (Vec::new(), 0, !grows_as_it_streams(plan));
-        let tried = self.trial(plan, !may_stream, |evaluator, allow| {
-            evaluator.for_each(plan, |row| {
-                if held_bytes > HELD_BYTES_MAX {
-                    return take(row);
-                }
-                allow(WORK_PER_TERM_WRITTEN * self.context.written.len());
-                held_bytes += row.bytes();
-                held.push(row);
-                match (held_bytes > HELD_BYTES_MAX, may_stream) {
-                    (false, _) => Ok(()),
-                    (true, false) => Err(Error::OverLimit("a trial holds no more rows".to_owned())),
-                    (true, true) => {
-                        // What has been given cannot be taken back.
-                        allow(usize::MAX);
-                        held.drain(..).try_for_each(&mut take)
-                    }
-                }
-            })
-        })?;
-        if tried.is_some() {
-            return held.into_iter().try_for_each(take);
-        }
-        drop(held);
-        self.spread(plan.clone(), take)
+impl<'a> Evaluator<'a> {
+    /// For what is cached, but read like a pattern.
+    pub(in crate::sparql::evaluate) fn unmetered(&self) -> &'a Closure {
+        self.trial.map_or(self.closure, |trial| trial.unmetered)
     }
 
-    /// Trials and tasks may be done twice, and another endpoint need not answer the same again.
-    fn may_spread(&self, plan: &Plan) -> bool {
-        let is_service = |step: &Step| matches!(step, Step::Service(_));
-        self.closure.shards.cluster().is_some() && !plan.iter().any(|step| split::contains(step, &is_service))
+    /// Counts the distinct `keys` as work, if this is a trial.
+    pub(in crate::sparql::evaluate) fn charge(&self, keys: impl Iterator<Item = Id>) {
+        if let Some(Trial { meter, .. }) = self.trial.filter(|trial| !trial.meter.is_lifted()) {
+            meter.work.fetch_add(HashSet::<Id>::from_iter(keys).len(), Relaxed);
+        }
     }
 
-    /// Whether the query's whole plan has a row.
-    pub(in crate::sparql) fn has_solution(&self, plan: &Plan) -> Result<bool> {
-        let alone = |evaluator: &Evaluator| Ok(evaluator.extensible(plan, &[self.unit()])?[0]);
-        if !self.may_spread(plan) {
-            return alone(self);
+    /// Lets a trial do more `work`. With `usize::MAX` it is no longer bounded in any way.
+    pub(in crate::sparql::evaluate) fn allow(&self, work: usize) {
+        let Some(Trial { meter, .. }) = self.trial else { return };
+        meter.work_max.store(meter.work_max.load(Relaxed).saturating_add(work), Relaxed);
+        if meter.is_lifted() {
+            self.budget.allow_only(usize::MAX);
         }
-        if let Some(found) = self.trial(plan, false, |evaluator, _| alone(evaluator))? {
-            return Ok(found);
-        }
-        let (first, mut found) = (Source::Slice { input: plan.clone(), offset: 0, limit: Some(1) }, false);
-        self.spread(vec![Step::Source(first)], |_| {
-            found = true;
-            Ok(())
-        })?;
-        Ok(found)
     }
 
-    /// What `attempt` makes of `plan`, unless that reads too much or outgrows the memory. It is given a way to allow more work;
-    /// `usize::MAX` lifts both bounds. Unless it `needs_all` rows, it may stop early or pass them on.
-    pub(super) fn trial<T>(
+    /// What `attempt` makes of `plan`, unless that reads or holds too much. Unless it `needs_all` rows, it may stop early or pass
+    /// them on.
+    pub(in crate::sparql::evaluate) fn trial<T>(
         &self,
         plan: &Plan,
         needs_all: bool,
-        attempt: impl FnOnce(&Evaluator, &dyn Fn(usize)) -> Result<T>,
+        attempt: impl FnOnce(&Evaluator) -> Result<T>,
     ) -> Result<Option<T>> {
-        let work_max = self.cluster().thresholds().trial_work;
+        let work_max = self.closure.shards.cluster().map_or(Thresholds::USUAL, Cluster::thresholds).trial_work;
         if work_max == 0 || self.is_hopeless(plan, needs_all, work_max)? {
             return Ok(None);
         }
         let shards = self.closure.shards.clone();
-        let limited = Arc::new(LimitedShards { shards, work: 0.into(), work_max: work_max.into() });
-        let closure = self.closure.through(limited.clone());
+        let meter = Arc::new(LimitedShards { shards, work: 0.into(), work_max: work_max.into() });
+        let (closure, trial) = (self.closure.through(meter.clone()), Trial { meter, unmetered: self.closure });
         let evaluator = Evaluator {
             share: self.share.clone(),
+            trial: Some(&trial),
             ..Evaluator::within(&closure, self.budget, self.context.clone())
         };
-        match attempt(&evaluator, &|work| limited.allow(work)) {
-            Err(Error::Cancelled) if limited.is_used_up() => Ok(None),
-            Err(Error::OverLimit(_)) if limited.work_max.load(Relaxed) < usize::MAX => Ok(None),
+        self.budget.allow_only(MEMORY_BYTES);
+        let outcome = attempt(&evaluator);
+        self.budget.allow_only(usize::MAX);
+        match outcome {
+            Err(Error::Cancelled) if trial.meter.is_used_up() => Ok(None),
+            Err(Error::OverLimit(_)) if !trial.meter.is_lifted() => Ok(None),
             outcome => outcome.map(Some),
         }
     }
@@ -180,13 +161,4 @@ fn is_only_counted(step: &Match, rest: &[Step]) -> bool {
     step.patterns.len() + step.then.len() == 1
         && !step.aggregated.is_empty()
         && rest.iter().all(|step| step.plans().is_empty())
-}
-
-/// Whether its memory grows with the rows that it has passed on.
-fn grows_as_it_streams(plan: &[Step]) -> bool {
-    match plan.first() {
-        Some(Step::Source(Source::Distinct { .. })) => true,
-        Some(Step::Source(Source::Slice { input, .. })) => grows_as_it_streams(input),
-        _ => false,
-    }
 }
