@@ -10,7 +10,7 @@ const PAUSE_MS = 250;
 
 /** Each thing once, with the closest of its labels and synonyms that match. A million may share a label, so those are found first. */
 export async function search(words, limit, signal) {
-  const matching = `SELECT DISTINCT ?name ?p ?rank { ?it tessera:search (${JSON.stringify(words)} ?name ?p ?rank) }`;
+  const matching = `SELECT DISTINCT ?name ?p ?rank { ?it tessera:search (${JSON.stringify(words)} ?name ?p ?rank 1000) }`;
   const labels = await select(`SELECT ?name ?p { ${matching} } ORDER BY ?rank STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
   const bearers = labels.map(([name, p], rank) => `{ SELECT ?it (${rank} AS ?rank) { ?it ${p} ${inFull(name)} } LIMIT ${NAMESAKES_MAX} }`);
   const rows = labels.length ? await select(`SELECT ?it ?rank { ${bearers.join(" UNION ")} } ORDER BY ?rank ?it`, CANONICAL, signal) : [];

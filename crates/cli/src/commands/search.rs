@@ -7,6 +7,8 @@ use tessera_client::{Form, Query};
 use super::query::{TSV, show_timed_from};
 use crate::connection::Connection;
 
+const CLOSEST_LABELS: u32 = 1000;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Words, or parts of words, that a label or a synonym must all contain, in any case
@@ -29,9 +31,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         |query, version| Query { query, version, same_as: Some(Form::Canonical), ..Query::default() };
     // A string of JSON is one of SPARQL too.
     let (words, limit) = (serde_json::to_string(&args.words.join(" "))?, args.limit);
+    // Labels that are as close as one another are shown in the order of their texts, so more are taken than shown.
+    let closest = if limit <= CLOSEST_LABELS { format!(" {CLOSEST_LABELS}") } else { String::new() };
     let labels = format!(
         "SELECT ?name ?rank (GROUP_CONCAT(CONCAT('<', STR(?p), '>')) AS ?properties) \
-         {{ SELECT DISTINCT ?name ?p ?rank {{ ?thing <urn:tessera:search> ({words} ?name ?p ?rank) }} }} \
+         {{ SELECT DISTINCT ?name ?p ?rank {{ ?thing <urn:tessera:search> ({words} ?name ?p ?rank{closest}) }} }} \
          GROUP BY ?name ?rank ORDER BY ?rank STRLEN(?name) ?name LIMIT {limit}"
     );
     let labels = client.query(&canonical(labels, args.version), TSV)?;

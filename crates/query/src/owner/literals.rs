@@ -7,14 +7,14 @@ use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::request::literals::{
-    Distance, FoundLabel, IndexCursor, LABELS_MAX, LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest,
+    Distance, FoundLabel, IndexCursor, LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest,
     keep_closest,
 };
 
 /// A page covers so many of a partition's terms, which takes about a tenth of a second if all are labels.
 const PAGE_TERMS: u32 = 1 << 19;
-/// The same for a page that may list every one of them.
-const LISTED_PAGE_TERMS: u32 = 1 << 15;
+/// After each so many, it may end.
+const STRETCH_TERMS: u32 = 1 << 13;
 
 impl LiteralsRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> LiteralsPage {
@@ -38,41 +38,32 @@ impl LiteralsRequest {
 
 impl LabelsRequest {
     pub(crate) fn answer(&self, layout: &Layout, partition: &Partition) -> LabelsPage {
-        let terms = if self.lists_all { LISTED_PAGE_TERMS } else { PAGE_TERMS };
-        let end = partition.term_count().min(self.from.saturating_add(terms));
-        let (ids, properties): (Vec<Id>, Vec<u16>) = self.labels(layout, partition, end).into_iter().unzip();
+        let (mut from, end) = (self.from, partition.term_count().min(self.from.saturating_add(PAGE_TERMS)));
         let matcher = WordMatcher::new(&self.words);
-        let (mut found, mut distance_max) = (Vec::new(), self.distance_max);
-        partition.texts(&ids, |position, text| {
-            let unescaped;
-            let mut value = &text[1..memchr::memrchr(b'"', text).expect("a literal")];
-            if memchr::memchr(b'\\', value).is_some()
-                && let Ok(oxrdf::Term::Literal(literal)) = tessera_rdf::from_text(text)
-            {
-                unescaped = literal;
-                value = unescaped.value().as_bytes();
+        let (mut found, mut distance_max, mut work) = (Vec::new(), self.distance_max, 0);
+        while from < end && (self.closest.is_some() || found.len() < self.found_max) {
+            let stretch = [from, end.min(from.saturating_add(STRETCH_TERMS))];
+            let (ids, properties): (Vec<Id>, Vec<u16>) = self.labels(layout, partition, stretch).into_iter().unzip();
+            partition.texts(&ids, |position, text| {
+                let distance = matcher.distance(text).filter(|&distance| distance <= distance_max);
+                let (id, properties) = (ids[position], properties[position]);
+                found.extend(distance.map(|distance| FoundLabel { distance, id, properties }));
+            });
+            if let Some(closest) = self.closest.filter(|&closest| found.len() > closest) {
+                keep_closest(&mut found, closest);
+                distance_max = found.last().map_or(distance_max, |last| last.distance);
             }
-            let Some(rank) = matcher.rank(value) else { return };
-            let length = str::from_utf8(value).map_or(value.len(), |value| value.chars().count());
-            let distance = Distance { rank, length };
-            if distance <= distance_max {
-                found.push(FoundLabel { distance, id: ids[position], properties: properties[position] });
-            }
-            if found.len() == 2 * LABELS_MAX && !self.lists_all {
-                keep_closest(&mut found);
-                distance_max = found[LABELS_MAX - 1].distance;
-            }
-        });
-        if !self.lists_all {
-            keep_closest(&mut found);
+            (from, work) = (stretch[1], work + ids.len());
         }
-        LabelsPage { found, next: (end < partition.term_count()).then_some(end), work: ids.len() }
+        // Texts come in the order of their segments.
+        found.sort_unstable_by_key(|label| label.id);
+        LabelsPage { found, next: (from < partition.term_count()).then_some(from), work }
     }
 
-    /// The page's literals that are labels, in order, each with its properties.
-    fn labels(&self, layout: &Layout, partition: &Partition, end: u32) -> Vec<(Id, u16)> {
+    /// The literals between two sequence numbers that are labels, in order, each with its properties.
+    fn labels(&self, layout: &Layout, partition: &Partition, stretch: [u32; 2]) -> Vec<(Id, u16)> {
         // Ids sort by sequence number before partition.
-        let [first, beyond] = [self.from, end].map(|sequence| Id::new(Kind::Literal, 0, sequence));
+        let [first, beyond] = stretch.map(|sequence| Id::new(Kind::Literal, 0, sequence));
         let (mut reader, mut labels) = (partition.reader(Order::ByObject), Vec::new());
         for (bit, property) in self.properties.iter().enumerate() {
             let &Some(property) = property else { continue };
@@ -112,6 +103,20 @@ impl WordMatcher {
             escaped,
             ranks: OnceCell::new(),
         }
+    }
+
+    /// That of the literal with this `text`, if it contains all the words.
+    fn distance(&self, text: &[u8]) -> Option<Distance> {
+        let unescaped;
+        let mut value = &text[1..memchr::memrchr(b'"', text).expect("a literal")];
+        if memchr::memchr(b'\\', value).is_some()
+            && let Ok(oxrdf::Term::Literal(literal)) = tessera_rdf::from_text(text)
+        {
+            unescaped = literal;
+            value = unescaped.value().as_bytes();
+        }
+        let rank = self.rank(value)?;
+        Some(Distance { rank, length: str::from_utf8(value).map_or(value.len(), |value| value.chars().count()) })
     }
 
     /// `None` unless `label` contains all the words. It is 0 if it is just the phrase, 1 if it has the phrase as whole

@@ -8,8 +8,8 @@ use tessera_store::{Entry, Id};
 
 use crate::View;
 
-/// How many labels a search finds at most: the closest.
-pub(crate) const LABELS_MAX: usize = 1000;
+/// The most that a search for only the closest labels may ask for.
+pub(crate) const CLOSEST_MAX: usize = 10_000;
 
 /// Asks one partition for a page of its literals within some ranges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub struct LiteralsPage {
     pub(crate) next: Option<IndexCursor>,
 }
 
-/// Asks one partition for the closest matches among a page of its terms.
+/// Asks one partition for the matches among a page of its terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LabelsRequest {
     pub(crate) view: View,
@@ -44,8 +44,10 @@ pub struct LabelsRequest {
     pub(crate) from: u32,
     /// Labels that are further off are no longer of interest.
     pub(crate) distance_max: Distance,
-    /// Whether to send all the other matches, and not only the closest, since some may be in the wrong graphs.
-    pub(crate) lists_all: bool,
+    /// If only so many are wanted: the closest.
+    pub(crate) closest: Option<usize>,
+    /// If all are wanted, the page ends soon after it has so many.
+    pub(crate) found_max: usize,
 }
 
 /// What one partition found, and where to go on if there is more.
@@ -78,7 +80,7 @@ pub(crate) struct FoundLabel {
     pub properties: u16,
 }
 
-pub(crate) fn keep_closest(labels: &mut Vec<FoundLabel>) {
+pub(crate) fn keep_closest(labels: &mut Vec<FoundLabel>, count: usize) {
     labels.sort_unstable();
-    labels.truncate(LABELS_MAX);
+    labels.truncate(count);
 }

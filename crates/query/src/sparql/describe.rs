@@ -169,6 +169,10 @@ impl CompiledQuery {
             Step::Source(Source::Values { variables, rows, .. }) => {
                 format!("{} values of {}", rows.len(), list(variables))
             }
+            Step::Source(Source::Labels(search)) => {
+                let which = search.closest.map_or("all".to_owned(), |closest| format!("the closest {closest}"));
+                format!("{which} labels with {:?} as {}", search.words.join(" "), list(&search.variables[..1]))
+            }
             Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),
             Step::Source(Source::Sort { keys, needed, .. }) => {
                 let keys: Vec<Var> = keys.iter().filter(|it| it.1 != Direction::TieBreak).map(|&(key, _)| key).collect();

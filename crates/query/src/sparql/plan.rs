@@ -185,10 +185,8 @@ pub(super) enum Source {
     Values {
         variables: Vec<Var>,
         rows: Vec<Vec<Option<Term>>>,
-        /// For the labels of a search in `GRAPH ?g`: the graph that each row is for, and the variable to bind to it. Without a
-        /// variable, there are only the rows of the active graph.
-        graphs: Option<(Vec<Id>, Option<Var>)>,
     },
+    Labels(LabelSearch),
     Distinct {
         input: Plan,
         variables: Vec<Var>,
@@ -219,6 +217,16 @@ pub(super) enum Source {
         aggregates: Vec<Aggregate>,
     },
     Shuffled(Shuffled),
+}
+
+/// The labels that contain some words. Whether a label is in the active graph is left to the triple pattern that it is joined with.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LabelSearch {
+    pub words: Vec<String>,
+    /// If the query asks for only so many: the closest.
+    pub closest: Option<usize>,
+    /// For the label, a property that may have it as a value, and its rank.
+    pub variables: [Var; 3],
 }
 
 /// How a sort takes one of its keys.
@@ -252,7 +260,7 @@ impl Source {
             | Self::TopK { input, .. }
             | Self::Slice { input, .. }
             | Self::Group { input, .. } => Some(input),
-            Self::Seeds(_) | Self::Tested(_) | Self::Values { .. } | Self::Shuffled(_) => None,
+            Self::Seeds(_) | Self::Tested(_) | Self::Values { .. } | Self::Labels(_) | Self::Shuffled(_) => None,
         }
     }
 }

@@ -134,7 +134,7 @@ fn a_search_ranks_exact_and_whole_word_matches_first() {
         ("fat cell", 4),
         ("ét cell", 4),
     ];
-    // More than a search keeps, and shorter than most of the better matches.
+    // Shorter than most of the better matches.
     let others = (0..3000).map(|n| format!("cellt{n:04}"));
     let labels = ranked.iter().map(|(label, _)| label.to_string()).chain(others);
     let triples = labels.map(|label| format!(":x <http://www.w3.org/2000/01/rdf-schema#label> '{label}' . "));
@@ -148,14 +148,21 @@ fn a_search_ranks_exact_and_whole_word_matches_first() {
 }
 
 #[test]
-fn a_search_keeps_the_shortest_labels() {
-    let labels =
-        (0..9000).rev().map(|n| format!(":x{n} <http://www.w3.org/2000/01/rdf-schema#label> 'cell {n}' . "));
-    let closure = Metered::build(&[chunk(&String::from_iter(labels))], 2, 1000).reader();
-    let found =
-        ask(&closure, View::Expanded, LIMITS, "SELECT ?x { ?x <urn:tessera:search> 'cell' }").unwrap();
-    assert_eq!(sorted(found), sorted((0..1000).map(|n| format!("<http://e/x{n}>")).collect()));
-    for wrong in ["?words", "('a' 'b')", "('a' ?l ?l)", "' '"] {
+fn a_search_takes_every_label_unless_it_asks_for_the_closest() {
+    let label = "<http://www.w3.org/2000/01/rdf-schema#label>";
+    let labels = String::from_iter((0..30_000).rev().map(|n| format!(":x{n} {label} 'cell {n}' . ")));
+    let shards = Metered::build(&[chunk(&format!("{labels} :ada a :Donor ; {label} 'sickle cell disease' ."))], 2, 1000);
+    let (closure, search) = (shards.reader(), "?x <urn:tessera:search>");
+    let spread = crate::stages::Workers::new(&shards, tessera_query::Thresholds::LOWEST).reader();
+    for reader in [&closure, &spread] {
+        let answer = |query: String| sorted(ask(reader, View::Expanded, LIMITS, &query).unwrap());
+        assert_eq!(answer(format!("SELECT ?x {{ ?x a :Donor . {search} 'cell' }}")), ["<http://e/ada>"]);
+        assert_eq!(answer(format!("SELECT (COUNT(*) AS ?n) {{ {search} 'cell' }}")), ["30001"]);
+        assert_eq!(answer(format!("SELECT ?x {{ ?x a :Donor FILTER NOT EXISTS {{ {search} 'cell' }} }}")), [""; 0]);
+        let closest = answer(format!("SELECT ?x {{ {search} ('cell' ?l ?p ?rank 1000) }}"));
+        assert_eq!(closest, sorted((0..1000).map(|n| format!("<http://e/x{n}>")).collect()));
+    }
+    for wrong in ["?words", "('a' 'b')", "('a' ?l ?l)", "' '", "('a' ?l ?p ?r 0)", "('a' ?l ?p ?r ?n)"] {
         let refusal =
             ask(&closure, View::Expanded, LIMITS, &format!("ASK {{ ?x <urn:tessera:search> {wrong} }}"));
         assert!(refusal.unwrap_err().to_string().starts_with("a search"), "{wrong}");

@@ -217,7 +217,7 @@ fn a_rank_need_not_be_a_term_of_the_closure() {
 }
 
 #[test]
-fn a_search_takes_the_closest_labels_of_the_graphs_that_it_reads() {
+fn a_search_takes_all_labels_of_the_graphs_that_it_reads() {
     let theirs = String::from_iter((0..1200).map(|n| format!(":g{n} {LABEL} 'gene {n}' . ")));
     let far = format!("{LABEL} 'a sample with a gene of ours' .");
     let data = format!(":ours {{ :sample {far} }} :theirs {{ {theirs} :far {far} }} :unnamed {far}");
@@ -225,12 +225,12 @@ fn a_search_takes_the_closest_labels_of_the_graphs_that_it_reads() {
     let cases = [
         ("?s FROM :ours { # }", "sample"),
         ("?s FROM :ours FROM <urn:tessera:unnamed> { # }", "sample unnamed"),
-        ("(COUNT(*) AS ?n) FROM :ours FROM :theirs { # }", "1000"),
+        ("(COUNT(*) AS ?n) FROM :ours FROM :theirs { # }", "1202"),
         ("?s { GRAPH :ours { # } }", "sample"),
         ("?s { GRAPH :none { # } }", ""),
         ("?s FROM NAMED :ours { GRAPH ?g { # } }", "sample"),
-        ("?g (COUNT(*) AS ?n) { GRAPH ?g { # } } GROUP BY ?g", "ours 1 theirs 1000"),
-        ("?g ?n { GRAPH ?g { SELECT (COUNT(*) AS ?n) { # } } }", "ours 1 theirs 1000"),
+        ("?g (COUNT(*) AS ?n) { GRAPH ?g { # } } GROUP BY ?g", "ours 1 theirs 1201"),
+        ("?g ?n { GRAPH ?g { SELECT (COUNT(*) AS ?n) { # } } }", "ours 1 theirs 1201"),
     ];
     for (query, expected) in cases {
         check(&shards, &format!("SELECT {}", query.replace('#', "?s <urn:tessera:search> 'gene'")), expected);

@@ -267,8 +267,8 @@ fn sole_binder<'a, 'q>(read: &Vars, atoms: &'a mut [QueryAtom<'q>]) -> Option<&'
 
 /// The labels to be found, and the variables for them, their properties and their ranks.
 pub(super) struct Labels {
-    /// `None` if the search is written wrongly.
-    pub words: Option<String>,
+    /// The words, and how many labels if not all. `None` if the search is written wrongly.
+    pub sought: Option<(String, Option<usize>)>,
     pub variables: [oxrdf::Variable; 3],
 }
 

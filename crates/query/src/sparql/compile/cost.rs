@@ -36,7 +36,7 @@ pub(super) const MANY_ROWS: f64 = 1000.0;
 const BETWEEN: f64 = 0.02;
 /// That is a mere guess, so it is relied on only where the other ways cost more than this.
 const GUESSING: f64 = 30.0 * CHEAP;
-const LABEL_ROWS: f64 = 100.0;
+pub(super) const LABEL_ROWS: f64 = 100.0;
 /// For a table that must fit the memory. Nodes of all sizes must choose the same plan, and the smallest has room for a few of these.
 const TABLE_ROWS_MAX: f64 = 16_384.0;
 

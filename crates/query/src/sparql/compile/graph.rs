@@ -12,9 +12,7 @@ use tessera_rdf::means_unnamed_graph;
 use super::builder::PlanBuilder;
 use super::{ActiveGraph, Compiler};
 use crate::View;
-use crate::closure::literals::SearchedGraphs;
 use crate::error::Result;
-use crate::request::quads::GraphFilter;
 use crate::sparql::algebra::Subtree;
 use crate::sparql::plan::{GraphStep, Place, Step};
 use crate::sparql::row::Var;
@@ -42,14 +40,9 @@ impl Compiler<'_> {
         let needs_a_triple = always_needs_a_triple(pattern);
         let fourth_place = name.variable().filter(|name| needs_a_triple && !inside.contains(name));
         let outer = replace(&mut self.active, fourth_place.map_or(ActiveGraph::Given, ActiveGraph::Variable));
-        let searched = match &name {
-            Place::Variable(_) => SearchedGraphs::Each(self.named_graphs.clone()),
-            Place::Constant(name) => SearchedGraphs::Merged(GraphFilter::among(name.key.flatten())),
-        };
-        let searched = replace(&mut self.searched, searched);
         let mut inner = PlanBuilder { has_input: !plan.is_at_start(), ..plan.branch() };
         self.append(&mut inner, pattern, &[])?;
-        (self.active, self.searched) = (outer, searched);
+        self.active = outer;
         inner.binds(name.variable().into_iter().collect());
         let mut last = PlanBuilder { steps: Vec::new(), ..inner.branch() };
         if changes_view {

@@ -1,20 +1,24 @@
-//! `?thing <urn:tessera:search> ("some words" ?label ?property ?rank)`, of which the last three, or the brackets too, may be left out.
+//! `?thing <urn:tessera:search> ("some words" ?label ?property ?rank 100)`, of which the last four, or the brackets too, may be left out.
 //!
-//! It means `?thing ?property ?label`, joined with the [labels](crate::Closure::find_labels) that have those words as if `VALUES` listed them.
-//! Within `GRAPH ?g`, each graph has its own list.
+//! It means `?thing ?property ?label`, joined with the [labels](crate::Closure::find_labels) that have those words: all of them, or
+//! that number of the closest.
 
 use oxrdf::vocab::rdf;
 use spargebra::term::{TermPattern, TriplePattern};
 
-use super::Compiler;
+use super::{ActiveGraph, Compiler};
+use super::cardinality::Cardinality;
+use super::cost::LABEL_ROWS;
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
 use crate::Error;
-use crate::closure::literals::SearchedGraphs;
+use crate::request::literals::CLOSEST_MAX;
 use crate::error::Result;
 use crate::sparql::algebra::{SEARCH, has_predicate, positions};
-use crate::sparql::plan::{Place, Source, Step};
-use crate::sparql::row::Term;
+use crate::sparql::plan::{LabelSearch, Place, Source, Step};
+
+const WORDS_BYTES_MAX: usize = 256;
+const WORDS_MAX: usize = 16;
 
 impl Compiler<'_> {
     /// The parts of a basic graph pattern.
@@ -35,18 +39,22 @@ impl Compiler<'_> {
             let is_variable = |term: &&TermPattern| matches!(term, TermPattern::Variable(_));
             let [label, property, rank] = &variables;
             let differ = label != property && label != rank && property != rank;
-            let words = match &arguments[..] {
-                [TermPattern::Literal(words), rest @ ..]
-                    if rest.len() <= 3 && rest.iter().all(is_variable) && differ =>
-                {
-                    Some(words.value().to_owned())
+            let sought = match &arguments[..] {
+                [TermPattern::Literal(words), rest @ ..] if rest.iter().take(3).all(is_variable) && differ => {
+                    let closest = match rest {
+                        [_, _, _, TermPattern::Literal(count)] => {
+                            count.value().parse().ok().filter(|it| (1..=CLOSEST_MAX).contains(it)).map(Some)
+                        }
+                        _ => (rest.len() <= 3).then_some(None),
+                    };
+                    closest.map(|closest| (words.value().to_owned(), closest))
                 }
                 _ => None,
             };
             let [property, label] = [property, label].map(|it| Place::Variable(self.variable(it)));
             let triple = [self.place(&search.subject), property, label];
             let found = variables.each_ref().map(|it| Place::Variable(self.variable(it)));
-            atoms.push(QueryAtom::binding(AtomKind::Labels(Labels { words, variables }), &found));
+            atoms.push(QueryAtom::binding(AtomKind::Labels(Labels { sought, variables }), &found));
             atoms.push(QueryAtom::triple(triple));
         }
         atoms.extend(
@@ -58,23 +66,31 @@ impl Compiler<'_> {
     pub(super) fn join_labels(
         &mut self,
         plan: &mut PlanBuilder,
-        Labels { words, variables }: Labels,
+        Labels { sought, variables }: Labels,
     ) -> Result<()> {
-        let usage =
-            format!(r#"a search is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank)"#);
-        let words = words.ok_or(Error::BadQuery(usage))?;
-        let (closure, view) = (self.statistics.closure, self.statistics.view);
-        let found = closure.find_labels(view, &self.searched, &words, &|| self.budget.proceed())?;
-        let (graphs, found): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-        let term = |text: Vec<u8>| Some(Term { text: text.into(), key: None });
-        let mut values = self.table(&variables, found.into_iter().map(|it| it.map(term).into()).collect());
-        if let (SearchedGraphs::Each(_), [Step::Source(Source::Values { graphs: of_rows, .. })]) =
-            (&self.searched, &mut values.steps[..])
-        {
-            *of_rows = Some((graphs, self.graph_variable()));
-            values.binds(self.graph_variable().into_iter().collect());
+        let refuse = |why: String| Err(Error::BadQuery(format!("a search {why}")));
+        let Some((text, closest)) = sought else {
+            return refuse(format!(
+                r#"is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank), which may end in a number up to {CLOSEST_MAX}"#
+            ));
+        };
+        let words = Vec::from_iter(text.split_whitespace().map(str::to_owned));
+        if !(1..=WORDS_MAX).contains(&words.len()) || text.len() > WORDS_BYTES_MAX {
+            return refuse(format!("takes 1 to {WORDS_MAX} words, of {WORDS_BYTES_MAX} bytes together"));
         }
-        self.join(plan, values, None);
+        if closest.is_some() && !matches!(self.active, ActiveGraph::View) {
+            return refuse("in named graphs takes no number of labels: use ORDER BY and LIMIT".to_owned());
+        }
+        let variables = variables.map(|it| self.variable(&it));
+        let mut labels = PlanBuilder {
+            steps: vec![Step::Source(Source::Labels(LabelSearch { words, closest, variables }))],
+            size: Cardinality::of(LABEL_ROWS, variables),
+            ..PlanBuilder::default()
+        };
+        labels.binds(variables.into());
+        labels.decoded.extend(&variables[1..]);
+        labels.maybe_decoded.extend(&variables[1..]);
+        self.join(plan, labels, None);
         Ok(())
     }
 }

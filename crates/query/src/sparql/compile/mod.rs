@@ -43,9 +43,7 @@ use super::budget::Budget;
 use super::dataset::DatasetIds;
 use super::plan::{CompiledQuery, Join, Place, QueryForm, Source, Step};
 use super::row::{Term, Var, Vars};
-use crate::closure::literals::SearchedGraphs;
 use crate::error::Result;
-use crate::request::quads::GraphFilter;
 use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
@@ -84,8 +82,6 @@ pub(super) fn compile(
             .then(|| Statistics::gather(pattern, closure, View::Asserted, is_shown))
             .transpose()?,
         active: if dataset.default.is_some() { ActiveGraph::Given } else { ActiveGraph::View },
-        searched: dataset.default.clone().map_or(SearchedGraphs::View, SearchedGraphs::Merged),
-        named_graphs: dataset.named.clone(),
         budget,
         base_iri: base_iri.clone(),
         now: oxsdatatypes::DateTime::now(),
@@ -130,10 +126,6 @@ struct Compiler<'a> {
     /// Those of the other side of `GRAPH`, if the two sides read different views.
     other_statistics: Option<Statistics<'a>>,
     active: ActiveGraph,
-    /// What is known of the active graph before the plan runs.
-    searched: SearchedGraphs,
-    /// Those that `GRAPH` sees.
-    named_graphs: GraphFilter,
     budget: &'a Budget<'a>,
     base_iri: Option<Iri<String>>,
     now: oxsdatatypes::DateTime,
@@ -230,7 +222,7 @@ impl<'a> Compiler<'a> {
         PlanBuilder {
             size: Cardinality::of(rows.len() as f64, all.clone()),
             certain: always.map(|column| variables[column]).collect(),
-            steps: vec![Step::Source(Source::Values { variables, rows, graphs: None })],
+            steps: vec![Step::Source(Source::Values { variables, rows })],
             maybe: all.clone(),
             maybe_decoded: all.clone(),
             decoded: all,

@@ -10,7 +10,7 @@ use super::{Evaluator, Sink};
 use crate::Error;
 use crate::closure::pages::{FETCH_ROWS, FIRST_FETCH_ROWS};
 use crate::error::Result;
-use crate::sparql::plan::{Direction, Plan, Source};
+use crate::sparql::plan::{Direction, LabelSearch, Plan, Source};
 use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
 
 impl Evaluator<'_> {
@@ -26,20 +26,14 @@ impl Evaluator<'_> {
                 }
                 sink(vec![row])
             }
-            Source::Values { variables, rows, graphs } => self.batched(sink, |out| {
-                rows.iter().enumerate().try_for_each(|(position, cells)| {
+            Source::Values { variables, rows } => self.batched(sink, |out| {
+                rows.iter().try_for_each(|cells| {
                     let mut row = self.unit();
-                    match graphs {
-                        Some((graphs, Some(variable))) => {
-                            row.values[*variable] = Value::Key(graphs[position])
-                        }
-                        Some((graphs, None)) if self.graph != Some(graphs[position]) => return Ok(()),
-                        _ => {}
-                    }
                     variables.iter().zip(cells).for_each(|(&at, cell)| row.values[at] = cell.clone().into());
                     out.push(row)
                 })
             }),
+            Source::Labels(search) => self.labels(search, sink),
             Source::Distinct { input, variables } => self.distinct(input, variables, sink),
             Source::Sort { input, keys, needed } => self.sort(input, keys, *needed, sink),
             Source::TopK { values, key, input, needed } => self.top_k(values, *key, input, *needed, sink),
@@ -47,6 +41,27 @@ impl Evaluator<'_> {
             Source::Group { input, keys, aggregates } => self.group(input, keys, aggregates, sink),
             Source::Shuffled(shuffled) => self.shuffled(shuffled, sink),
         }
+    }
+
+    fn labels(&self, LabelSearch { words, closest, variables }: &LabelSearch, sink: Sink) -> Result<()> {
+        let properties = self.closure.label_properties(self.context.view)?;
+        let term = |text: &[u8], key| Value::Term(Term { text: text.into(), key });
+        let names = Vec::from_iter(properties.iter().map(|(key, name)| term(name, Some(*key))));
+        let ranks = [0, 1, 2, 3, 4].map(|rank| Value::Term(Term::new(&oxrdf::Literal::from(rank as i64))));
+        self.closure.find_labels(self.context.view, words, &properties, *closest, &mut |labels| {
+            self.budget.proceed()?;
+            self.batched(sink, |out| {
+                for label in labels {
+                    for (_, name) in names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1) {
+                        let values = [Value::Key(label.id), name.clone(), ranks[label.distance.rank].clone()];
+                        let mut row = self.unit();
+                        variables.iter().zip(values).for_each(|(&at, value)| row.values[at] = value);
+                        out.push(row)?;
+                    }
+                }
+                Ok(())
+            })
+        })
     }
 
     fn distinct(&self, input: &Plan, variables: &[Var], sink: Sink) -> Result<()> {
