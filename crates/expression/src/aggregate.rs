@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
-use crate::{CompileError, OrderKey, Value, arithmetic::divide, sum::ExactSum};
+use crate::{CompileError, OrderKey, OverLimit, Value, arithmetic::divide, numeral::Ratio, sum::ExactSum};
 
 /// A function of all the values in a group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ impl TryFrom<&AggregateFunction> for Aggregate {
 /// One aggregate of one group, so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accumulator {
-    /// How many values have been taken in. It saturates, which makes a count that is too large for SPARQL an error.
+    /// How many values have been taken in. It saturates, and is then [over a limit](Self::check).
     count: u64,
     /// How many values it could not take. One makes the result an error.
     errors: u64,
@@ -177,9 +177,19 @@ impl Accumulator {
         }
     }
 
+    /// For one that has no [result](Self::result): fails if that is because it is too large to compute.
+    pub fn check(&self) -> Result<(), OverLimit> {
+        match &self.state {
+            AccumulatorState::Count | AccumulatorState::Sum { .. } if self.count == u64::MAX => Err(OverLimit::Count),
+            AccumulatorState::Sum { .. } if self.errors == 0 => Err(OverLimit::Number),
+            _ => Ok(()),
+        }
+    }
+
     /// The aggregate of what it has taken in.
     pub fn result(&self) -> Option<Value<'_>> {
-        let count = i64::try_from(self.count).ok().map(Value::Integer);
+        let long = || Ratio(self.count.into(), 1.into()).to_integer().filter(|_| self.count < u64::MAX);
+        let count = i64::try_from(self.count).ok().map(Value::Integer).or_else(long);
         match &self.state {
             AccumulatorState::Count => count,
             AccumulatorState::Choice { wanted, best } if *wanted == Preference::Any || self.errors == 0 => {

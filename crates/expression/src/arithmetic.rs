@@ -1,8 +1,8 @@
-//! `+`, `-`, `*`, `/` and the functions on numbers. A result that does not fit its type is an error.
+//! `+`, `-`, `*`, `/` and the functions on numbers. A result that does not fit an `i64` or a [`Decimal`] is a [long](Value::Long) one.
 
 use oxsdatatypes::Decimal;
 
-use crate::decimal::{product, quotient, short_as_double, units};
+use crate::decimal::{is_tiny, product, quotient, short_as_double, units};
 use crate::numeral::{Numeral, Ratio};
 use crate::{Value, calendar};
 
@@ -88,72 +88,74 @@ impl Value<'_> {
     }
 }
 
-/// What `operate` makes of the dividends and divisors of two [`Longs`].
+/// What `operate` makes of the dividends and divisors of two integers or decimals.
 fn exactly(left: &Value, right: &Value, operate: fn(Ratio, Ratio) -> Ratio) -> Option<Ratio> {
     Some(operate(left.as_numeral()?.ratio()?, right.as_numeral()?.ratio()?))
 }
 
 /// The same, as an integer if both are, and else as a decimal.
+#[cold]
 fn in_their_type(left: &Value, right: &Value, operate: fn(Ratio, Ratio) -> Ratio) -> Option<Value<'static>> {
     let result = exactly(left, right, operate)?;
-    match left.is_integer() && right.is_integer() {
-        true => result.to_integer().map(Value::Integer),
-        false => result.to_decimal().map(Value::Decimal),
-    }
+    if left.is_integer() && right.is_integer() { result.to_integer() } else { result.to_decimal() }
 }
 
 pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right) {
-        Some(Integers(left, right)) => Value::Integer(left.checked_add(right)?),
-        Some(Decimals(left, right)) => Value::Decimal(left.checked_add(right)?),
-        Some(Longs) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 + b.0 * &a.1, a.1 * b.1))?,
+        Some(Integers(left, right)) if let Some(sum) = left.checked_add(right) => Value::Integer(sum),
+        Some(Decimals(left, right)) if let Some(sum) = left.checked_add(right) => Value::Decimal(sum),
         Some(Floats(left, right)) => Value::Float(left + right),
         Some(Doubles(left, right)) => Value::Double(left + right),
+        Some(_) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 + b.0 * &a.1, a.1 * b.1))?,
         None => calendar::add(left, right)?,
     })
 }
 
 pub(crate) fn subtract(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right) {
-        Some(Integers(left, right)) => Value::Integer(left.checked_sub(right)?),
-        Some(Decimals(left, right)) => Value::Decimal(left.checked_sub(right)?),
-        Some(Longs) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 - b.0 * &a.1, a.1 * b.1))?,
+        Some(Integers(left, right)) if let Some(rest) = left.checked_sub(right) => Value::Integer(rest),
+        Some(Decimals(left, right)) if let Some(rest) = left.checked_sub(right) => Value::Decimal(rest),
         Some(Floats(left, right)) => Value::Float(left - right),
         Some(Doubles(left, right)) => Value::Double(left - right),
+        Some(_) => in_their_type(left, right, |a, b| Ratio(a.0 * &b.1 - b.0 * &a.1, a.1 * b.1))?,
         None => calendar::subtract(left, right)?,
     })
 }
 
 pub(crate) fn multiply(left: &Value, right: &Value) -> Option<Value<'static>> {
     Some(match Promoted::of(left, right)? {
-        Integers(left, right) => Value::Integer(left.checked_mul(right)?),
-        Decimals(left, right) => Value::Decimal(product(left, right)?),
-        Longs => in_their_type(left, right, |a, b| Ratio(a.0 * b.0, a.1 * b.1))?,
+        Integers(left, right) if let Some(product) = left.checked_mul(right) => Value::Integer(product),
+        Decimals(left, right)
+            if let Some(product) = product(left, right)
+                && (!is_tiny(product) || units(left) == 0 || units(right) == 0) =>
+        {
+            Value::Decimal(product)
+        }
         Floats(left, right) => Value::Float(left * right),
         Doubles(left, right) => Value::Double(left * right),
+        _ => in_their_type(left, right, |a, b| Ratio(a.0 * b.0, a.1 * b.1))?,
     })
 }
 
 pub(crate) fn divide(left: &Value, right: &Value) -> Option<Value<'static>> {
+    let short = |dividend, divisor| quotient(dividend, divisor).filter(|&it| dividend == 0 || !is_tiny(it));
     Some(match Promoted::of(left, right) {
-        Some(Integers(left, right)) => Value::Decimal(quotient(left.into(), right.into())?),
-        Some(Decimals(left, right)) => Value::Decimal(quotient(units(left), units(right))?),
-        Some(Longs) => {
-            Value::Decimal(exactly(left, right, |a, b| Ratio(a.0 * b.1, a.1 * b.0))?.to_decimal()?)
-        }
+        Some(Integers(left, right)) if let Some(it) = short(left.into(), right.into()) => Value::Decimal(it),
+        Some(Decimals(left, right)) if let Some(it) = short(units(left), units(right)) => Value::Decimal(it),
         Some(Floats(left, right)) => Value::Float(left / right),
         Some(Doubles(left, right)) => Value::Double(left / right),
+        Some(_) => exactly(left, right, |a, b| Ratio(a.0 * b.1, a.1 * b.0))?.to_decimal()?,
         None => calendar::divide(left, right)?,
     })
 }
 
 pub(crate) fn negate(value: &Value) -> Option<Value<'static>> {
     Some(match *value {
-        Value::Integer(it) => Value::Integer(it.checked_neg()?),
-        Value::Decimal(it) => Value::Decimal(it.checked_neg()?),
+        Value::Integer(it) if let Some(negated) = it.checked_neg() => Value::Integer(negated),
+        Value::Decimal(it) if let Some(negated) = it.checked_neg() => Value::Decimal(negated),
         // A negative constant is parsed as a negation, so this one must not fail.
-        Value::Long { is_integer, .. } => {
-            let name = if is_integer { "integer" } else { "decimal" };
+        Value::Integer(_) | Value::Decimal(_) | Value::Long { .. } => {
+            let name = if value.is_integer() { "integer" } else { "decimal" };
             Value::of_lexical(&value.as_numeral()?.negated().to_string(), name)?
         }
         Value::Float(it) => Value::Float(-it),
@@ -171,14 +173,12 @@ pub(crate) fn to_whole(
     value: &Value,
     of_decimal: fn(Decimal) -> Option<Decimal>,
     of_double: fn(f64) -> f64,
+    of_ratio: fn(Ratio) -> Ratio,
 ) -> Option<Value<'static>> {
     Some(match *value {
-        Value::Integer(it) => Value::Integer(it),
-        Value::Decimal(it) => Value::Decimal(of_decimal(it)?),
-        Value::Long { ref numeral, is_integer } => match numeral.abridged().ratio()?.to_decimal() {
-            Some(short) if !is_integer => Value::Decimal(of_decimal(short)?),
-            _ => return None,
-        },
+        Value::Integer(_) | Value::Long { is_integer: true, .. } => value.borrowed().into_owned(),
+        Value::Decimal(it) if let Some(whole) = of_decimal(it) => Value::Decimal(whole),
+        Value::Decimal(_) | Value::Long { .. } => of_ratio(value.as_numeral()?.abridged().ratio()?).to_decimal()?,
         Value::Float(it) => Value::Float(of_double(it.into()) as f32),
         Value::Double(it) => Value::Double(of_double(it)),
         _ => return None,

@@ -3,7 +3,7 @@
 use oxsdatatypes::{Double, Float};
 
 use crate::decimal::{ONE, nearest_decimal, units};
-use crate::{Value, value::XSD};
+use crate::{Value, numeral::Ratio, value::XSD};
 
 /// XML Schema's kinds of integer, each with its least and its greatest value.
 pub const INTEGERS: [(&str, i128, i128); 13] = [
@@ -26,8 +26,7 @@ pub const INTEGERS: [(&str, i128, i128); 13] = [
 pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
     Some(match (target, value) {
         (_, Value::String { .. }) => {
-            let read = Value::of_lexical(value.as_simple()?.trim_matches([' ', '\t', '\r', '\n']), target);
-            read.filter(|it| !matches!(it, Value::Long { is_integer: true, .. }))?
+            Value::of_lexical(value.as_simple()?.trim_matches([' ', '\t', '\r', '\n']), target)?
         }
         (_, Value::Typed { .. }) => return None,
         (_, Value::Boolean(it)) => cast(&Value::Integer((*it).into()), target)?,
@@ -35,17 +34,19 @@ pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
         ("double", _) => Value::Double(value.as_double()?),
         ("float", _) => Value::Float(value.as_float()?),
         ("decimal", Value::Float(_) | Value::Double(_)) => {
-            Value::Decimal(nearest_decimal(value.as_double()?)?)
+            let double = value.as_double()?;
+            let nearest = nearest_decimal(double).filter(|&it| units(it) != 0 || double == 0.0);
+            nearest.map(Value::Decimal).or_else(|| Ratio::of_double(double)?.to_decimal())?
         }
         ("decimal", Value::Long { .. }) => Value::of_lexical(&value.lexical()?, target)?,
         ("decimal", _) => Value::Decimal(value.as_decimal()?),
         ("integer", Value::Integer(it)) => Value::Integer(*it),
-        ("integer", Value::Decimal(it)) => Value::Integer((units(*it) / ONE).try_into().ok()?),
-        ("integer", Value::Long { numeral, .. }) => Value::Integer(numeral.ratio()?.to_integer()?),
-        ("integer", _) => {
-            let finite = value.as_double().filter(|it| it.is_finite())?;
-            Value::Integer((finite as i128).try_into().ok()?)
-        }
+        ("integer", Value::Decimal(it)) if let Ok(whole) = (units(*it) / ONE).try_into() => Value::Integer(whole),
+        ("integer", Value::Decimal(_) | Value::Long { .. }) => value.as_numeral()?.abridged().ratio()?.to_integer()?,
+        ("integer", _) => match value.as_double()? {
+            short if short.abs() < i64::MAX as f64 => Value::Integer(short as i64),
+            long => Ratio::of_double(long)?.to_integer()?,
+        },
         ("dateTime", _) => Value::DateTime(value.as_date_time()?),
         ("date", _) => Value::Date(value.as_date_time()?.try_into().ok()?),
         ("time", _) => Value::Time(value.as_time()?),
@@ -58,14 +59,8 @@ pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
 
 /// `value` as the one of [`INTEGERS`] that is named by the IRI `datatype`.
 pub(crate) fn to_kind_of_integer<'a>(value: &Value, datatype: &Value<'a>) -> Option<Value<'a>> {
-    let (Value::Integer(integer), datatype) = (cast(value, "integer")?, datatype.lexical()?) else {
-        return None;
-    };
-    let &(_, least, greatest) =
-        INTEGERS.iter().find(|(name, ..)| datatype.strip_prefix(XSD) == Some(name))?;
-    (least..=greatest)
-        .contains(&integer.into())
-        .then(|| Value::Typed { lexical: integer.to_string().into(), datatype })
+    let (lexical, datatype) = (cast(value, "integer")?.lexical()?, datatype.lexical()?);
+    Value::of_lexical(&lexical, datatype.strip_prefix(XSD)?).map(|_| Value::Typed { lexical, datatype })
 }
 
 /// `xsd:string`, which unlike `STR` writes a value, and a float without an exponent.

@@ -142,19 +142,6 @@ impl<'a> FormulaCompiler<'a> {
         Ok(call(function, self.nodes(operands.iter().copied(), function.reads)?))
     }
 
-    /// A constant that is over the limits would fail every run, so it is refused.
-    fn patterns(
-        &self,
-        pattern: &FormulaNode,
-        flags: Option<&FormulaNode>,
-    ) -> Result<RegexCache, CompileError> {
-        let patterns = RegexCache::new(self.context.is_limited);
-        if let Some(text) = pattern.as_constant() {
-            patterns.check(text, flags.and_then(FormulaNode::as_constant))?;
-        }
-        Ok(patterns)
-    }
-
     fn function(&mut self, parsed: &Parsed, operands: &'a [Expression]) -> Result<FormulaNode, CompileError> {
         let unknown = || CompileError::UnknownFunction(parsed.to_string());
         let name = match (parsed, operands.len()) {
@@ -164,12 +151,14 @@ impl<'a> FormulaCompiler<'a> {
                 )));
             }
             (Parsed::Regex, 2 | 3) => {
-                let operands = self.nodes(operands, Needs::Terms)?;
-                return Ok(FormulaNode::Regex(self.patterns(&operands[1], operands.get(2))?, operands));
+                let (patterns, operands) = (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
+                patterns.check(&operands[1], operands.get(2), None)?;
+                return Ok(FormulaNode::Regex(patterns, operands));
             }
             (Parsed::Replace, 3 | 4) => {
-                let operands = self.nodes(operands, Needs::Terms)?;
-                return Ok(FormulaNode::Replace(self.patterns(&operands[1], operands.get(3))?, operands));
+                let (patterns, operands) = (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
+                patterns.check(&operands[1], operands.get(3), operands.get(2))?;
+                return Ok(FormulaNode::Replace(patterns, operands));
             }
             (Parsed::Custom(iri), 1)
                 if INTEGERS[1..].iter().any(|(name, ..)| iri.as_str().strip_prefix(XSD) == Some(name)) =>

@@ -5,6 +5,14 @@ use oxsdatatypes::Decimal;
 /// A decimal is a whole number of 10^-18, and this many of those make one.
 pub(crate) const ONE: i128 = 1_000_000_000_000_000_000;
 
+pub(crate) const PLACES: usize = 18;
+/// A decimal is *tiny* if so many of its places are zero, and all that comes before them.
+pub(crate) const TINY_PLACES: usize = 9;
+
+pub(crate) fn is_tiny(decimal: Decimal) -> bool {
+    units(decimal).unsigned_abs() < 10_u128.pow((PLACES - TINY_PLACES) as u32)
+}
+
 pub(crate) fn units(decimal: Decimal) -> i128 {
     i128::from_be_bytes(decimal.to_be_bytes())
 }

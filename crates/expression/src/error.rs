@@ -16,6 +16,12 @@ pub enum OverLimit {
     /// A valid regular expression has something that cannot be evaluated. This is what, and how it begins.
     #[error("a regular expression in the data has {0}, which is not supported: \"{1}\"")]
     Unsupported(&'static str, String),
+    /// A number has too many digits to compute with. For a limited formula that is a plain error.
+    #[error("an expression computes with a number of over {} digits", crate::numeral::DIGITS_MAX)]
+    Number,
+    /// A group is too large to count.
+    #[error("a group has 2^64 solutions or more, which cannot be counted")]
+    Count,
 }
 
 impl OverLimit {
@@ -29,7 +35,7 @@ impl OverLimit {
     }
 }
 
-fn start_of(pattern: &str) -> String {
+pub(crate) fn start_of(pattern: &str) -> String {
     pattern.chars().take(100).collect()
 }
 
@@ -58,4 +64,14 @@ pub enum CompileError {
     LargePattern,
     #[error("a regular expression in it has {0}, which is not supported")]
     UnsupportedPattern(&'static str),
+    #[error("the regular expression \"{0}\" is not one of XPath: {1}")]
+    InvalidPattern(String, String),
+    #[error("a regular expression, its flags and its replacement must be strings without a language, and not {0}")]
+    PatternType(String),
+    #[error("a regular expression can have only the flags i, m, q, s and x, and not \"{0}\"")]
+    Flags(String),
+    #[error("REPLACE cannot take \"{0}\", which matches the empty string: write + for *")]
+    EmptyMatch(String),
+    #[error("the replacement \"{0}\" has a $ or a \\ that escapes nothing: put a \\ before it")]
+    Replacement(String),
 }

@@ -94,7 +94,8 @@ impl Formula {
     }
 
     fn at_limit<T: Default>(&self, limit: OverLimit) -> Result<T, OverLimit> {
-        if self.1 == AtLimit::Fails { Err(limit) } else { Ok(T::default()) }
+        let is_plain_error = self.0.is_limited && limit == OverLimit::Number;
+        if self.1 == AtLimit::Fails && !is_plain_error { Err(limit) } else { Ok(T::default()) }
     }
 
     /// The positions of two variables, if all that it says is `!=` between them.
@@ -155,7 +156,7 @@ impl FormulaNode {
             Self::Constant(_) | Self::Argument(_) => self.term(row),
             Self::Bound(position) => Ok(Value::Boolean(row[*position].is_some())),
             Self::Call(function, operands) => {
-                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or(NoValue::Error))
+                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or_else(|| why_not(function, it)))
             }
             Self::Regex(patterns, operands) => {
                 Self::call(operands, Needs::Terms, row, |it| patterns.test(it))
@@ -247,6 +248,17 @@ impl FormulaNode {
             [first, second, third] => apply(&[argument(first)?, argument(second)?, argument(third)?]),
             _ => apply(&operands.iter().map(argument).collect::<Evaluated<Vec<_>>>()?),
         }
+    }
+}
+
+/// Why `function` has no value for these `arguments`.
+#[cold]
+fn why_not(function: &Function, arguments: &[Value]) -> NoValue {
+    let is_too_long = |it: &Value| matches!(it, Value::Long { numeral, .. } if numeral.is_too_long());
+    let computes = ["+", "-", "*", "/", "ROUND", "CEIL", "FLOOR", "integer"].contains(&function.name);
+    match computes && arguments.iter().all(Value::is_number) && arguments.iter().any(is_too_long) {
+        true => NoValue::OverLimit(OverLimit::Number.into()),
+        false => NoValue::Error,
     }
 }
 

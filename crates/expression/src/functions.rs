@@ -10,6 +10,7 @@ use crate::{
     arithmetic::{self, to_whole},
     calendar,
     cast::{self, cast},
+    numeral::Ratio,
     order,
     strings::{self, compatible, hash},
 };
@@ -92,9 +93,9 @@ static FUNCTIONS: &[Function] = &[
     values("SHA512", 1, |it| hash::<sha2::Sha512>(&it[0])),
     // Numbers
     values("ABS", 1, |it| arithmetic::absolute(&it[0])),
-    values("ROUND", 1, |it| to_whole(&it[0], Decimal::checked_round, arithmetic::round_half_up)),
-    values("CEIL", 1, |it| to_whole(&it[0], Decimal::checked_ceil, f64::ceil)),
-    values("FLOOR", 1, |it| to_whole(&it[0], Decimal::checked_floor, f64::floor)),
+    values("ROUND", 1, |it| to_whole(&it[0], Decimal::checked_round, arithmetic::round_half_up, Ratio::round)),
+    values("CEIL", 1, |it| to_whole(&it[0], Decimal::checked_ceil, f64::ceil, Ratio::ceil)),
+    values("FLOOR", 1, |it| to_whole(&it[0], Decimal::checked_floor, f64::floor, Ratio::floor)),
     values("RAND", 0, |_| Some(Value::Double(rand::random()))),
     // Dates and times
     values("YEAR", 1, |it| calendar::part(&it[0], DateTime::year, Date::year)),

@@ -35,8 +35,6 @@ pub(crate) fn equals(left: &Value, right: &Value) -> Option<bool> {
     match (left, right) {
         _ if equals_only_itself(left) || equals_only_itself(right) => Some(left == right),
         (Value::Typed { .. }, _) | (_, Value::Typed { .. }) => (left == right).then_some(true),
-        // A date without a time zone is neither equal nor unequal to a near one that has one.
-        (Value::Date(left), Value::Date(right)) => left.partial_cmp(right).map(Ordering::is_eq),
         _ => Some(compare(left, right) == Some(Ordering::Equal)),
     }
 }
@@ -44,6 +42,8 @@ pub(crate) fn equals(left: &Value, right: &Value) -> Option<bool> {
 /// [`Value::compare`] of interpreted terms.
 #[inline]
 fn compare(left: &Value, right: &Value) -> Option<Ordering> {
+    // The library has no order where a missing time zone could matter. XPath takes the implicit one, which is UTC.
+    let in_utc = || left.seconds()?.partial_cmp(&right.seconds()?);
     match (left, right) {
         (Value::String { text, language }, Value::String { text: other, language: its }) => {
             (language == its).then(|| text.cmp(other))
@@ -52,9 +52,9 @@ fn compare(left: &Value, right: &Value) -> Option<Ordering> {
             (left == right).then_some(Ordering::Equal)
         }
         (Value::Boolean(left), Value::Boolean(right)) => left.partial_cmp(right),
-        (Value::DateTime(left), Value::DateTime(right)) => left.partial_cmp(right),
-        (Value::Date(left), Value::Date(right)) => left.partial_cmp(right),
-        (Value::Time(left), Value::Time(right)) => left.partial_cmp(right),
+        (Value::DateTime(left), Value::DateTime(right)) => left.partial_cmp(right).or_else(in_utc),
+        (Value::Date(left), Value::Date(right)) => left.partial_cmp(right).or_else(in_utc),
+        (Value::Time(left), Value::Time(right)) => left.partial_cmp(right).or_else(in_utc),
         _ => match Promoted::of(left, right) {
             Some(Promoted::Integers(left, right)) => left.partial_cmp(&right),
             Some(Promoted::Decimals(left, right)) => left.partial_cmp(&right),

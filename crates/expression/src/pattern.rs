@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CompileError, OverLimit, Value,
-    error::{Evaluated, NoValue, VALUE_BYTES_MAX},
+    error::{Evaluated, NoValue, VALUE_BYTES_MAX, start_of},
+    formula::FormulaNode,
     limited::{PATTERN_BYTES_MAX, PatternError, RecentPatterns, compile_within, parse},
     xpath,
 };
@@ -50,17 +51,49 @@ impl RegexCache {
         Self { is_limited, first: OnceLock::new() }
     }
 
-    /// Refuses a constant that is not supported, or over the limits, if there are any. With those it counts as the first pattern.
-    pub fn check(&self, text: &Value, flags: Option<&Value>) -> Result<(), CompileError> {
-        let Some(text) = text.as_simple() else { return Ok(()) };
-        let flags = flags.and_then(Value::as_simple).unwrap_or_default();
-        if !self.is_limited {
-            return xpath::translate(text, flags).map(drop).map_err(CompileError::UnsupportedPattern);
+    /// Refuses the constants among the operands if the call could have no value with them, or would be over the limits, if there are
+    /// any. With those the pattern counts as the first.
+    pub fn check(
+        &self,
+        pattern: &FormulaNode,
+        flags: Option<&FormulaNode>,
+        replacement: Option<&FormulaNode>,
+    ) -> Result<(), CompileError> {
+        fn constant(operand: &FormulaNode) -> Result<Option<&str>, CompileError> {
+            let wrong = |value: &Value| CompileError::PatternType(start_of(&value.to_string()));
+            operand.as_constant().map(|value| value.as_simple().ok_or_else(|| wrong(value))).transpose()
         }
-        match self.first.get_or_init(|| CompiledRegex::compile(text, flags, true)).regex {
-            Err(RegexError::TooLarge) => Err(CompileError::LargePattern),
-            Err(RegexError::Unsupported(what)) => Err(CompileError::UnsupportedPattern(what)),
-            _ => Ok(()),
+        let (text, inserted) = (constant(pattern)?, replacement.map_or(Ok(None), constant)?);
+        // What the others mean depends on the flags.
+        let Some(flags) = flags.map_or(Ok(Some("")), constant)? else { return Ok(()) };
+        if !are_flags(flags) {
+            return Err(CompileError::Flags(start_of(flags)));
+        }
+        if let Some(wrong) = inserted.filter(|it| !flags.contains('q') && translate(it, 0).is_none()) {
+            return Err(CompileError::Replacement(start_of(wrong)));
+        }
+        let Some(text) = text else { return Ok(()) };
+        if self.is_limited
+            && let Err(RegexError::TooLarge) = self.first.get_or_init(|| CompiledRegex::compile(text, flags, true)).regex
+        {
+            return Err(CompileError::LargePattern);
+        }
+        let translated = xpath::translate(text, flags).map_err(CompileError::UnsupportedPattern)?;
+        if matches!(parse(&translated), Err(PatternError::TooLarge)) {
+            return Ok(());
+        }
+        let invalid = |why: String| Err(CompileError::InvalidPattern(start_of(text), why));
+        match regex_syntax::ParserBuilder::new().utf8(false).build().parse(&translated) {
+            Err(regex_syntax::Error::Parse(error)) => invalid(error.kind().to_string()),
+            Err(regex_syntax::Error::Translate(error)) => invalid(error.kind().to_string()),
+            Err(error) => invalid(error.to_string()),
+            Ok(tree) if replacement.is_some() && tree.properties().minimum_len() == Some(0) => {
+                match &self.first.get_or_init(|| CompiledRegex::compile(text, flags, self.is_limited)).regex {
+                    Ok(regex) if regex.is_match(b"") => Err(CompileError::EmptyMatch(start_of(text))),
+                    _ => Ok(()),
+                }
+            }
+            Ok(_) => Ok(()),
         }
     }
 
@@ -161,7 +194,7 @@ impl CompiledRegex {
         };
         let regex = if is_limited && text.len() > PATTERN_BYTES_MAX {
             Err(RegexError::TooLarge)
-        } else if !flags.chars().all(|flag| "imqsx".contains(flag)) {
+        } else if !are_flags(flags) {
             Err(RegexError::Invalid)
         } else {
             xpath::translate(text, flags).map_err(RegexError::Unsupported).and_then(build)
@@ -169,6 +202,10 @@ impl CompiledRegex {
         let bytes = text.len() + flags.len() + regex.as_ref().map_or(0, |it| it.1);
         Self { text: text.into(), flags: flags.into(), is_limited, regex: regex.map(|it| it.0), bytes }
     }
+}
+
+fn are_flags(flags: &str) -> bool {
+    flags.chars().all(|flag| "imqsx".contains(flag))
 }
 
 /// Whether a `REPLACE` could make too long a text. It counts each `$` as a copy of the whole match.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Value,
     decimal::{ONE, binary_parts, of_units, units},
+    numeral::Ratio,
 };
 
 /// The finite terms add up to `small + large / (2^halvings * 10^places)`, in units of 10^-18.
@@ -116,10 +117,12 @@ impl ExactSum {
         if self.has(NumberKind::Float) {
             return self.written().parse().ok().map(Value::Float);
         }
-        let units = i128::try_from(self.dividend() / self.divisor()).ok()?;
+        let (is_short, exact) = (self.large == BigInt::ZERO, || Ratio(self.dividend(), self.divisor() * ONE));
         match self.has(NumberKind::Decimal) {
-            true => Some(Value::Decimal(of_units(units))),
-            false => (units / ONE).try_into().ok().map(Value::Integer),
+            true if is_short => Some(Value::Decimal(of_units(self.small))),
+            true => exact().to_decimal(),
+            false if is_short && let Ok(sum) = (self.small / ONE).try_into() => Some(Value::Integer(sum)),
+            false => exact().to_integer(),
         }
     }
 

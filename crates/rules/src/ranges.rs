@@ -45,7 +45,6 @@ impl BuiltIn {
                 [start.min(its_start), end.max(its_end)]
             }),
             number if number.is_number() => number.as_double().map(|number| around(number, 1e-12)),
-            // A time without a zone is ordered against one with a zone only if any zone would give that order, UTC included.
             time => time.seconds().map(|seconds| around(Double::from(seconds).into(), 1e-12)),
         };
         range.unwrap_or_else(everything)

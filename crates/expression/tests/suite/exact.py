@@ -28,9 +28,11 @@ def fitted(kind, x):
     """A computed number."""
     if kind in BINARY:
         return kind, nearest(kind, x)
-    scale, bits = (1, 63) if kind == "integer" else (ONE, 127)
-    units = math.trunc(x * scale)
-    return (kind, Fraction(units, scale)) if -(2**bits) <= units < 2**bits else None
+    scale = 1 if kind == "integer" else ONE
+    if kind == "decimal" and 0 < abs(x) * 10**9 < 1:
+        while abs(x) * scale < ONE // 10:
+            scale *= 10
+    return kind, Fraction(math.trunc(x * scale), scale)
 
 
 def term(number):
@@ -57,7 +59,8 @@ def cast(kind, number):
     if kind == "integer":
         return fitted(kind, x)
     if source in BINARY:
-        return fitted(kind, Fraction(math.ceil(abs(x) * ONE - HALF) * (1 if x > 0 else -1), ONE))
+        closest = Fraction(math.ceil(abs(x) * ONE - HALF) * (1 if x > 0 else -1), ONE)
+        return (kind, closest) if closest else fitted(kind, x)
     return kind, x
 
 
@@ -97,10 +100,8 @@ def cases(a, b):
         yield f"?a {sign} ?b", fitted(kind, compute(x, y))
     if y != 0:
         yield "?a / ?b", fitted("decimal" if kind == "integer" else kind, x / y)
-    # The last whole decimals are left out, since what lies just beyond them is an error however it would round.
-    if abs(abs(a[1]) - 2**127 // ONE) > 2:
-        for name, whole in [("FLOOR", math.floor), ("CEIL", math.ceil), ("ROUND", lambda x: math.floor(x + HALF))]:
-            yield f"{name}(?a)", fitted(a[0], Fraction(whole(a[1])))
+    for name, whole in [("FLOOR", math.floor), ("CEIL", math.ceil), ("ROUND", lambda x: math.floor(x + HALF))]:
+        yield f"{name}(?a)", fitted(a[0], Fraction(whole(a[1])))
 
 
 random.seed(1)

@@ -24,11 +24,22 @@ fn results_are_these_very_terms() {
         (r#"sameTerm(STRDT("a", xsd:string), "a")"#, "true"),
         (r#"STRLANG("a", "EN")"#, r#""a"@en"#),
         // Errors
-        ("9223372036854775807 + 1", ""),
-        ("1 / 0", ""),
+                ("1 / 0", ""),
         (r#"IRI("a b:c")"#, ""),
         (r#"IRI("relative")"#, ""),
         ("1/0 IN ()", "false"),
+        // Nothing overflows, and only zero comes out as zero.
+        ("9223372036854775807 + 1", "9223372036854775808"),
+        ("-9223372036854775807 - 2", "-9223372036854775809"),
+        ("4294967296 * 4294967296", "18446744073709551616"),
+        ("ABS(-9223372036854775807 - 1)", "9223372036854775808"),
+        ("100000000000000000000.5 * 10.1", "1010000000000000000005.05"),
+        ("xsd:integer(1e20)", "100000000000000000000"),
+        ("xsd:unsignedLong(9223372036854775807 + 1)", r#""9223372036854775808"^^xsd:unsignedLong"#),
+        ("xsd:long(9223372036854775807 + 1)", ""),
+        ("0.0000000001 * 0.0000000001", "0.00000000000000000001"),
+        ("1 / 3000000000000000000000", "0.000000000000000000000333333333333333333"),
+        ("xsd:decimal(1e-30) > 0", "true"),
         // Decimals are cut off, and do not fail, where they have too many places.
         ("(1/3) * 0.5", "0.166666666666666666"),
         ("-1000.5 / (1/3)", "-3001.500000000000003001"),
@@ -39,7 +50,12 @@ fn results_are_these_very_terms() {
         (r#""NaN"^^xsd:double <= "NaN"^^xsd:double"#, "false"),
         (r#"1 < "NaN"^^xsd:double"#, "false"),
         (r#"sameTerm("NaN"^^xsd:double, 0e0 / 0)"#, "true"),
-        (r#""2020-02-29"^^xsd:date = "2020-02-29Z"^^xsd:date"#, ""),
+        (r#""2020-02-29"^^xsd:date = "2020-02-29Z"^^xsd:date"#, "true"),
+        (r#""2020-02-29"^^xsd:date < "2020-02-29-01:00"^^xsd:date"#, "true"),
+        (r#""11:00:00"^^xsd:time < "12:00:00Z"^^xsd:time"#, "true"),
+        (r#""11:00:00"^^xsd:time > "12:00:00+02:00"^^xsd:time"#, "true"),
+        (r#""2020-02-29T11:00:00"^^xsd:dateTime < "2020-02-29T12:00:00Z"^^xsd:dateTimeStamp"#, "true"),
+        (r#""2020-02-29T11:00:00"^^xsd:dateTime IN ("2020-02-29T12:00:00+01:00"^^xsd:dateTime)"#, "true"),
         // Casts and patterns
         (r#"xsd:int("012")"#, r#""12"^^xsd:int"#),
         ("xsd:byte(128)", ""),
@@ -49,10 +65,6 @@ fn results_are_these_very_terms() {
         (r#"REGEX("abcdefghijklmnopqrstuvwxyzabcd", "^\\w{30}$")"#, "true"),
         (r#"REPLACE("ab", "(a)", "$1x$12\\$\\\\")"#, r#""axa2$\\b""#),
         (r#"REPLACE("a.b", ".", "$0", "q")"#, r#""a$0b""#),
-        (r#"REPLACE("ab", "x*", "-")"#, ""),
-        (r#"REPLACE("ab", "", "-", "q")"#, ""),
-        (r#"REPLACE("ab", "a", "$x")"#, ""),
-        (r#"REPLACE("ab", "x", "\\n")"#, ""),
         (r#"REPLACE("a\né\n", "\n^", "-", "m")"#, r#""a-é\n""#),
         (r#"REPLACE("a\n\n", "\n$", "-", "m")"#, r#""a-\n""#),
         (r#"REPLACE("a\n", "[^a]+", "-", "m")"#, r#""a-""#),
@@ -66,8 +78,8 @@ fn results_are_these_very_terms() {
         ("0.33333333333333333333 > 0.333333333333333333", "true"),
         ("-100000000000000000000 < 5", "true"),
         ("0.00000000000000000000012 * 1000000", "0.00000000000000012"),
-        ("100000000000000000000 + 1", ""),
-        (r#"xsd:integer("100000000000000000000")"#, ""),
+        ("100000000000000000000 + 1", "100000000000000000001"),
+        (r#"xsd:integer("100000000000000000000")"#, "100000000000000000000"),
         (r#"isNumeric("18446744073709551615"^^xsd:unsignedLong)"#, "true"),
         (r#"isNumeric("18446744073709551616"^^xsd:unsignedLong)"#, "false"),
         // Truth, and forms that are not valid
@@ -97,6 +109,41 @@ fn results_are_these_very_terms() {
     for (expression, result) in cases {
         let expected = (!result.is_empty()).then(|| constant(result).expect(result).to_string());
         assert_eq!(constant(expression).map(|it| it.to_string()), expected, "{expression}");
+    }
+}
+
+#[test]
+fn a_constant_with_which_a_pattern_has_no_value_is_refused() {
+    // (call, the constant, a part of the refusal)
+    let cases = [
+        ("REGEX('a', #)", "'(?!0)'", "look-around"),
+        ("REGEX('a', #, 'i')", "'[a'", "unclosed"),
+        ("REGEX('a', #)", r"'\\p{Nothing}'", "not one of XPath"),
+        ("REGEX('a', #)", "'a'@en", "without a language"),
+        ("REGEX('a', ?p, #)", "'g'", "only the flags"),
+        ("REPLACE('ab', #, '-')", "'(?<=a)b'", "look-around"),
+        ("REPLACE('ab', #, '-')", "'x*'", "empty string"),
+        ("REPLACE('ab', #, '-', 'q')", "''", "empty string"),
+        ("REPLACE('ab', 'a', #)", "'$x'", "escapes nothing"),
+        ("REPLACE('ab', 'x', #)", r"'\\n'", "escapes nothing"),
+    ];
+    for (call, wrong, why) in cases {
+        for is_limited in [false, true] {
+            let options = CompileOptions { is_limited, ..CompileOptions::default() };
+            let refusal = Formula::compile(&parse(&call.replace('#', wrong)), &options).unwrap_err();
+            assert!(refusal.to_string().contains(why), "{call}: {refusal}");
+        }
+        // From the data it is an error of that one row.
+        let call = formula(&call.replace("?p", "'a'").replace('#', "?wrong"));
+        assert_eq!(call.evaluate(&[constant(wrong)]), Ok(None), "{call}");
+    }
+    assert_eq!(constant("REGEX('(', '(', IF(true, 'q', ''))"), Some(Value::Boolean(true)));
+}
+
+#[test]
+fn a_number_that_is_too_long_to_compute_with_is_over_a_limit() {
+    for long in ["7".repeat(1200), format!("0.{}7", "0".repeat(1200))] {
+        assert_eq!(formula("?a * 2").evaluate(&[constant(&long)]), Err(OverLimit::Number));
     }
 }
 

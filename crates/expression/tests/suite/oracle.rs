@@ -33,7 +33,8 @@ fn may_differ(expression: &str, a: &str, b: &str, theirs: &Option<Term>) -> bool
     let either = |part: &str| a.contains(part) || b.contains(part);
     let orders = ["<", ">"].iter().any(|operator| expression.contains(operator));
     (orders && (either("NaN") || either("#boolean")))
-        || (expression.contains(['=', 'I']) && a.ends_with("#date>") && b.ends_with("#date>") && a != b)
+        // It has no integers beyond 64 bits. `exact` checks ours.
+        || (theirs.is_none() && (either("922337203685477580") || either("e30")))
         || (expression.starts_with("sameTerm") && either("NaN"))
         || (theirs.is_none() && (expression.contains(['/', '*']) || expression.starts_with("SUBSTR")))
         || (theirs.is_none() && expression.contains("Duration("))
@@ -52,6 +53,9 @@ fn with_stand_ins(expression: &str) -> String {
     match expression {
         "!(?a)" | "IF(?a, ?b, 3)" => expression.replace("?a", &truth("?a")),
         "?a && ?b" | "?a || ?b" => expression.replace("?a", &truth("?a")).replace("?b", &truth("?b")),
+        "?a = ?b" | "?a != ?b" | "?a < ?b" | "?a <= ?b" | "?a > ?b" | "?a >= ?b" | "?a IN (?b, 1)" | "?a NOT IN (?b)" => {
+            expression.replace("?a", &zoned("?a")).replace("?b", &zoned("?b"))
+        }
         "?a - ?b" => format!("COALESCE(?a - ?b, {} - {})", zoned("?a"), zoned("?b")),
         // XPath makes an error of a pattern that matches the empty string.
         _ if expression.starts_with("REPLACE") => format!(r#"IF(REGEX("", ?b), 1/0, {expression})"#),

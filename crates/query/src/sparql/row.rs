@@ -145,7 +145,7 @@ impl From<Option<Term>> for Value {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Row {
     pub values: Vec<Value>,
-    /// Saturates, which makes a count that is too large for SPARQL an error.
+    /// Saturates, which fails a query that counts or sums it.
     pub count: u64,
     /// Which of the rows given to the innermost OPTIONAL or EXISTS this one extends.
     pub origin: usize,

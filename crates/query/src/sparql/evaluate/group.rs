@@ -157,6 +157,9 @@ impl<'g, 'a> Groups<'g, 'a> {
                 keys.iter().zip(values).for_each(|(&key, value)| row.values[key] = value);
                 for (accumulator, aggregate) in self.accumulators[position..].iter().zip(self.aggregates) {
                     let result = accumulator.result().map(|it| Term { text: it.to_text().into(), key: None });
+                    if result.is_none() {
+                        accumulator.check()?;
+                    }
                     row.values[aggregate.output] = result.into();
                 }
                 out.push(row)
