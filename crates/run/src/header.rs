@@ -8,7 +8,7 @@ use tessera_engine::Header;
 use crate::calls::Fault;
 
 /// Goes up whenever the same triples and rules may give another closure than before.
-const EDITION: u8 = 1;
+const EDITION: u8 = 2;
 
 pub fn encode(header: &Header) -> Vec<u8> {
     postcard::to_stdvec(&(header, EDITION)).expect("a vector takes any header")

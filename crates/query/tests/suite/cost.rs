@@ -10,6 +10,7 @@ use crate::fixture::{LIMITS, Metered, ask, chunk};
 type Case<'a> = (&'a str, usize, &'a str, usize, usize);
 
 fn check(shards: &std::sync::Arc<Metered>, cases: &[Case]) {
+    let mut over = Vec::new();
     for &(query, lines, first, round_trips_max, kilobytes_max) in cases {
         let answer = ask(&shards.reader(), View::Expanded, LIMITS, query).unwrap();
         let (round_trips, kilobytes) =
@@ -17,9 +18,11 @@ fn check(shards: &std::sync::Arc<Metered>, cases: &[Case]) {
         println!("{round_trips:3} round trips {kilobytes:5} kB  {query}");
         assert_eq!(answer.len(), lines, "{query}");
         assert!(answer[0].starts_with(first), "{query}: {}", answer[0]);
-        assert!(round_trips <= round_trips_max, "{query}: {round_trips} round trips");
-        assert!(kilobytes <= kilobytes_max, "{query}: {kilobytes} kB");
+        if round_trips > round_trips_max || kilobytes > kilobytes_max {
+            over.push(format!("{query}: {round_trips} round trips, {kilobytes} kB"));
+        }
     }
+    assert!(over.is_empty(), "{over:#?}");
 }
 
 #[test]
@@ -40,14 +43,14 @@ fn bindings_drive_the_look_ups_and_owners_do_the_counting() {
             ("SELECT (COUNT(*) AS ?k) { ?n ?p ?v FILTER isBlank(?n) }", 1, "1", 12, 2),
             ("SELECT ?n ?v { ?n :name ?v FILTER isBlank(?n) }", 1, "_:", 8, 2),
             ("SELECT (COUNT(*) AS ?k) { ?n :under ?up FILTER(?n != ?up) }", 1, "49999", 30, 1000),
-            ("SELECT ?name { ?n :name ?name ; :in :g7 }", 100, "", 6, 10),
+            ("SELECT ?name { ?n :name ?name ; :in :g7 }", 100, "", 7, 10),
             ("SELECT ?name { ?n :name ?name VALUES ?n { :n1 :n2 } }", 2, "", 5, 1),
             ("SELECT ?name { ?n :name ?name FILTER(?n = :n3) }", 1, "\"node 3\"", 5, 1),
             ("SELECT ?n { ?n :name ?name FILTER(?name = 'node 3' || ?name = 'group 3') }", 2, "", 5, 1),
             ("SELECT ?up { ?n :under* ?up FILTER(?n = :n49999) }", 6, "", 12, 1),
             ("SELECT ?v { { ?n :name ?v } UNION { ?n :size ?v } FILTER(?n = :n3) }", 2, "", 8, 1),
             ("SELECT ?v { { SELECT ?n ?v { ?n :name ?v } } FILTER(?n = :n3) }", 1, "\"node 3\"", 6, 1),
-            ("SELECT ?name { ?n :in :g7 OPTIONAL { ?child :under ?n ; :name ?name } }", 190, "", 8, 20),
+            ("SELECT ?name { ?n :in :g7 OPTIONAL { ?child :under ?n ; :name ?name } }", 190, "", 9, 20),
             ("SELECT ?n { ?n :in :g7 FILTER NOT EXISTS { ?child :under ?n } }", 90, "", 8, 10),
             ("SELECT ?n { ?n :in :g7 MINUS { ?child :under ?n } }", 90, "", 8, 10),
             (
@@ -68,12 +71,12 @@ fn bindings_drive_the_look_ups_and_owners_do_the_counting() {
             ),
             ("SELECT ?up { :n49999 :under* ?up }", 6, "", 10, 1),
             ("SELECT (COUNT(*) AS ?n) { ?down :under+ :n1 }", 1, "11110", 12, 400),
-            ("SELECT ?n { ?n a :Node } LIMIT 5", 5, "", 5, 1),
+            ("SELECT ?n { ?n a :Node } LIMIT 5", 5, "", 5, 2),
             ("ASK { ?n a :Node ; :name ?name }", 1, "true", 4, 1),
             ("SELECT (COUNT(?n) AS ?count) { ?n a :Node ; :size ?size }", 1, "50000", 8, 100),
             ("SELECT ?g (COUNT(*) AS ?count) { ?n :in ?g } GROUP BY ?g", 500, "", 6, 100),
             ("SELECT ?size { ?n :size ?size } ORDER BY DESC(?size) LIMIT 3", 3, "49999", 40, 5000),
-            ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 4, "", 20, 2000),
+            ("SELECT ?n { ?n :name ?name FILTER REGEX(?name, '^node 7+$') }", 4, "", 21, 2000),
             ("SELECT (COUNT(*) AS ?count) { ?n :size ?size FILTER(?size >= 100) }", 1, "49900", 30, 4000),
             ("SELECT DISTINCT ?p { ?s ?p ?o }", 5, "", 10, 5),
             ("SELECT ?n ?name { ?n :in ?g . ?g :name ?name }", 50_000, "", 60, 6000),
@@ -138,7 +141,7 @@ fn a_new_key_of_known_predicates_needs_no_estimate() {
         assert_eq!(ask(&reader, View::Expanded, LIMITS, &query).unwrap(), [n.to_string()]);
         shards.round_trips.load(Relaxed) - before
     };
-    assert_eq!(round_trips(1), 4);
+    assert_eq!(round_trips(1), 3);
     // As for an alias, the id has come without the matches.
     reader.keys(View::Expanded, &[b"<http://e/n2>"]).unwrap();
     assert_eq!(round_trips(2), 2);

@@ -116,7 +116,7 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
             "true\tfalse\t\"http://e/a.TRUE\"\t\"TRUE\"",
         ),
         (
-            "ASK { BIND(xsd:date('2006-08-23') = '2006-08-23Z'^^xsd:date AS ?same) FILTER(!BOUND(?same)) }",
+            "ASK { BIND(xsd:date('2006-08-23') = '2006-08-23Z'^^xsd:date AS ?same) FILTER(?same) }",
             "true",
         ),
         ("ASK { VALUES (?a ?b) { (:a :a) } FILTER(?a = ?b && COALESCE(?a) = COALESCE(?b)) }", "true"),

@@ -78,7 +78,7 @@ fn check_random(seed: u64) {
         let view = *draw.0.choice(&[View::Expanded, View::Expanded, View::Canonical, View::Asserted]).unwrap();
         let order = draw.0.choice(["", "", " ORDER BY ?x", " ORDER BY DESC(BOUND(?y))"]).unwrap();
         let query = draw.query() + order;
-        if query.starts_with("SELECT") && ask(&readers.warm, view, LIMITS, &query).is_ok() {
+        if query.starts_with("SELECT") && ask(&readers.warm, view, LIMITS, &format!("{query} LIMIT 1")).is_ok() {
             readers.check(view, &query, &format!("seed {seed}, {view:?}"));
         }
     }
