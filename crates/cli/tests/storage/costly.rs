@@ -158,6 +158,8 @@ fn long_labels_are_searched_and_audited_a_few_at_a_time() {
             cluster.tessera(&["run"]);
         }
         let search = "ASK { ?thing <urn:tessera:search> 'word' }";
+        assert_eq!(retried(|| cluster.send(0, "POST", "/sparql", QUERY, search)).json()["boolean"], true);
+        let search = "SELECT (GROUP_CONCAT(?label) AS ?all) { ?thing <urn:tessera:search> ('word' ?label) }";
         assert_refused(
             search,
             retried(|| cluster.send(0, "POST", "/sparql", QUERY, search)),

@@ -78,10 +78,10 @@ const CASES: &[[&str; 4]] = &[
         ":a :n 3",
     ],
     [
-        "a sum is rounded once, and an integer has 64 bits",
+        "a sum is rounded once, and does not overflow",
         "RULE { ?x :sum ?s } WHERE { GROUP BY ?x { ?x :v ?v } [ ?s := SUM(?v) ] }",
         ":a :v 1e30, 1e0, -1e30 . :b :v 9223372036854775807, 1 . :c :v 9223372036854775807, 1, -2",
-        ":a :sum '1.0E0'^^xsd:double . :c :sum 9223372036854775806",
+        ":a :sum '1.0E0'^^xsd:double . :b :sum 9223372036854775808 . :c :sum 9223372036854775806",
     ],
     [
         "of equal extremes the first by text is taken, and a blank node is an error",
