@@ -180,7 +180,9 @@ impl Accumulator {
     /// For one that has no [result](Self::result): fails if that is because it is too large to compute.
     pub fn check(&self) -> Result<(), OverLimit> {
         match &self.state {
-            AccumulatorState::Count | AccumulatorState::Sum { .. } if self.count == u64::MAX => Err(OverLimit::Count),
+            AccumulatorState::Count | AccumulatorState::Sum { .. } if self.count == u64::MAX => {
+                Err(OverLimit::Count)
+            }
             AccumulatorState::Sum { .. } if self.errors == 0 => Err(OverLimit::Number),
             _ => Ok(()),
         }

@@ -178,7 +178,9 @@ pub(crate) fn to_whole(
     Some(match *value {
         Value::Integer(_) | Value::Long { is_integer: true, .. } => value.borrowed().into_owned(),
         Value::Decimal(it) if let Some(whole) = of_decimal(it) => Value::Decimal(whole),
-        Value::Decimal(_) | Value::Long { .. } => of_ratio(value.as_numeral()?.abridged().ratio()?).to_decimal()?,
+        Value::Decimal(_) | Value::Long { .. } => {
+            of_ratio(value.as_numeral()?.abridged().ratio()?).to_decimal()?
+        }
         Value::Float(it) => Value::Float(of_double(it.into()) as f32),
         Value::Double(it) => Value::Double(of_double(it)),
         _ => return None,

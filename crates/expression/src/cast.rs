@@ -41,8 +41,12 @@ pub(crate) fn cast(value: &Value, target: &str) -> Option<Value<'static>> {
         ("decimal", Value::Long { .. }) => Value::of_lexical(&value.lexical()?, target)?,
         ("decimal", _) => Value::Decimal(value.as_decimal()?),
         ("integer", Value::Integer(it)) => Value::Integer(*it),
-        ("integer", Value::Decimal(it)) if let Ok(whole) = (units(*it) / ONE).try_into() => Value::Integer(whole),
-        ("integer", Value::Decimal(_) | Value::Long { .. }) => value.as_numeral()?.abridged().ratio()?.to_integer()?,
+        ("integer", Value::Decimal(it)) if let Ok(whole) = (units(*it) / ONE).try_into() => {
+            Value::Integer(whole)
+        }
+        ("integer", Value::Decimal(_) | Value::Long { .. }) => {
+            value.as_numeral()?.abridged().ratio()?.to_integer()?
+        }
         ("integer", _) => match value.as_double()? {
             short if short.abs() < i64::MAX as f64 => Value::Integer(short as i64),
             long => Ratio::of_double(long)?.to_integer()?,

@@ -151,12 +151,14 @@ impl<'a> FormulaCompiler<'a> {
                 )));
             }
             (Parsed::Regex, 2 | 3) => {
-                let (patterns, operands) = (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
+                let (patterns, operands) =
+                    (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
                 patterns.check(&operands[1], operands.get(2), None)?;
                 return Ok(FormulaNode::Regex(patterns, operands));
             }
             (Parsed::Replace, 3 | 4) => {
-                let (patterns, operands) = (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
+                let (patterns, operands) =
+                    (RegexCache::new(self.context.is_limited), self.nodes(operands, Needs::Terms)?);
                 patterns.check(&operands[1], operands.get(3), operands.get(2))?;
                 return Ok(FormulaNode::Replace(patterns, operands));
             }

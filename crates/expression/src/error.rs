@@ -66,7 +66,9 @@ pub enum CompileError {
     UnsupportedPattern(&'static str),
     #[error("the regular expression \"{0}\" is not one of XPath: {1}")]
     InvalidPattern(String, String),
-    #[error("a regular expression, its flags and its replacement must be strings without a language, and not {0}")]
+    #[error(
+        "a regular expression, its flags and its replacement must be strings without a language, and not {0}"
+    )]
     PatternType(String),
     #[error("a regular expression can have only the flags i, m, q, s and x, and not \"{0}\"")]
     Flags(String),

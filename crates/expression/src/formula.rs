@@ -155,9 +155,9 @@ impl FormulaNode {
         match self {
             Self::Constant(_) | Self::Argument(_) => self.term(row),
             Self::Bound(position) => Ok(Value::Boolean(row[*position].is_some())),
-            Self::Call(function, operands) => {
-                Self::call(operands, function.reads, row, |it| (function.apply)(it).ok_or_else(|| why_not(function, it)))
-            }
+            Self::Call(function, operands) => Self::call(operands, function.reads, row, |it| {
+                (function.apply)(it).ok_or_else(|| why_not(function, it))
+            }),
             Self::Regex(patterns, operands) => {
                 Self::call(operands, Needs::Terms, row, |it| patterns.test(it))
             }

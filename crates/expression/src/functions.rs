@@ -93,7 +93,9 @@ static FUNCTIONS: &[Function] = &[
     values("SHA512", 1, |it| hash::<sha2::Sha512>(&it[0])),
     // Numbers
     values("ABS", 1, |it| arithmetic::absolute(&it[0])),
-    values("ROUND", 1, |it| to_whole(&it[0], Decimal::checked_round, arithmetic::round_half_up, Ratio::round)),
+    values("ROUND", 1, |it| {
+        to_whole(&it[0], Decimal::checked_round, arithmetic::round_half_up, Ratio::round)
+    }),
     values("CEIL", 1, |it| to_whole(&it[0], Decimal::checked_ceil, f64::ceil, Ratio::ceil)),
     values("FLOOR", 1, |it| to_whole(&it[0], Decimal::checked_floor, f64::floor, Ratio::floor)),
     values("RAND", 0, |_| Some(Value::Double(rand::random()))),

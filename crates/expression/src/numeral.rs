@@ -105,7 +105,10 @@ impl Ratio {
     /// Without its fraction.
     pub fn to_integer(&self) -> Option<Value<'static>> {
         let whole = self.0.checked_div(&self.1)?;
-        i64::try_from(&whole).ok().map(Value::Integer).or_else(|| Value::of_lexical(&whole.to_string(), "integer"))
+        i64::try_from(&whole)
+            .ok()
+            .map(Value::Integer)
+            .or_else(|| Value::of_lexical(&whole.to_string(), "integer"))
     }
 
     /// Cut off after 18 places. One that is tiny keeps 18 digits, so that only zero comes out as zero.

@@ -74,7 +74,8 @@ impl RegexCache {
         }
         let Some(text) = text else { return Ok(()) };
         if self.is_limited
-            && let Err(RegexError::TooLarge) = self.first.get_or_init(|| CompiledRegex::compile(text, flags, true)).regex
+            && let Err(RegexError::TooLarge) =
+                self.first.get_or_init(|| CompiledRegex::compile(text, flags, true)).regex
         {
             return Err(CompileError::LargePattern);
         }

@@ -24,7 +24,7 @@ fn results_are_these_very_terms() {
         (r#"sameTerm(STRDT("a", xsd:string), "a")"#, "true"),
         (r#"STRLANG("a", "EN")"#, r#""a"@en"#),
         // Errors
-                ("1 / 0", ""),
+        ("1 / 0", ""),
         (r#"IRI("a b:c")"#, ""),
         (r#"IRI("relative")"#, ""),
         ("1/0 IN ()", "false"),

@@ -55,9 +55,8 @@ fn with_stand_ins(expression: &str) -> String {
     match expression {
         "!(?a)" | "IF(?a, ?b, 3)" => expression.replace("?a", &truth("?a")),
         "?a && ?b" | "?a || ?b" => expression.replace("?a", &truth("?a")).replace("?b", &truth("?b")),
-        "?a = ?b" | "?a != ?b" | "?a < ?b" | "?a <= ?b" | "?a > ?b" | "?a >= ?b" | "?a IN (?b, 1)" | "?a NOT IN (?b)" => {
-            expression.replace("?a", &zoned("?a")).replace("?b", &zoned("?b"))
-        }
+        "?a = ?b" | "?a != ?b" | "?a < ?b" | "?a <= ?b" | "?a > ?b" | "?a >= ?b" | "?a IN (?b, 1)"
+        | "?a NOT IN (?b)" => expression.replace("?a", &zoned("?a")).replace("?b", &zoned("?b")),
         "?a - ?b" => format!("COALESCE(?a - ?b, {} - {})", zoned("?a"), zoned("?b")),
         // XPath makes an error of a pattern that matches the empty string.
         _ if expression.starts_with("REPLACE") => format!(r#"IF(REGEX("", ?b), 1/0, {expression})"#),

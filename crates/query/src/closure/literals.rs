@@ -85,7 +85,15 @@ impl Closure {
             let distance_max = last.map_or(Distance::MAX, |last: &FoundLabel| last.distance);
             let request = |&from: &u32, found_max| {
                 let (words, properties) = (words.to_vec(), properties.iter().map(|it| it.0).collect());
-                Request::Labels(LabelsRequest { view, words, properties, from, distance_max, closest, found_max })
+                Request::Labels(LabelsRequest {
+                    view,
+                    words,
+                    properties,
+                    from,
+                    distance_max,
+                    closest,
+                    found_max,
+                })
             };
             pages.fetch(self, request, |_, reply| {
                 let page = expect_reply!(reply, Reply::Labels(page) => page);

@@ -134,7 +134,10 @@ impl Closure {
         }
         let aliases_as = if unknown.is_empty() { None } else { self.aliases_as(view)? };
         let requests = unknown.iter().map(|(&owner, asked)| {
-            (owner, Request::FewMatches(view, aliases_as, asked.iter().map(|&(_, pattern)| pattern).collect()))
+            (
+                owner,
+                Request::FewMatches(view, aliases_as, asked.iter().map(|&(_, pattern)| pattern).collect()),
+            )
         });
         let replies = self.ask(requests.collect())?.into_iter();
         let replies = replies.flat_map(|reply| expect_reply!(reply, Reply::FewMatches(matches) => matches));

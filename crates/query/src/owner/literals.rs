@@ -7,8 +7,7 @@ use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use crate::request::literals::{
-    Distance, FoundLabel, IndexCursor, LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest,
-    keep_closest,
+    Distance, FoundLabel, IndexCursor, LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest, keep_closest,
 };
 
 /// A page covers so many of a partition's terms, which takes about a tenth of a second if all are labels.
@@ -43,7 +42,8 @@ impl LabelsRequest {
         let (mut found, mut distance_max, mut work) = (Vec::new(), self.distance_max, 0);
         while from < end && (self.closest.is_some() || found.len() < self.found_max) {
             let stretch = [from, end.min(from.saturating_add(STRETCH_TERMS))];
-            let (ids, properties): (Vec<Id>, Vec<u16>) = self.labels(layout, partition, stretch).into_iter().unzip();
+            let (ids, properties): (Vec<Id>, Vec<u16>) =
+                self.labels(layout, partition, stretch).into_iter().unzip();
             partition.texts(&ids, |position, text| {
                 let distance = matcher.distance(text).filter(|&distance| distance <= distance_max);
                 let (id, properties) = (ids[position], properties[position]);
@@ -116,7 +116,10 @@ impl WordMatcher {
             value = unescaped.value().as_bytes();
         }
         let rank = self.rank(value)?;
-        Some(Distance { rank, length: str::from_utf8(value).map_or(value.len(), |value| value.chars().count()) })
+        Some(Distance {
+            rank,
+            length: str::from_utf8(value).map_or(value.len(), |value| value.chars().count()),
+        })
     }
 
     /// `None` unless `label` contains all the words. It is 0 if it is just the phrase, 1 if it has the phrase as whole

@@ -26,7 +26,16 @@ pub(super) struct Scanner<'a> {
 impl<'a> Scanner<'a> {
     pub fn new(partition: &'a Partition, view: View, aliases_as: Option<Id>) -> Self {
         let (readers, predicates, any_work) = Default::default();
-        Self { partition, view, aliases_as, readers, predicates, any_work, entries: Vec::new(), keys: ALL_KEYS }
+        Self {
+            partition,
+            view,
+            aliases_as,
+            readers,
+            predicates,
+            any_work,
+            entries: Vec::new(),
+            keys: ALL_KEYS,
+        }
     }
 
     /// Replaces `triples` with the matches of `pattern`, and says whether those are all. It stops after `matches_max`.

@@ -172,7 +172,8 @@ impl Reply {
 
     /// About how many entries and terms the owner had to look at.
     pub fn work(&self) -> usize {
-        let triples = |found: &[Prefetched]| found.iter().flat_map(|it| &it.triples).map(Vec::len).sum::<usize>();
+        let triples =
+            |found: &[Prefetched]| found.iter().flat_map(|it| &it.triples).map(Vec::len).sum::<usize>();
         match self {
             Self::Ids(items, prefetched) => items.len() + triples(prefetched),
             Self::FewMatches(found) => triples(found),

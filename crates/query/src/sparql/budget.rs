@@ -24,7 +24,12 @@ pub(super) struct Budget<'a> {
 
 impl<'a> Budget<'a> {
     pub fn new(limits: Limits<'a>) -> Self {
-        Self { limits, used_bytes: Cell::new(0), allowed_bytes: limits.memory_bytes.into(), ticks: Cell::new(0) }
+        Self {
+            limits,
+            used_bytes: Cell::new(0),
+            allowed_bytes: limits.memory_bytes.into(),
+            ticks: Cell::new(0),
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {

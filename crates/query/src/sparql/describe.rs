@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use super::plan::{Direction, Aggregate, CompiledQuery, Match, Place, Plan, Seek, Source, Step};
+use super::plan::{Aggregate, CompiledQuery, Direction, Match, Place, Plan, Seek, Source, Step};
 use super::row::Var;
 use crate::request::search::ClauseKind;
 
@@ -170,12 +170,18 @@ impl CompiledQuery {
                 format!("{} values of {}", rows.len(), list(variables))
             }
             Step::Source(Source::Labels(search)) => {
-                let which = search.closest.map_or("all".to_owned(), |closest| format!("the closest {closest}"));
-                format!("{which} labels with {:?} as {}", search.words.join(" "), list(&search.variables[..1]))
+                let which =
+                    search.closest.map_or("all".to_owned(), |closest| format!("the closest {closest}"));
+                format!(
+                    "{which} labels with {:?} as {}",
+                    search.words.join(" "),
+                    list(&search.variables[..1])
+                )
             }
             Step::Source(Source::Distinct { variables, .. }) => format!("distinct {}", list(variables)),
             Step::Source(Source::Sort { keys, needed, .. }) => {
-                let keys: Vec<Var> = keys.iter().filter(|it| it.1 != Direction::TieBreak).map(|&(key, _)| key).collect();
+                let keys: Vec<Var> =
+                    keys.iter().filter(|it| it.1 != Direction::TieBreak).map(|&(key, _)| key).collect();
                 format!(
                     "sort by {}{}",
                     list(&keys),

@@ -240,8 +240,9 @@ pub(super) enum Direction {
 
 /// Whether the order of the rows of `plan` follows from their values, and so is the same however they are found.
 pub(super) fn is_sorted(plan: &[Step]) -> bool {
-    let keeps_order =
-        |step: &Step| matches!(step, Step::Forget { .. } | Step::Decode(_) | Step::Repeat | Step::Measure { .. });
+    let keeps_order = |step: &Step| {
+        matches!(step, Step::Forget { .. } | Step::Decode(_) | Step::Repeat | Step::Measure { .. })
+    };
     match plan.split_first() {
         Some((Step::Source(source), rest)) if rest.iter().all(keeps_order) => match source {
             Source::Distinct { input, .. } | Source::Slice { input, .. } => is_sorted(input),
@@ -260,7 +261,9 @@ impl Source {
             | Self::TopK { input, .. }
             | Self::Slice { input, .. }
             | Self::Group { input, .. } => Some(input),
-            Self::Seeds(_) | Self::Tested(_) | Self::Values { .. } | Self::Labels(_) | Self::Shuffled(_) => None,
+            Self::Seeds(_) | Self::Tested(_) | Self::Values { .. } | Self::Labels(_) | Self::Shuffled(_) => {
+                None
+            }
         }
     }
 }

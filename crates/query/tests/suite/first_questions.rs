@@ -151,14 +151,21 @@ fn a_search_ranks_exact_and_whole_word_matches_first() {
 fn a_search_takes_every_label_unless_it_asks_for_the_closest() {
     let label = "<http://www.w3.org/2000/01/rdf-schema#label>";
     let labels = String::from_iter((0..30_000).rev().map(|n| format!(":x{n} {label} 'cell {n}' . ")));
-    let shards = Metered::build(&[chunk(&format!("{labels} :ada a :Donor ; {label} 'sickle cell disease' ."))], 2, 1000);
+    let shards = Metered::build(
+        &[chunk(&format!("{labels} :ada a :Donor ; {label} 'sickle cell disease' ."))],
+        2,
+        1000,
+    );
     let (closure, search) = (shards.reader(), "?x <urn:tessera:search>");
     let spread = crate::stages::Workers::new(&shards, tessera_query::Thresholds::LOWEST).reader();
     for reader in [&closure, &spread] {
         let answer = |query: String| sorted(ask(reader, View::Expanded, LIMITS, &query).unwrap());
         assert_eq!(answer(format!("SELECT ?x {{ ?x a :Donor . {search} 'cell' }}")), ["<http://e/ada>"]);
         assert_eq!(answer(format!("SELECT (COUNT(*) AS ?n) {{ {search} 'cell' }}")), ["30001"]);
-        assert_eq!(answer(format!("SELECT ?x {{ ?x a :Donor FILTER NOT EXISTS {{ {search} 'cell' }} }}")), [""; 0]);
+        assert_eq!(
+            answer(format!("SELECT ?x {{ ?x a :Donor FILTER NOT EXISTS {{ {search} 'cell' }} }}")),
+            [""; 0]
+        );
         let closest = answer(format!("SELECT ?x {{ {search} ('cell' ?l ?p ?rank 1000) }}"));
         assert_eq!(closest, sorted((0..1000).map(|n| format!("<http://e/x{n}>")).collect()));
     }

@@ -115,10 +115,7 @@ fn literals_keep_their_form_and_sort_whatever_their_types() {
             "SELECT (TRUE AS ?TRUE) (False AS ?true) (STR(:a.TRUE) AS ?s) ('TRUE' AS ?t) {}",
             "true\tfalse\t\"http://e/a.TRUE\"\t\"TRUE\"",
         ),
-        (
-            "ASK { BIND(xsd:date('2006-08-23') = '2006-08-23Z'^^xsd:date AS ?same) FILTER(?same) }",
-            "true",
-        ),
+        ("ASK { BIND(xsd:date('2006-08-23') = '2006-08-23Z'^^xsd:date AS ?same) FILTER(?same) }", "true"),
         ("ASK { VALUES (?a ?b) { (:a :a) } FILTER(?a = ?b && COALESCE(?a) = COALESCE(?b)) }", "true"),
         ("ASK { :a :n ?n FILTER(?n = 1 && !sameTerm(?n, 1)) }", "true"),
         ("ASK { :a :small ?n FILTER(DATATYPE(?n) = xsd:int) }", "true"),

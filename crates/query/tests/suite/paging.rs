@@ -45,7 +45,11 @@ impl Readers {
         if whole.len() < 200_000 {
             let paged = self.pages(view, &format!("{query} #"), whole.len());
             let first = whole.iter().zip(&paged).position(|(one, other)| one != other);
-            assert!(whole == paged, "{case}: {query} has {} rows, and its pages differ from {first:?}", whole.len());
+            assert!(
+                whole == paged,
+                "{case}: {query} has {} rows, and its pages differ from {first:?}",
+                whole.len()
+            );
         }
         whole
     }
@@ -75,10 +79,13 @@ fn check_random(seed: u64) {
     let thresholds = (!seed.is_multiple_of(5)).then(|| low_thresholds(seed));
     let mut readers = Readers::new(shards, thresholds);
     for _ in 0..25 {
-        let view = *draw.0.choice(&[View::Expanded, View::Expanded, View::Canonical, View::Asserted]).unwrap();
+        let view =
+            *draw.0.choice(&[View::Expanded, View::Expanded, View::Canonical, View::Asserted]).unwrap();
         let order = draw.0.choice(["", "", " ORDER BY ?x", " ORDER BY DESC(BOUND(?y))"]).unwrap();
         let query = draw.query() + order;
-        if query.starts_with("SELECT") && ask(&readers.warm, view, LIMITS, &format!("{query} LIMIT 1")).is_ok() {
+        if query.starts_with("SELECT")
+            && ask(&readers.warm, view, LIMITS, &format!("{query} LIMIT 1")).is_ok()
+        {
             readers.check(view, &query, &format!("seed {seed}, {view:?}"));
         }
     }
@@ -89,7 +96,11 @@ fn things() -> Arc<Metered> {
     let (mut first, mut second) = (String::new(), String::new());
     for n in 0..12_000_usize {
         let (group, parent, rank) = (n.isqrt() % (1 + n % 200), n / 10, n % 20);
-        write!(first, ":g {{ :n{n} a :Node ; :name 'node {n}' ; :in :g{group} ; :under :n{parent} ; :rank {rank} }} ").unwrap();
+        write!(
+            first,
+            ":g {{ :n{n} a :Node ; :name 'node {n}' ; :in :g{group} ; :under :n{parent} ; :rank {rank} }} "
+        )
+        .unwrap();
     }
     (0..200).for_each(|group| write!(first, ":g{group} :name 'group {group}' . ").unwrap());
     (0..12_000).step_by(7).for_each(|n| write!(second, ":n{n} owl:sameAs :n{} . ", n + 1).unwrap());
@@ -118,7 +129,8 @@ fn pages_of_large_answers_fit_together() {
         "CONSTRUCT { ?n :is ?name } { GRAPH :g { ?n :name ?name ; :rank ?rank } }",
     ];
     let shards = things();
-    let low = |trial_work| Thresholds { trial_work, state_bytes: 64 << 10, reply_bytes: 64, share_bytes: 4096 };
+    let low =
+        |trial_work| Thresholds { trial_work, state_bytes: 64 << 10, reply_bytes: 64, share_bytes: 4096 };
     let mut plain = Readers::new(shards.clone(), None);
     let mut spread = [low(2000), Thresholds::USUAL].map(|it| Readers::new(shards.clone(), Some(it)));
     for query in queries {
@@ -148,9 +160,16 @@ fn pages_of_large_answers_fit_together() {
 #[test]
 fn the_first_page_reads_little() {
     let shards = things();
-    for pattern in ["?s ?p ?o", "?n :in ?g . ?g :name ?name", "?n :under ?up . ?up :name ?name . ?n :name ?own"] {
+    for pattern in
+        ["?s ?p ?o", "?n :in ?g . ?g :name ?name", "?n :under ?up . ?up :name ?name . ?n :name ?own"]
+    {
         let reader = Workers::new(&shards, Thresholds::USUAL).reader();
-        assert_eq!(ask(&reader, View::Expanded, LIMITS, &format!("SELECT * {{ {pattern} }} LIMIT 10")).unwrap().len(), 10);
+        assert_eq!(
+            ask(&reader, View::Expanded, LIMITS, &format!("SELECT * {{ {pattern} }} LIMIT 10"))
+                .unwrap()
+                .len(),
+            10
+        );
         let work = shards.work.load(Relaxed);
         assert!(work < 4000, "{pattern}: {work}");
     }
@@ -159,7 +178,8 @@ fn the_first_page_reads_little() {
 #[test]
 fn a_plan_does_not_depend_on_earlier_queries() {
     let species = |n| if n % 4 < 2 { n % 4 } else { n };
-    let text = String::from_iter((0..8000).map(|n| format!(":p{n} :in :s{} ; :binds :p{} . ", species(n), n + 1)));
+    let text =
+        String::from_iter((0..8000).map(|n| format!(":p{n} :in :s{} ; :binds :p{} . ", species(n), n + 1)));
     let shards = Metered::build(&[chunk(&text)], 4, 100_000);
     let reader = shards.reader();
     ask(&reader, View::Expanded, LIMITS, "SELECT * { ?p :in :s22 ; :binds ?o }").unwrap();

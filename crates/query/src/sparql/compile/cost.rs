@@ -141,8 +141,7 @@ impl Compiler<'_> {
     }
 
     fn has_room_for(&self, plan: &PlanBuilder, table: &CostEstimate, is_next: bool) -> bool {
-        plan.can_shuffle(is_next)
-            || table.size.rows <= TABLE_ROWS_MAX
+        plan.can_shuffle(is_next) || table.size.rows <= TABLE_ROWS_MAX
     }
 }
 

@@ -6,14 +6,14 @@
 use oxrdf::vocab::rdf;
 use spargebra::term::{TermPattern, TriplePattern};
 
-use super::{ActiveGraph, Compiler};
-use super::cardinality::Cardinality;
-use super::cost::LABEL_ROWS;
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
+use super::cardinality::Cardinality;
+use super::cost::LABEL_ROWS;
+use super::{ActiveGraph, Compiler};
 use crate::Error;
-use crate::request::literals::CLOSEST_MAX;
 use crate::error::Result;
+use crate::request::literals::CLOSEST_MAX;
 use crate::sparql::algebra::{SEARCH, has_predicate, positions};
 use crate::sparql::plan::{LabelSearch, Place, Source, Step};
 
@@ -40,7 +40,9 @@ impl Compiler<'_> {
             let [label, property, rank] = &variables;
             let differ = label != property && label != rank && property != rank;
             let sought = match &arguments[..] {
-                [TermPattern::Literal(words), rest @ ..] if rest.iter().take(3).all(is_variable) && differ => {
+                [TermPattern::Literal(words), rest @ ..]
+                    if rest.iter().take(3).all(is_variable) && differ =>
+                {
                     let closest = match rest {
                         [_, _, _, TermPattern::Literal(count)] => {
                             count.value().parse().ok().filter(|it| (1..=CLOSEST_MAX).contains(it)).map(Some)

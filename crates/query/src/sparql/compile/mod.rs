@@ -98,7 +98,9 @@ pub(super) fn compile(
     compiler.variables(Subtree::Pattern(pattern).mentioned());
     let mut plan = match query {
         Query::Select { .. } | Query::Construct { .. } => compiler.whole(pattern)?,
-        Query::Ask { .. } | Query::Describe { .. } => compiler.alone(pattern, false, PlanBuilder::default(), &[])?,
+        Query::Ask { .. } | Query::Describe { .. } => {
+            compiler.alone(pattern, false, PlanBuilder::default(), &[])?
+        }
     };
     let output = match query {
         Query::Ask { .. } => QueryForm::Ask,

@@ -70,12 +70,15 @@ impl Compiler<'_> {
         // Groups that are sorted can be made by the whole cluster.
         if is_subquery
             && let [Step::Source(Source::Group { .. }), rest @ ..] = &plan.steps[..]
-            && rest.iter().all(|it| it.only_reads().is_some() || matches!(it, Step::Bind(..) | Step::Forget { .. }))
+            && rest
+                .iter()
+                .all(|it| it.only_reads().is_some() || matches!(it, Step::Bind(..) | Step::Forget { .. }))
         {
             plan.sort(Vec::new(), &plan.maybe.clone());
         }
         if let [Step::Source(Source::Sort { input, keys, needed: of_sort })]
-        | [Step::Source(Source::Sort { input, keys, needed: of_sort }), Step::Forget { .. }] = &mut plan.steps[..]
+        | [Step::Source(Source::Sort { input, keys, needed: of_sort }), Step::Forget { .. }] =
+            &mut plan.steps[..]
         {
             *of_sort = needed;
             if let Some(counted) = self.sorted_by_count(input, keys) {
@@ -145,7 +148,8 @@ impl Compiler<'_> {
     ) -> Result<PlanBuilder> {
         let (mut plan, seeds, wants_first_rows);
         (seeds, wants_first_rows) = (start.seeds.clone(), self.wants_first_rows);
-        self.wants_first_rows &= !matches!(pattern, GraphPattern::OrderBy { .. } | GraphPattern::Group { .. });
+        self.wants_first_rows &=
+            !matches!(pattern, GraphPattern::OrderBy { .. } | GraphPattern::Group { .. });
         match pattern {
             GraphPattern::Values { variables, bindings } if start.substituted.is_empty() => {
                 plan = self.values(variables, bindings)
@@ -163,12 +167,24 @@ impl Compiler<'_> {
                 plan = self.alone(inner, false, start, tests)?;
                 plan.distinct();
             }
-            GraphPattern::OrderBy { inner, expression } => plan = self.sorted(inner, expression, counted, start, tests)?,
+            GraphPattern::OrderBy { inner, expression } => {
+                plan = self.sorted(inner, expression, counted, start, tests)?
+            }
             GraphPattern::Slice { inner, start: offset, length } => {
                 // Which rows it takes follows from its plan, so nothing around it may have a say in that.
-                let outer = (take(&mut self.relations), replace(&mut self.has_cliques, true), self.has_refused_table.get());
+                let outer = (
+                    take(&mut self.relations),
+                    replace(&mut self.has_cliques, true),
+                    self.has_refused_table.get(),
+                );
                 self.wants_first_rows = true;
-                plan = self.window(inner, length.map(|length| length.saturating_add(*offset)), start, tests, true)?;
+                plan = self.window(
+                    inner,
+                    length.map(|length| length.saturating_add(*offset)),
+                    start,
+                    tests,
+                    true,
+                )?;
                 (self.relations, self.has_cliques, *self.has_refused_table.get_mut()) = outer;
                 plan.slice(None, *offset, *length);
             }

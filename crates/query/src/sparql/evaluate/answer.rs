@@ -62,25 +62,34 @@ impl Evaluator<'_> {
         mut take: impl FnMut(Row) -> Result<()>,
     ) -> Result<()> {
         let (plan, quick, offset, limit) = match &plan[..] {
-            [Step::Source(Source::Slice { input, quick, offset, limit })] => (input, quick.as_ref(), *offset, *limit),
+            [Step::Source(Source::Slice { input, quick, offset, limit })] => {
+                (input, quick.as_ref(), *offset, *limit)
+            }
             _ => (plan, None, 0, None),
         };
         let (mut window, mut has_all) = (Window::new(offset, limit), limit == Some(0));
         if has_all {
             return Ok(());
         }
-        let ended = self.first_rows(plan, quick, limit.map(|limit| limit.saturating_add(offset)), &mut |mut row| {
-            if window.admits(&mut row) {
-                take(row)?;
-            }
-            has_all = window.is_full();
-            if has_all { Err(Error::Cancelled) } else { Ok(()) }
-        });
+        let ended =
+            self.first_rows(plan, quick, limit.map(|limit| limit.saturating_add(offset)), &mut |mut row| {
+                if window.admits(&mut row) {
+                    take(row)?;
+                }
+                has_all = window.is_full();
+                if has_all { Err(Error::Cancelled) } else { Ok(()) }
+            });
         if has_all { Ok(()) } else { ended }
     }
 
     /// Hands `take` the rows of `plan`, until it fails. It must fail once it has the `wanted` solutions.
-    fn first_rows(&self, plan: &Plan, quick: Option<&Plan>, wanted: Option<usize>, take: TakeRow) -> Result<()> {
+    fn first_rows(
+        &self,
+        plan: &Plan,
+        quick: Option<&Plan>,
+        wanted: Option<usize>,
+        take: TakeRow,
+    ) -> Result<()> {
         let (repeatability, has_cluster) = (Repeatability::of(plan), self.closure.shards.cluster().is_some());
         if repeatability == Repeatability::Never || !has_cluster && quick.is_none() {
             return self.stream(quick.filter(|_| wanted.is_some()).unwrap_or(plan), wanted, take);
@@ -103,7 +112,9 @@ impl Evaluator<'_> {
                         evaluator.allow(usize::MAX);
                         head.drain(..).try_for_each(&mut *take)
                     }
-                    false if head_bytes > HEAD_BYTES_MAX => Err(Error::OverLimit("the head is full".to_owned())),
+                    false if head_bytes > HEAD_BYTES_MAX => {
+                        Err(Error::OverLimit("the head is full".to_owned()))
+                    }
                     false => Ok(()),
                 }
             })

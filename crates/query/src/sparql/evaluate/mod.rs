@@ -96,7 +96,18 @@ impl<'a> Evaluator<'a> {
 
     fn within(closure: &'a Closure, budget: &'a Budget<'a>, context: QueryContext) -> Self {
         let (wanted_rows, (tables, seeds, share)) = (Cell::new(FETCH_ROWS), Default::default());
-        Self { closure, context, graph: None, budget, wanted_rows, tables, seeds, tested: None, share, trial: None }
+        Self {
+            closure,
+            context,
+            graph: None,
+            budget,
+            wanted_rows,
+            tables,
+            seeds,
+            tested: None,
+            share,
+            trial: None,
+        }
     }
 
     /// The row that binds nothing.

@@ -65,8 +65,11 @@ impl Evaluator<'_> {
         let binds = |row: &Row, ends: &[Var]| ends.iter().any(|&end| row.values[end].is_bound());
         let is_tested = self.tested.as_ref().is_some_and(|tested| binds(tested, &path.perhaps_tested));
         let needs_node = |row: &Row| is_open && !is_tested && !binds(row, &path.tested);
-        let nodes =
-            if rows.iter().any(needs_node) { self.nodes_among(starts, &crossings)? } else { OrderedSet::default() };
+        let nodes = if rows.iter().any(needs_node) {
+            self.nodes_among(starts, &crossings)?
+        } else {
+            OrderedSet::default()
+        };
         self.batched(sink, |out| {
             for row in &rows {
                 let start = near.value(row);
@@ -122,7 +125,8 @@ impl Evaluator<'_> {
     /// The nodes at the end of a path of at least one edge from `start`.
     fn reach(&self, automaton: &Automaton, crossings: &Crossings, start: Id) -> Result<OrderedSet<Id>> {
         let mut stack: Vec<_> = automaton.first.iter().map(|&state| (state, start)).collect();
-        let (mut visited, mut reached) = (stack.iter().copied().collect::<HashSet<_>>(), OrderedSet::default());
+        let (mut visited, mut reached) =
+            (stack.iter().copied().collect::<HashSet<_>>(), OrderedSet::default());
         while let Some((state, node)) = stack.pop() {
             let targets = &crossings[&(state, node)];
             if automaton.last.contains(&state) {

@@ -52,7 +52,9 @@ impl Evaluator<'_> {
             self.budget.proceed()?;
             self.batched(sink, |out| {
                 for label in labels {
-                    for (_, name) in names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1) {
+                    for (_, name) in
+                        names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1)
+                    {
                         let values = [Value::Key(label.id), name.clone(), ranks[label.distance.rank].clone()];
                         let mut row = self.unit();
                         variables.iter().zip(values).for_each(|(&at, value)| row.values[at] = value);

@@ -75,7 +75,8 @@ impl Evaluator<'_> {
     }
 
     pub(super) fn sizes(&self, keys: impl Iterator<Item = Id>) -> Result<CliqueSizes> {
-        let keys = Vec::from_iter(keys.filter(|key| key.is_resource() && self.context.view == View::Expanded));
+        let keys =
+            Vec::from_iter(keys.filter(|key| key.is_resource() && self.context.view == View::Expanded));
         self.charge(keys.iter().copied());
         self.closure.sizes(self.context.view, keys.into_iter())
     }

@@ -104,7 +104,9 @@ impl StagePlanner<'_, '_> {
                 self.distinct(input, variables, wanted.filter(|_| keeps_rows))?
             }
             Source::Sort { input, keys, needed } => self.sort(self.cut(input, None)?, keys, needed)?,
-            Source::Slice { input, offset, limit, .. } if is_sorted(&input) => self.slice(input, offset, limit)?,
+            Source::Slice { input, offset, limit, .. } if is_sorted(&input) => {
+                self.slice(input, offset, limit)?
+            }
             // Tasks would find other rows first than one thread does.
             slice @ Source::Slice { .. } => Pipeline::single(vec![Step::Source(slice)]),
             given => return self.extend(Pipeline::single(vec![Step::Source(given)]), plan),

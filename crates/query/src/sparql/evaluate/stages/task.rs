@@ -1,8 +1,8 @@
 //! What a task does: it reads its share of earlier stages' output, runs its plan, and writes its own.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
 use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,8 @@ impl<'a> Evaluator<'a> {
         shares: &[TaskShare],
         mut take: impl FnMut(Vec<ShuffleRun>) -> Result<()>,
     ) -> Result<()> {
-        let tasks = shares.iter().enumerate().map(|it| Task { partition: it.1.partition, share: encode(&it) });
+        let tasks =
+            shares.iter().enumerate().map(|it| Task { partition: it.1.partition, share: encode(&it) });
         self.cluster().start(Stage { plan: encode(&(&self.context, work)), tasks: tasks.collect() })?;
         let mut early = BTreeMap::new();
         for wanted in 0..shares.len() {

@@ -102,13 +102,15 @@ impl<'a> Evaluator<'a> {
         needs_all: bool,
         attempt: impl FnOnce(&Evaluator) -> Result<T>,
     ) -> Result<Option<T>> {
-        let work_max = self.closure.shards.cluster().map_or(Thresholds::USUAL, Cluster::thresholds).trial_work;
+        let work_max =
+            self.closure.shards.cluster().map_or(Thresholds::USUAL, Cluster::thresholds).trial_work;
         if work_max == 0 || self.is_hopeless(plan, needs_all, work_max)? {
             return Ok(None);
         }
         let shards = self.closure.shards.clone();
         let meter = Arc::new(LimitedShards { shards, work: 0.into(), work_max: work_max.into() });
-        let (closure, trial) = (self.closure.through(meter.clone()), Trial { meter, unmetered: self.closure });
+        let (closure, trial) =
+            (self.closure.through(meter.clone()), Trial { meter, unmetered: self.closure });
         let evaluator = Evaluator {
             share: self.share.clone(),
             trial: Some(&trial),
