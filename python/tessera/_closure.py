@@ -70,7 +70,10 @@ class Closure(ABC):
             self._extend(files, None if graph is None else str(graph), imports)
 
     def export(self, path: Path, *, canonical: bool = False) -> None:
-        """Writes N-Triples, compressed if `path` ends in .gz or .zst. With `canonical`, equal terms are written as one."""
+        """Writes N-Triples, compressed if `path` ends in .gz, .zst, .bz2 or .xz. The ending of another format is an `InputError`.
+
+        With `canonical`, equal terms are written as one.
+        """
         self._export(os.path.abspath(path), canonical)
 
     def to_rdflib(self, *, canonical: bool = False) -> rdflib.Graph:

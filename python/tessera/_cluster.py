@@ -69,12 +69,15 @@ class Cluster(Closure):
         options += _options(if_version=if_version, id=batch, timeout=self._timeout)
         return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
 
-    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True) -> None:
-        """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI."""
+    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False) -> None:
+        """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI.
+
+        Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
+        """
         with as_files(data) as files:
             if not files:
-                raise InputError("there is no file to replace the graph with. To empty it, give an empty rdflib.Graph")
-            self._ingest(files, imports, _options(graph=str(graph), replace=True))
+                raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
+            self._ingest(files, imports, _options(graph=str(graph), replace=True, force=force))
 
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""

@@ -255,6 +255,8 @@ def test_a_cluster_is_edited(url: str) -> None:
     assert cluster.changes(since=1).empty and cluster.graphs().values.tolist() == [[str(EX.g), 2]]
     with pytest.raises(tessera.InputError, match="empty rdflib.Graph"):
         cluster.replace(EX.g, [])  # type: ignore[arg-type]
+    with pytest.raises(tessera.InputError, match="under a tenth"):
+        cluster.replace(EX.g, rdflib.Graph())
 
     with pytest.raises(tessera.Error, match="412"):
         cluster.update("CLEAR ALL", if_version=0)
@@ -263,6 +265,9 @@ def test_a_cluster_is_edited(url: str) -> None:
     cluster.withdraw(done["batch"])
     assert len(cluster) == 2 and cluster.batches().kind.tolist() == ["replace"] * 3 + ["patch"]
     cluster.erase(EX.s)
+    assert len(cluster) == 0
+    cluster.replace(EX.g, turtle(":s :p 3 ."))
+    cluster.replace(EX.g, rdflib.Graph(), force=True)
     assert len(cluster) == 0
 
 

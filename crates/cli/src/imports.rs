@@ -22,8 +22,8 @@ impl Options {
         !self.no_imports && input.is_file() && input != Path::new("-")
     }
 
-    /// The IRI and the file of each import that was found.
-    pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Vec<(String, PathBuf)>> {
+    /// The imports of `inputs`, of which it tells the user.
+    pub fn follow(&self, inputs: &[PathBuf]) -> anyhow::Result<Imports> {
         let Imports { found, missing } =
             if self.no_imports { Imports::default() } else { Imports::of(inputs, &self.imports_from)? };
         for (iri, file) in &found {
@@ -37,6 +37,6 @@ impl Options {
                 "Nothing is fetched. Name such files too, or list them in a catalog-v001.xml beside the input"
             );
         }
-        Ok(found)
+        Ok(Imports { found, missing })
     }
 }

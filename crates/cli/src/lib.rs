@@ -5,6 +5,7 @@
 pub mod commands;
 pub mod connection;
 mod contradictions;
+mod endings;
 pub mod exit;
 pub mod host;
 mod imports;

@@ -7,10 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
+use bzip2::write::BzEncoder;
 use flate2::write::GzEncoder;
+use liblzma::write::XzEncoder;
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use tempfile::TempPath;
+use tessera_rdf::Compression;
 
+pub use crate::endings::Content;
 use crate::exit::{STDOUT_CLOSED, bad_input};
 use crate::progress::above_the_bar;
 use crate::terminal::Harmless;
@@ -67,17 +71,20 @@ impl Output {
         Self::new(Sink::Stdout(sink), None)
     }
 
-    /// Writes to `path`, compressed if it ends in `.gz` or `.zst`. `-` is stdout.
-    pub fn create(path: &Path) -> anyhow::Result<Self> {
+    /// Writes `content` to `path`, compressed as its name says. `-` is stdout.
+    pub fn create(path: &Path, content: Content) -> anyhow::Result<Self> {
         if path == Path::new("-") {
             return Ok(Self::stdout());
         }
+        let compression = content.compression_in(path)?;
         let (file, rename) =
             open(path).map_err(|error| bad_input(format!("cannot write {}: {error}", path.display())))?;
-        let sink = match path.extension().and_then(|ending| ending.to_str()) {
-            Some("gz") => Sink::Gzip(Box::new(GzEncoder::new(file, flate2::Compression::fast()))),
-            Some("zst") => Sink::Zstd(zstd::Encoder::new(file, 1)?),
-            _ => Sink::Plain(file),
+        let sink = match compression {
+            Compression::None => Sink::Plain(file),
+            Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(file, flate2::Compression::fast()))),
+            Compression::Zstd => Sink::Zstd(zstd::Encoder::new(file, 1)?),
+            Compression::Bzip2 => Sink::Bzip2(BzEncoder::new(file, bzip2::Compression::fast())),
+            Compression::Xz => Sink::Xz(Box::new(XzEncoder::new(file, 1))),
         };
         Ok(Self::new(sink, rename))
     }
@@ -88,6 +95,8 @@ impl Output {
             Sink::Plain(file) => file,
             Sink::Gzip(encoder) => encoder.finish()?,
             Sink::Zstd(encoder) => encoder.finish()?,
+            Sink::Bzip2(encoder) => encoder.finish()?,
+            Sink::Xz(encoder) => encoder.finish()?,
             mut stdout @ Sink::Stdout(_) => return Ok(stdout.flush()?),
         };
         let Some((partial, path)) = self.rename else { return Ok(()) };
@@ -169,6 +178,8 @@ enum Sink {
     Plain(File),
     Gzip(Box<GzEncoder<File>>),
     Zstd(zstd::Encoder<'static, File>),
+    Bzip2(BzEncoder<File>),
+    Xz(Box<XzEncoder<File>>),
 }
 
 impl Sink {
@@ -180,6 +191,8 @@ impl Sink {
             Self::Plain(file) => action(file),
             Self::Gzip(encoder) => action(encoder),
             Self::Zstd(encoder) => action(encoder),
+            Self::Bzip2(encoder) => action(encoder),
+            Self::Xz(encoder) => action(encoder),
         }
     }
 }
@@ -199,7 +212,7 @@ fn a_file_appears_only_when_it_is_finished() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("closure.nt.zst");
     for finished in [false, true] {
-        let mut output = Output::create(&path).unwrap();
+        let mut output = Output::create(&path, Content::Triples).unwrap();
         output.write_all(b"whole").unwrap();
         assert!(!path.exists());
         if finished {

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use rustix::fs::{Mode, OFlags, open};
 use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
 use serde_json::Value;
+use tessera_cli::output::{Content, Output};
 use tessera_testkit::cluster::{Cluster, Signal};
 
 const TESSERA: &str = env!("CARGO_BIN_EXE_tessera");
@@ -74,11 +75,13 @@ fn every_format_is_taken_in_every_compression() {
     let xml = r#"<e:C xmlns:e="e:" xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#"/>"#;
     let mut files = Vec::new();
     for (format, text) in [("nt", SCHEMA), ("nq", SCHEMA), ("ttl", SCHEMA), ("trig", SCHEMA), ("owl", xml)] {
-        for compression in ["", ".gz", ".zst"] {
-            let path = cluster.directory().join(format!("a.{format}{compression}"));
-            let mut output = tessera_cli::output::Output::create(&path).unwrap();
+        for compression in ["", ".gz", ".zst", ".bz2", ".xz"] {
+            let [written, path] =
+                ["txt", format].map(|it| cluster.directory().join(format!("a.{it}{compression}")));
+            let mut output = Output::create(&written, Content::Triples).unwrap();
             output.write_all(text.as_bytes()).unwrap();
             output.finish().unwrap();
+            std::fs::rename(written, &path).unwrap();
             files.push(path);
         }
     }
@@ -90,7 +93,39 @@ fn every_format_is_taken_in_every_compression() {
         .stdout;
     let triples: Vec<Value> =
         str::from_utf8(&printed).unwrap().lines().map(|line| json(line)["triples"].clone()).collect();
-    assert_eq!(triples, [1; 15]);
+    assert_eq!(triples, [1; 25]);
+}
+
+#[test]
+fn a_file_gets_the_format_that_its_name_promises_or_is_not_written() {
+    let cluster = Cluster::start(TESSERA, 1);
+    std::fs::write(cluster.directory().join("in.nt"), SCHEMA).unwrap();
+    let run = |arguments: String| {
+        let mut command = cluster.command(&Vec::from_iter(arguments.split(' ')));
+        command.current_dir(cluster.directory()).output().unwrap()
+    };
+    assert!(run("ingest in.nt".into()).status.success() && run("run".into()).status.success());
+    let triples = "x.nq x.trig x.jsonld x.parquet x.RDF x.owl.gz x.rdfp x.nt.zip x.tar.gz x.nt.gz.xz";
+    for (command, refused, taken) in [
+        ("export -o", triples, "x.nt x.ttl.xz x.NT.GZ x.nt.bz2"),
+        ("reason in.nt -o", triples, "x.nt x.ttl.zst"),
+        ("reference in.nt -o", triples, "x.nt"),
+        ("diff -o", "x.nt x.ttl.gz x.csv", "x.rdfp x.rdfp.gz x.patch"),
+        ("reason in.nt --report", "x.yaml x.ttl", "x.json"),
+        ("reason in.nt --count -o", "x.nt", "x.txt x x.2026-01-01"),
+    ] {
+        for name in refused.split(' ').chain(taken.split(' ')) {
+            let (output, path) = (run(format!("{command} {name}")), cluster.directory().join(name));
+            let is_taken = taken.split(' ').any(|it| it == name);
+            let expected = (Some(if is_taken { 0 } else { 2 }), is_taken);
+            assert_eq!((output.status.code(), path.exists()), expected, "{command} {name}: {output:?}");
+            if is_taken && command == "export -o" {
+                let read_again = run(format!("reason {name}"));
+                assert!(String::from_utf8_lossy(&read_again.stdout).contains(SCHEMA.trim()), "{name}");
+            }
+            let _ = std::fs::remove_file(path);
+        }
+    }
 }
 
 #[test]

@@ -145,11 +145,20 @@ impl Client {
 
     /// Whether the graph `iri` holds anything in the latest version.
     pub fn has_graph(&self, iri: &str) -> Result<bool, Error> {
-        let query = format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}");
-        let answer: serde_json::Value = self.call(Method::GET, &["sparql"], |request| {
-            request.query(&[("query", &query)]).header(ACCEPT, "application/sparql-results+json")
-        })?;
+        let answer = self.ask(&format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
         Ok(serde_json::from_value(answer["boolean"].clone())?)
+    }
+
+    /// How many triples the graph `iri` holds in the latest version.
+    pub fn graph_size(&self, iri: &str) -> Result<u64, Error> {
+        let answer = self.ask(&format!("SELECT (COUNT(*) AS ?n) {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
+        Ok(serde_json::from_str(answer["results"]["bindings"][0]["n"]["value"].as_str().unwrap_or_default())?)
+    }
+
+    fn ask(&self, query: &str) -> Result<serde_json::Value, Error> {
+        self.call(Method::GET, &["sparql"], |request| {
+            request.query(&[("query", query)]).header(ACCEPT, "application/sparql-results+json")
+        })
     }
 
     /// The queries that are being evaluated, as far as the token may see them.

@@ -17,7 +17,7 @@ use tessera_api::Prefixes;
 use tessera_cli::commands::in_n_triples;
 use tessera_cli::exit::bad_input;
 use tessera_cli::host;
-use tessera_cli::output::Output;
+use tessera_cli::output::{Content, Output};
 use tessera_engine::Tuning;
 use tessera_proof::{Fact, Origin, Verdict};
 use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
@@ -149,7 +149,7 @@ impl PyClosure {
     fn export(&self, py: Python, path: PathBuf, canonical: bool) -> PyResult<()> {
         self.with(py, move |this, stop| {
             let form = if canonical { Form::Canonical } else { Form::Expanded };
-            let mut output = Output::create(&path)?;
+            let mut output = Output::create(&path, Content::Triples)?;
             this.reader(stop).export(form, this.workers(), &mut stop.watch(&mut output))?;
             output.finish()
         })

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Compression, Error};
+use crate::{Compression, Error, rdf_12};
 
 /// A way to write RDF.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,11 +55,7 @@ impl Format {
     /// What the ending of `path` says. `-`, which is stdin, is N-Triples.
     pub fn of_path(path: &Path) -> Result<(Self, Compression), Error> {
         let name = path.to_string_lossy().to_ascii_lowercase();
-        let (name, compression) = match name.rsplit_once('.') {
-            Some((name, "gz")) => (name, Compression::Gzip),
-            Some((name, "zst")) => (name, Compression::Zstd),
-            _ => (name.as_str(), Compression::None),
-        };
+        let (compression, name) = Compression::of_name(&name);
         let format = match name.rsplit_once('.') {
             None if name == "-" => Self::NTriples,
             Some((_, "nt")) => Self::NTriples,
@@ -76,8 +72,8 @@ impl Format {
             Some((_, "rdfp")) => Self::Patch,
             _ => {
                 let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
-                               .rdf, .owl, .jsonld, .ofn, .owx, .omn, .obo, .sssom.tsv or .rdfp, and then in .gz or \
-                               .zst if it is compressed";
+                               .rdf, .owl, .jsonld, .ofn, .owx, .omn, .obo, .sssom.tsv or .rdfp, and then in .gz, \
+                               .zst, .bz2 or .xz if it is compressed";
                 return Err(Error::unusable(message).in_file(&path.to_string_lossy()));
             }
         };
@@ -127,7 +123,9 @@ impl Error {
         } else {
             "Mend the file there"
         };
-        if let Self::Syntax { message, .. } = &mut self {
+        if let Self::Syntax { message, .. } = &mut self
+            && !rdf_12::is_refusal(message)
+        {
             *message = format!("{}. {advice}", message.trim_end_matches('.'));
         }
         self

@@ -7,8 +7,10 @@
 //! names its imports, so that large data is not parsed twice.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -229,5 +231,5 @@ fn attribute(tag: &BytesStart<'_>, name: &str) -> Result<String, quick_xml::Erro
 
 fn local_path(uri: &str) -> PathBuf {
     let path = uri.strip_prefix("file://").or(uri.strip_prefix("file:")).unwrap_or(uri);
-    percent_encoding::percent_decode_str(path).decode_utf8_lossy().into_owned().into()
+    OsString::from_vec(percent_encoding::percent_decode_str(path).collect()).into()
 }

@@ -23,6 +23,7 @@ mod opening;
 mod operation;
 mod piece;
 mod ranking;
+mod rdf_12;
 mod removals;
 mod scope;
 mod source;

@@ -38,6 +38,7 @@ struct Lines<'a> {
     lines_before: u64,
     /// The start of a long line that the last piece has left for the next, and its room.
     begun: (Vec<u8>, Room),
+    transactions: lines::Transactions,
 }
 
 /// Part of a stream. It is valid only if it parses, and the stream only if all its pieces do.
@@ -78,6 +79,7 @@ impl<'a> Pieces<'a> {
                 scope,
                 lines_before: 0,
                 begun,
+                transactions: Default::default(),
             })
         } else {
             Rest::Document(Document::new(
@@ -129,7 +131,14 @@ impl Rest<'_> {
 impl Lines<'_> {
     /// A piece is about as large as is asked for, or else it is a single line.
     fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
-        let Self { stream, format, scope, lines_before: lines_so_far, begun: (begun, begun_room) } = self;
+        let Self {
+            stream,
+            format,
+            scope,
+            lines_before: lines_so_far,
+            begun: (begun, begun_room),
+            transactions,
+        } = self;
         let mut text = std::mem::take(begun);
         begun_room.shrink_to(0);
         // With room for the rest of an ordinary line, so that the text is never moved.
@@ -172,6 +181,11 @@ impl Lines<'_> {
             room.grow_to(text.len(), "a line")?;
         }
         room.grow_to(parsing_bytes, "a line")?;
+        if text.is_empty() {
+            transactions.check_closed()?;
+        } else if *format == Format::Patch {
+            transactions.follow(&text, lines_before);
+        }
         Ok((!text.is_empty()).then(|| Content::Lines {
             text,
             format: *format,

@@ -63,11 +63,11 @@ impl Scope {
         self.graph.as_deref()
     }
 
-    /// The graph that the file calls `name`, perhaps written in `text`. A blank node means the unnamed graph.
+    /// The graph that the file calls `name`, perhaps written in `text`. A blank node is no name that a user
+    /// could ask for or drop, so it means the same as none.
     pub(crate) fn graph_of<'a>(&'a self, name: &GraphName, text: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         match name {
-            GraphName::DefaultGraph => self.default_graph(),
-            GraphName::BlankNode(_) => None,
+            GraphName::DefaultGraph | GraphName::BlankNode(_) => self.default_graph(),
             GraphName::NamedNode(iri) => {
                 text.clear();
                 crate::text::write_text(iri.as_ref().into(), text);

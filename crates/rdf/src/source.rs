@@ -150,11 +150,6 @@ impl Source {
         Some(self.bytes_read.load(Relaxed) as f64 / self.bytes()?.max(1) as f64)
     }
 
-    /// Whether any line has been left out so far.
-    pub fn has_skipped(&self) -> bool {
-        self.inputs.iter().any(|input| lock(&input.skipped).count > 0)
-    }
-
     /// What the user must be told, once all is read: the lines that were skipped.
     pub fn notices(&self) -> Vec<String> {
         let mut notices = Vec::new();
@@ -205,7 +200,11 @@ impl Source {
 
     fn start(&self, input: &Input) -> Result<Unclaimed, Error> {
         let reader: Box<dyn Read + Send> = match input.bytes {
-            Some(bytes) if input.format.is_line_based() && input.compression == Compression::None => {
+            // The transactions of a patch are followed from its start.
+            Some(bytes)
+                if matches!(input.format, Format::NTriples | Format::NQuads)
+                    && input.compression == Compression::None =>
+            {
                 return Ok(Unclaimed::Offsets(0..bytes));
             }
             _ if is_stdin(&input.path) => Box::new(io::stdin()),

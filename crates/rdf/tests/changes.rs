@@ -21,8 +21,8 @@ fn rows(text: &str, format: Format) -> Result<Vec<String>, Error> {
 
 #[test]
 fn quads_keep_their_graphs() {
-    let expected =
-        ["<e:g>", "<e:default>", "-", "<e:g>"].map(|graph| format!("Add _:f0_tsr <e:p> \"a <e:x>\" {graph}"));
+    let expected = ["<e:g>", "<e:default>", "<e:default>", "<e:g>"]
+        .map(|graph| format!("Add _:f0_tsr <e:p> \"a <e:x>\" {graph}"));
     let triple = "_:tsr <e:p> \"a <e:x>\"";
     let quads = format!("{triple} <e:g> .\n{triple} .\n{triple} _:g .\n{triple}\t<e:\\u0067>.");
     assert_eq!(rows(&quads, Format::NQuads).unwrap(), expected);
@@ -42,7 +42,7 @@ fn a_patch_is_read_row_by_row() {
         "Delete _:tsrb1_x <e:p> _:f0_x <e:default>",
         "Delete _:tsrb1_x <e:p> _:f0_x <e:default>",
         "Add <e:s> <e:p> \"1.5\"^^<http://www.w3.org/2001/XMLSchema#decimal> <e:default>",
-        "Add <e:s> <e:p> \"1\"^^<e:t#i> -",
+        "Add <e:s> <e:p> \"1\"^^<e:t#i> <e:default>",
     ];
     assert_eq!(rows(patch, Format::Patch).unwrap(), expected);
 
@@ -57,5 +57,35 @@ fn a_patch_is_read_row_by_row() {
     ] {
         let error = rows(&format!("TX .\n{bad}\n"), Format::Patch).unwrap_err().to_string();
         assert!(error.starts_with(&format!("input:2:{column}: ")), "{bad}: {error}");
+    }
+}
+
+#[test]
+fn a_patch_with_a_transaction_that_is_not_closed_is_refused() {
+    let read = |patch: &str, bytes| {
+        let patch = patch.replace('*', "D <e:s> <e:p> \"\\nTC .\" .");
+        let pieces = Pieces::new(
+            patch.as_bytes(),
+            Format::Patch,
+            Compression::None,
+            Scope::of_file(0),
+            &Budget::unlimited(),
+        );
+        pieces.with_piece_bytes(bytes).try_for_each(|piece| piece?.parse().map(drop))
+    };
+    for bytes in [1, 1 << 20] {
+        for (patch, line) in [
+            ("TX .\n*\n", 1),
+            ("\u{feff}TX.", 1),
+            ("TX .\r*\rTC .\r \tTX .\r*\r# TC .", 4),
+            ("*\r\nTX .\r\n*\r\nTX .\r\n*\r\nTC .\r\n", 2),
+        ] {
+            let error = read(patch, bytes).unwrap_err();
+            assert!(
+                error.is_bad_input() && error.to_string().contains(&format!("TX of line {line},")),
+                "{error}"
+            );
+        }
+        assert_eq!(read("*\nTX .\n*\nTC .\n# TX .\nTX .\nTC .\n*", bytes), Ok(()));
     }
 }

@@ -17,6 +17,12 @@ fn pack(text: &[u8], compression: Compression) -> Vec<u8> {
     match compression {
         Compression::None => text.to_vec(),
         Compression::Zstd => zstd::encode_all(text, 1).unwrap(),
+        Compression::Xz => liblzma::encode_all(text, 1).unwrap(),
+        Compression::Bzip2 => {
+            let mut packed = Vec::new();
+            bzip2::read::BzEncoder::new(text, bzip2::Compression::fast()).read_to_end(&mut packed).unwrap();
+            packed
+        }
         Compression::Gzip => {
             let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
             encoder.write_all(text).unwrap();
@@ -77,7 +83,7 @@ fn terms_become_canonical() {
 fn every_triple_is_read_once_in_every_format_and_compression() {
     let triples = numbered(300);
     for format in ["nt", "nq", "ttl", "trig"] {
-        for compression in ["", ".gz", ".zst"] {
+        for compression in ["", ".gz", ".zst", ".bz2", ".xz"] {
             let names = ["a", "b", "empty"].map(|name| format!("{name}.{format}{compression}"));
             let texts = [document(&triples[..200]), document(&triples[200..]).trim_end().into(), "".into()];
             let files: Vec<_> =
@@ -244,7 +250,7 @@ fn a_damaged_archive_is_bad_input_but_a_failed_read_is_not() {
     let xml = format!("<r:RDF {RDF}>{}</r:RDF>", "<e:C/>".repeat(9));
     let text = document(&numbered(9));
     for (format, text) in [(Format::NTriples, &text), (Format::Turtle, &text), (Format::RdfXml, &xml)] {
-        for compression in [Compression::Gzip, Compression::Zstd] {
+        for compression in [Compression::Gzip, Compression::Zstd, Compression::Bzip2, Compression::Xz] {
             let packed = pack(text.as_bytes(), compression);
             for mut start in (0..packed.len()).map(|bytes| &packed[..bytes]) {
                 assert!(!outcome(&mut start.chain(Broken), format, compression).unwrap_err().is_bad_input());
@@ -265,5 +271,115 @@ fn the_same_content_gives_the_same_chunks_however_it_arrives() {
         };
         assert!(chunks(Compression::None).len() > 3);
         assert_eq!(chunks(Compression::None), chunks(Compression::Gzip));
+    }
+}
+
+#[test]
+fn a_sound_archive_is_read_or_told_why_not() {
+    let unpack = |packed: &[u8], compression: Compression| {
+        io::read_to_string(compression.unpack(packed)).map_err(|error| error.to_string())
+    };
+    for compression in [Compression::Gzip, Compression::Bzip2, Compression::Xz] {
+        let streams = ["one ", "", "two"].map(|text| pack(text.as_bytes(), compression)).concat();
+        for padding in [0, 512, 1 << 20] {
+            let padded = [streams.clone(), vec![0; padding]].concat();
+            assert_eq!(unpack(&padded, compression).as_deref(), Ok("one two"), "{compression:?}");
+            assert!(unpack(&[&padded[..], b"junk"].concat(), compression).is_err(), "{compression:?}");
+        }
+        assert!(unpack(&streams[..streams.len() - 1], compression).unwrap_err().contains("cut short"));
+        assert!(unpack(b"<e:s> <e:p> <e:o> .\n", compression).unwrap_err().contains("its name"));
+    }
+
+    let mut wide = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    wide.window_log(28).and_then(|()| wide.write_all(b"\n")).and_then(|()| wide.flush()).unwrap();
+    assert!(unpack(&wide.finish().unwrap(), Compression::Zstd).unwrap_err().contains("--long"));
+    // The header of the first block has the size of the window, and then its checksum.
+    let (mut wide, mut checksum) = (pack(b"\n", Compression::Xz), flate2::Crc::new());
+    let end = 12 + 4 * usize::from(wide[12]);
+    let filter = wide[12..end].windows(2).position(|it| it == [0x21, 1]).unwrap();
+    wide[12 + filter + 2] = 36;
+    checksum.update(&wide[12..end]);
+    wide[end..end + 4].copy_from_slice(&checksum.sum().to_le_bytes());
+    assert!(unpack(&wide, Compression::Xz).unwrap_err().contains("window"));
+}
+
+#[test]
+fn xml_is_read_in_the_encoding_that_it_declares() {
+    let rdf = format!("<r:Description {RDF} r:about='e:s'><e:p>*</e:p></r:Description>");
+    let owl = "<Ontology><AnnotationAssertion><AnnotationProperty IRI='e:p'/><IRI>e:s</IRI><Literal>*</Literal>\
+        </AnnotationAssertion></Ontology>";
+    let cases: [(_, &[u8], _); 8] = [
+        ("US-ASCII", b"caf&#233;", Some("caf\u{e9}")),
+        ("ISO-8859-1", b"caf\xe9 \xc3\xa9 \x80", Some("caf\u{e9} \u{c3}\u{a9} \u{80}")),
+        ("windows-1252", b"\x80", Some("\u{20ac}")),
+        ("Shift_JIS", b"\x82\xa0", Some("\u{3042}")),
+        ("Shift_JIS", b"\xff", None),
+        ("US-ASCII", b"caf\xe9", None),
+        ("UTF-8", b"caf\xe9", None),
+        ("made-up", b"a", None),
+    ];
+    for (before, after) in [&rdf, owl].map(|xml| xml.split_once('*').unwrap()) {
+        for (encoding, bytes, expected) in cases {
+            let start = format!("<?xml version='1.0' encoding='{encoding}'?>{before}");
+            let text = [start.as_bytes(), &bytes.repeat(9_000), after.as_bytes()].concat();
+            let triples = parse_document(text, Format::RdfXml).ok().map(|chunk| lines(&chunk));
+            let expected = expected.map(|it| format!("<e:s> <e:p> \"{}\"", it.repeat(9_000)));
+            assert!(triples.as_ref().and_then(|it| it.last()) == expected.as_ref(), "{encoding} in {before}");
+        }
+    }
+}
+
+#[test]
+fn rdf_12_is_told_that_it_is_not_supported() {
+    let of_lines = ["<e:s> <e:p> <<( <e:s> <e:p> <e:o> )>> .", "<e:s> <e:p> \"a\"@en--rtl ."];
+    let of_turtle = [
+        "<< <e:s> <e:p> <e:o> >> <e:p> 1 .",
+        "<e:s> <e:p> <e:o> ~ <e:r> .",
+        "[ <e:p> <e:o> {| <e:p> 1 |} ] .",
+        "<e:s> <e:p> ( <<( <e:s> <e:p> 1 )>> ) .",
+        "@version '1.2' .",
+    ];
+    let of_xml = [
+        "r:version='1.2'><e:C/>",
+        "><e:C><e:p r:annotation='e:r' r:resource='e:o'/></e:C>",
+        "><e:C><e:p r:annotationNodeID='r'>a</e:p></e:C>",
+        "><e:C><e:p r:parseType='Triple'><e:C/></e:p></e:C>",
+    ];
+    let of_json = [
+        r#"{"@id": {"@id": "e:s", "e:p": 1}, "e:q": 2}"#,
+        r#"{"e:p": {"@value": 1, "@annotation": {"e:q": 2}}}"#,
+    ];
+    let mut cases = Vec::from_iter(of_lines.map(|line| ("a.rdfp", format!("A {line}"))));
+    for name in ["a.nt", "a.nq", "a.ttl", "a.trig"] {
+        cases.extend(of_lines.iter().chain(&["VERSION \"1.2\""]).map(|it| (name, it.to_string())));
+    }
+    // Wherever the parser's reads end.
+    for spaces in (4090..4100).chain([0, 100_000]) {
+        cases.extend(of_turtle.map(|text| ("a.ttl", " ".repeat(spaces) + text)));
+    }
+    cases.extend(of_xml.map(|rest| ("a.rdf", format!("<r:RDF {RDF} {rest}</r:RDF>"))));
+    cases.extend(of_json.map(|text| ("a.jsonld", text.into())));
+    for (name, text) in cases {
+        let error = read(&[(name, text.as_bytes())], BadLines::Refuse).unwrap_err().to_string();
+        assert!(
+            error.ends_with("RDF 1.2, which is not supported. Write the data as RDF 1.1"),
+            "{text}: {error}"
+        );
+    }
+    let mistake = read(&[("a.nt", b"<<e:s> <e:p> <e:o> .")], BadLines::Refuse).unwrap_err();
+    assert!(mistake.to_string().contains("--skip-bad-lines"), "{mistake}");
+}
+
+#[test]
+fn a_mapping_of_a_literal_has_no_triple() {
+    let row = "skos:a\tskos:b\tskos:c";
+    let header = "subject_id\tpredicate_id\tobject_id";
+    for (table, is_valid) in [
+        (format!("{header}\tsubject_type\n{row}\t\n\tskos:b\tskos:c\trdfs literal\n"), true),
+        (format!("# object_type: 'rdfs literal'\n{header}\n{row}\nskos:a\tskos:b\t\n"), true),
+        (format!("{header}\tobject_type\n{row}\t\n\tskos:b\tskos:c\trdfs literal\n"), false),
+    ] {
+        let triples = parse_document(&table, Format::Sssom).map(|chunk| chunk.triples.len());
+        assert_eq!(triples.ok(), is_valid.then_some(1), "{table}");
     }
 }

@@ -1,12 +1,12 @@
 //! `tessera export` and `tessera diff`
 
 use std::io::{self, BufRead, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use tessera_client::{Client, Error, Form, Stream};
 
 use crate::connection::Connection;
-use crate::output::{Output, can_be_taken_back};
+use crate::output::{Content, Output, can_be_taken_back};
 use crate::progress::Progress;
 use crate::units::size;
 
@@ -21,7 +21,7 @@ pub struct Args {
     /// Write each clique of equal terms as one member, not as all of them
     #[arg(long)]
     canonical: bool,
-    /// Where to write it; a file appears only once it is whole
+    /// Where to write it, compressed if the name ends in .gz, .zst, .bz2 or .xz; a file appears only once it is whole
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
     #[command(flatten)]
@@ -38,21 +38,25 @@ pub struct DiffArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    download(args, |client, version, form| client.export(version, form))
+    download(args, Content::Triples, |client, version, form| client.export(version, form))
 }
 
 pub fn diff(DiffArgs { since, args }: DiffArgs) -> anyhow::Result<()> {
-    download(args, |client, version, form| client.changes(since, version, form))
+    download(args, Content::Patch, |client, version, form| client.changes(since, version, form))
 }
 
 fn download(
     args: Args,
+    content: Content,
     open: impl Fn(&Client, u64, Form) -> Result<Stream<'_>, Error>,
 ) -> anyhow::Result<()> {
+    content.compression_in(&args.output)?;
     let client = args.connection.client()?;
     let version = client.version(args.version)?.version;
     let form = if args.canonical { Form::Canonical } else { Form::Expanded };
-    let write = |show: &dyn Fn(u64)| copy(open(&client, version, form)?, &args.output, show);
+    let write = |show: &dyn Fn(u64)| {
+        copy(open(&client, version, form)?, Output::create(&args.output, content)?, show)
+    };
     if !can_be_taken_back(&args.output) {
         return write(&|_| {});
     }
@@ -70,8 +74,8 @@ fn download(
     write(&show)
 }
 
-fn copy(mut triples: Stream, path: &Path, show: &dyn Fn(u64)) -> anyhow::Result<()> {
-    let (mut output, mut written) = (Output::create(path)?, 0);
+fn copy(mut triples: Stream, mut output: Output, show: &dyn Fn(u64)) -> anyhow::Result<()> {
+    let mut written = 0;
     while let text @ [_, ..] = triples.fill_buf()? {
         output.write_all(text)?;
         let bytes = text.len();

@@ -7,16 +7,17 @@ use tessera_rules::{RuleFile, RuleSet};
 
 use crate::exit::bad_input;
 use crate::imports;
+use crate::output::{Content, Output};
 
 #[derive(clap::Args)]
 pub struct Inputs {
-    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv, perhaps .gz or .zst), or - for
-    /// N-Triples on stdin
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv, perhaps .gz, .zst, .bz2 or .xz),
+    /// or - for N-Triples on stdin
     #[arg(required = true, value_name = "INPUT")]
     paths: Vec<PathBuf>,
-    /// Where to write the closure, as N-Triples
+    /// Where to write the closure, as N-Triples: .nt or .ttl, perhaps .gz, .zst, .bz2 or .xz
     #[arg(short, long, value_name = "FILE", default_value = "-")]
-    pub output: PathBuf,
+    output: PathBuf,
     /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst")]
     pub rules: Vec<String>,
@@ -38,6 +39,13 @@ pub struct Inputs {
 }
 
 impl Inputs {
+    pub fn output(&self) -> anyhow::Result<Output> {
+        Output::create(
+            &self.output,
+            if self.count || self.fingerprint { Content::Figures } else { Content::Triples },
+        )
+    }
+
     pub fn rules(&self) -> anyhow::Result<RuleSet> {
         RuleSet::parse(&self.rule_files()?).map_err(bad_input)
     }
@@ -47,7 +55,7 @@ impl Inputs {
     }
 
     pub fn source(&self) -> anyhow::Result<Source> {
-        let imported = self.imports.follow(&self.paths)?.into_iter().map(|(_, file)| file);
+        let imported = self.imports.follow(&self.paths)?.found.into_iter().map(|(_, file)| file);
         let files = Vec::from_iter(self.paths.iter().cloned().chain(imported));
         Ok(Source::open(&files, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
             .without_patches()?)

@@ -18,7 +18,7 @@ use super::inputs::Inputs;
 use super::report::rule_table;
 use crate::contradictions;
 use crate::host;
-use crate::output::{Output, even_if_unread, tell};
+use crate::output::{Content, Output, even_if_unread, tell};
 use crate::progress::Progress;
 use crate::units::{count, parse_size};
 
@@ -68,8 +68,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let cores = host::cores();
     let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
     let workers = host::workers(args.workers, cores.min(affordable));
-    let output = Output::create(&inputs.output)?;
-    let report_file = args.report.as_deref().map(Output::create).transpose()?;
+    let output = inputs.output()?;
+    let report_file = args.report.as_deref().map(|path| Output::create(path, Content::Json)).transpose()?;
 
     let rules = inputs.rules()?;
     let (StoredClosure { header, partitions }, mut report) = close(&args, &rules, workers)?;

@@ -6,7 +6,6 @@ use tessera_reference::{Form, Reasoner, ReferenceClosure};
 
 use super::inputs::Inputs;
 use crate::exit::bad_input;
-use crate::output::Output;
 use crate::progress::Progress;
 use crate::units::count;
 
@@ -17,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { inputs }: Args) -> anyhow::Result<()> {
-    let mut output = Output::create(&inputs.output)?;
+    let mut output = inputs.output()?;
     let closure = close(&inputs)?;
     let form = if inputs.canonical { Form::Canonical } else { Form::Expanded };
     if inputs.count {

@@ -91,13 +91,80 @@ fn imports(iri: &str) -> String {
     format!("<e:it> <http://www.w3.org/2002/07/owl#imports> <{iri}> .\n")
 }
 
+/// So many triples that [`published`] does not list.
+fn filler(triples: usize) -> String {
+    (0..triples).map(|number| format!("<e:s{number}> <e:p> <e:o> .\n")).collect()
+}
+
+#[test]
+fn a_replacement_leaves_a_tenth_of_its_graph_however_that_was_filled() {
+    let scene = Scene::new();
+    let piped = |graph: &str, triples: usize, options: &str| {
+        let mut command =
+            scene.command(&format!("- --id={graph}-{triples} --graph={graph} --replace{options}"));
+        let mut ingest = command.stdin(Stdio::piped()).spawn().unwrap();
+        ingest.stdin.take().unwrap().write_all(filler(triples).as_bytes()).unwrap();
+        ingest.wait().unwrap().code().unwrap()
+    };
+    let quads = |graph: &str| filler(100).replace(" .", &format!(" <{graph}> ."));
+    let patch = |graph: &str| quads(graph).replace("<e:s", "A <e:s");
+    for (round, is_published) in [false, true].into_iter().enumerate() {
+        let graphs = ["replaced", "added", "quads", "patched"].map(|name| format!("e:{name}{round}"));
+        let [replaced, added, of_quads, patched] = &graphs;
+        scene.put(&format!("/batches/a{round}?graph={replaced}&replace=true"), "text/turtle", &filler(100));
+        scene.put(&format!("/batches/b{round}?graph={added}"), "text/turtle", &filler(100));
+        scene.put(&format!("/batches/c{round}"), "application/n-quads", &(quads(of_quads) + &filler(100)));
+        scene.put(&format!("/batches/d{round}"), "application/rdf-patch", &patch(patched));
+        if is_published {
+            scene.0.tessera(&["run"]);
+        }
+        for graph in graphs.iter().map(String::as_str).chain(["urn:tessera:unnamed"]) {
+            for (name, text) in [("go.ttl", ""), ("go.owl", r#"{"@type": "e:Error"}"#), ("go.nt", &filler(9))]
+            {
+                scene.write(name, text);
+                assert_eq!(scene.ingest(&format!("{name} --graph={graph} --replace")), (2, 0), "{graph}");
+            }
+            assert_eq!([piped(graph, 9, ""), piped(graph, 0, " --skip-bad-lines")], [2, 2], "{graph}");
+        }
+        for graph in &graphs {
+            assert_eq!(
+                [piped(graph, 10, ""), piped(graph, 0, ""), piped(graph, 0, " --force")],
+                [0, 2, 0],
+                "{graph}"
+            );
+        }
+    }
+    // A long pipe is judged by its start, and arrives whole.
+    assert_eq!([30_000, 200_000, 19_999].map(|triples| piped("e:long", triples, "")), [0, 0, 2]);
+    assert_eq!(scene.0.tessera(&["batches", "e:long-200000"]).matches("A <").count(), 200_000);
+}
+
+#[test]
+fn a_broken_release_takes_nothing_from_its_imports() {
+    let scene = Scene::new();
+    let main = |name| imports("e:upper.nt") + &here(name);
+    scene.write("upper.nt", &(here("upper") + &filler(99)));
+    assert_eq!(scene.release("main", &main("first"), ""), 0);
+    // The import is cut short; and then the ontology, which has few triples of its own.
+    scene.write("upper.nt", &filler(9));
+    assert_eq!(
+        [scene.release("main", &main("second"), ""), scene.release("main", &here("error"), "")],
+        [2, 2]
+    );
+    assert_eq!(published(&scene.0), "first upper");
+
+    fs::remove_file(scene.0.directory().join("upper.nt")).unwrap();
+    assert_eq!((scene.release("main", &main("third"), ""), &*published(&scene.0)), (0, "third upper"));
+    assert_eq!((scene.release("main", &here("alone"), " --force"), &*published(&scene.0)), (0, "alone"));
+}
+
 #[test]
 fn a_file_of_bad_lines_replaces_nothing() {
     let scene = Scene::new();
     assert_eq!(scene.release("go", &format!("oops\n{}", here("go")), " --skip-bad-lines"), 0);
     assert_eq!(scene.release("go", "<html>\n502 Bad Gateway\n</html>\n", " --skip-bad-lines"), 2);
     assert_eq!(published(&scene.0), "go");
-    assert_eq!(scene.release("go", "", " --skip-bad-lines"), 0);
+    assert_eq!(scene.release("go", "", " --skip-bad-lines --force"), 0);
     assert_eq!(published(&scene.0), "");
 }
 
@@ -120,11 +187,11 @@ fn an_import_replaces_no_graph_that_was_filled_by_hand() {
     }
 
     // The ways out are to replace the graph by hand with that very file, or to empty it.
-    assert_eq!([scene.release("added", &here("theirs"), ""), scene.release("quad", "", "")], [0, 0]);
+    assert_eq!([scene.release("added", &here("theirs"), ""), scene.release("quad", "", " --force")], [0, 0]);
     scene.write("quad.nt", &here("new"));
     assert_eq!(scene.release("main", &(imports("e:added.nt") + &imports("e:quad.nt")), ""), 0);
     assert_eq!(published(&scene.0), "new replaced theirs unnamed");
-    assert_eq!(scene.release("main", "", ""), 0);
+    assert_eq!(scene.release("main", "", " --force"), 0);
     assert_eq!(published(&scene.0), "replaced theirs unnamed");
 }
 
@@ -142,8 +209,8 @@ fn an_import_takes_nothing_that_was_added_to_its_graph() {
         }
         assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (2, "mine old"));
     }
-    assert_eq!((scene.release("main", "", ""), &*published(&scene.0)), (0, "mine old"));
-    assert_eq!(scene.release("upper", "", ""), 0);
+    assert_eq!((scene.release("main", "", " --force"), &*published(&scene.0)), (0, "mine old"));
+    assert_eq!(scene.release("upper", "", " --force"), 0);
     scene.write("upper.nt", &here("new"));
     assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (0, "new"));
 }
@@ -159,7 +226,7 @@ fn an_import_takes_nothing_that_is_saved_while_it_is_sent() {
     scene.0.tessera(&["withdraw", "mine"]);
     scene.0.tessera(&["run"]);
     assert_eq!(scene.release_around("main", "owl-imports", || add("other", "e:other")), 0);
-    scene.write("main.nt", "");
+    scene.write("main.nt", &filler(1));
     assert_eq!(scene.release_around("main", "dropped", || add("late", "e:upper.nt")), 0);
     assert_eq!(published(&scene.0), "late other upper");
 }
@@ -170,12 +237,12 @@ fn two_releases_at_once_leave_the_import_that_one_needs() {
     scene.write("upper.nt", &here("upper"));
     // One has judged that nothing needs the import, and then the other comes to need it.
     assert_eq!(scene.release("a", &text, ""), 0);
-    scene.write("a.nt", "");
+    scene.write("a.nt", &filler(1));
     assert_eq!(scene.release_around("a", "dropped", || assert_eq!(scene.release("b", &text, ""), 0)), 0);
     assert_eq!(published(&scene.0), "upper");
     // One has found the import in force, and then the other empties it.
     scene.write("a.nt", &text);
-    assert_eq!(scene.release_around("a", "a.nt", || assert_eq!(scene.release("b", "", ""), 0)), 0);
+    assert_eq!(scene.release_around("a", "a.nt", || assert_eq!(scene.release("b", "", " --force"), 0)), 0);
     assert_eq!(published(&scene.0), "upper");
 }
 
@@ -194,9 +261,9 @@ fn an_import_stays_however_the_other_ontology_that_has_it_was_sent() {
     for send in senders {
         assert_eq!(scene.release("b", &text, ""), 0);
         send();
-        assert_eq!(scene.release("b", "", ""), 0);
+        assert_eq!(scene.release("b", "", " --force"), 0);
         assert_eq!(published(&scene.0), "deep upper");
-        assert_eq!(scene.release("a", "", ""), 0);
+        assert_eq!(scene.release("a", "", " --force"), 0);
         assert_eq!(published(&scene.0), "");
     }
 }

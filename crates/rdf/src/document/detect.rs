@@ -28,18 +28,11 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
     Ok(match (word, rest.trim_start().chars().next()) {
         ("Prefix" | "Ontology" | "Class" | "ObjectProperty", Some(':')) => Format::Manchester,
         ("Prefix" | "Ontology", Some('(') | None) => Format::Functional,
-        ("version", _) if rest.contains("git-lfs") => {
-            return Err(Error::unusable("it is only a pointer of Git LFS. Get the file with `git lfs pull`"));
-        }
         ("@prefix" | "@base" | "_", _) => Format::Turtle,
         _ if word.eq_ignore_ascii_case("prefix") || word.eq_ignore_ascii_case("base") => Format::Turtle,
         ("", Some('<')) => return format_in_angle_brackets(&text, first, named),
         ("", Some('[')) if ["[Term]", "[Typedef]", "[Instance]"].iter().any(|it| first.starts_with(it)) => {
             Format::Obo
-        }
-        // `[]` is valid JSON-LD, but under another name it is more likely what a failed download left.
-        ("", Some('{' | '[')) if !text.contains('"') => {
-            return Err(Error::unusable("it is no ontology, but at most an empty JSON value"));
         }
         ("", Some('{' | '[')) => Format::JsonLd,
         (_, Some(':')) if !word.is_empty() => Format::Obo,
@@ -64,8 +57,7 @@ fn format_in_angle_brackets(text: &str, first_line: &str, named: Format) -> Resu
                     .any(|it| it.key.0.ends_with(b":about"));
                 return match root.local_name().into_inner() {
                     b"Ontology" if !is_node => Ok(Format::OwlXml),
-                    b"html" | b"HTML" => Err(Error::unusable("it is a web page. Download the file itself")),
-                    // Nearly any XML can be read as RDF/XML, a server's error message too.
+                    // Nearly any XML could be read as RDF/XML, and give triples that nobody meant.
                     _ if !text.contains("22-rdf-syntax-ns#") => {
                         Err(Error::unusable("it is XML that does not declare the namespace of RDF"))
                     }

@@ -6,42 +6,29 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
 use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::json_gaps;
+use super::json_gaps::{self, one_or_many};
+use super::json_keys::UniqueKeys;
 use super::text::{Quads, read_whole};
 use crate::Error;
 
 /// Without any base, the parser would silently leave out every triple that has a relative IRI.
 const NO_BASE: &str = "no-base:/";
 
-/// The keywords that an object at the top of a document may have.
-const KEYWORDS: [&str; 12] = [
-    "@context",
-    "@graph",
-    "@id",
-    "@included",
-    "@index",
-    "@language",
-    "@list",
-    "@nest",
-    "@reverse",
-    "@set",
-    "@type",
-    "@value",
-];
-
 pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
     let text = read_whole(text)?;
-    let document: Value = serde_json::from_str(&text).map_err(|error| {
+    let at_fault = |error: serde_json::Error| {
         let message = error.to_string();
         let message = message.rsplit_once(" at line ").map_or(&*message, |(before, _)| before);
         Error::syntax(error.line() as u64, error.column().max(1) as u64, message)
-    })?;
+    };
+    let UniqueKeys = serde_json::from_str(&text).map_err(at_fault)?;
+    let document: Value = serde_json::from_str(&text).map_err(at_fault)?;
     check_kind(&document)?;
     json_gaps::check(&document)?;
     json_gaps::check_integers(&text)?;
-    // Written anew, so that the parser sees just what was checked: of a repeated key, only the last.
+    // Written anew, so that the parser sees just what was checked.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
     let parser = || JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
     let quads = parser().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
@@ -123,26 +110,12 @@ fn explain(error: JsonLdParseError) -> Error {
     }
 }
 
-/// The standard would have any JSON read, a server's error message too, and its keys left out.
 fn check_kind(document: &Value) -> Result<(), Error> {
-    if has_keywords(document) || [json!([]), json!({})].contains(document) {
-        Ok(())
-    } else if document.get("graphs").is_some() {
+    if !one_or_many(document).iter().all(Value::is_object) {
+        Err(Error::unusable("it is JSON, but no JSON-LD, which is an object or an array of objects"))
+    } else if document.get("graphs").is_some() && document.get("@context").is_none() {
         Err(Error::unusable("it is OBO Graphs JSON, which is not read. Use the ontology's .owl or .obo file"))
     } else {
-        Err(Error::unusable(
-            "it is JSON, but no JSON-LD: it has no @context, @id or other keyword at its top",
-        ))
-    }
-}
-
-/// Or an IRI as a key. Without either at the top, all that is below is left out.
-fn has_keywords(value: &Value) -> bool {
-    match value {
-        Value::Array(items) => items.iter().any(has_keywords),
-        Value::Object(entries) => {
-            entries.keys().any(|key| KEYWORDS.contains(&key.as_str()) || key.contains(':'))
-        }
-        _ => false,
+        Ok(())
     }
 }

@@ -7,6 +7,8 @@
 //! - It makes a double of a number of 21 digits, which should be an integer.
 //! - It makes no list of a `@set` where a list is due.
 //! - Where a property's container is `@list`, it flattens the arrays of an explicit `@list`, and makes a list of a null `@value`.
+//! - It gives no default language to the strings of a term whose `@type` is `@none`, and makes no list for one whose `@type` is `@json`.
+//! - In an `@index` map it flattens the arrays of a `@list`.
 //! - An integer beyond 64 bits reaches it as a double, and so perhaps rounded.
 //!
 //! Scopes are not followed, so a few documents are refused that would have been read well.
@@ -15,13 +17,18 @@ use hashbrown::HashSet;
 use serde_json::Value;
 
 use super::text::Position;
-use crate::Error;
+use crate::{Error, rdf_12};
 
 pub fn check(document: &Value) -> Result<(), Error> {
     let mut features = Features::default();
     features.visit("", document, false);
     if let Some(number) = features.of_21_digits {
         return Err(Error::unusable(format!("{number:e} is not read. Write it as a string with a @type")));
+    }
+    if features.maps.contains("@id")
+        || ["@annotation", "@reifies", "@triple"].iter().any(|it| features.keys.contains(it))
+    {
+        return Err(Error::unusable(rdf_12::refusal("a statement about a triple")));
     }
     let refuse =
         |what| Err(Error::unusable(format!("{what}. Expand the document first, or convert it to Turtle")));
@@ -38,7 +45,20 @@ pub fn check(document: &Value) -> Result<(), Error> {
     {
         return refuse(format!("a @set in a list (`{term:.100}`) is not read"));
     }
-    let of_lists = features.of_lists.intersection(&features.keys).min();
+    if let Some(term) = features.untyped.intersection(&features.keys).min().filter(|_| features.has_language)
+    {
+        return refuse(format!(
+            "the @type @none (`{term:.100}`) is not read together with a @language in a context"
+        ));
+    }
+    if let Some(term) = features.of_json_lists.intersection(&features.keys).min() {
+        return refuse(format!("the @type @json with a @list container (`{term:.100}`) is not read"));
+    }
+    let of_lists = features
+        .keys
+        .iter()
+        .filter(|it| features.of_lists.contains(*it) || features.indexed.contains(*it))
+        .min();
     if let Some(term) = of_lists.filter(|_| features.of_arrays.iter().any(|key| is_keyword(key, "@list"))) {
         return refuse(format!("an array in a @list (`{term:.100}`) is not read. Make it a @list too"));
     }
@@ -83,7 +103,7 @@ pub fn check_integers(text: &str) -> Result<(), Error> {
     Ok(())
 }
 
-fn one_or_many(value: &Value) -> &[Value] {
+pub fn one_or_many(value: &Value) -> &[Value] {
     value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
@@ -92,6 +112,10 @@ struct Features<'a> {
     of_21_digits: Option<f64>,
     has_propagate_false: bool,
     has_type_maps: bool,
+    has_language: bool,
+    /// The terms whose `@type` is `@none`, and those of lists whose `@type` is `@json`.
+    untyped: HashSet<&'a str>,
+    of_json_lists: HashSet<&'a str>,
     /// The terms that bring a context of their own.
     scoped: HashSet<&'a str>,
     /// Those among them that this context defines anew.
@@ -123,6 +147,7 @@ impl<'a> Features<'a> {
         match value {
             Value::String(text) => {
                 self.has_type_maps |= key == "@container" && text == "@type";
+                self.has_language |= is_in_context && key == "@language";
                 if !is_in_context {
                     self.strings.insert(text);
                 } else if text.starts_with('@') {
@@ -161,6 +186,10 @@ impl<'a> Features<'a> {
                 }
                 if is_in_context && containers.iter().any(|it| it == "@list") {
                     self.of_lists.insert(key);
+                    self.of_json_lists.extend((value["@type"] == "@json").then_some(key));
+                }
+                if is_in_context && value["@type"] == "@none" {
+                    self.untyped.insert(key);
                 }
                 if is_in_context && let Some(keyword) = value["@id"].as_str().filter(|it| it.starts_with('@'))
                 {

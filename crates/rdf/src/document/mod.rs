@@ -6,6 +6,7 @@
 mod detect;
 mod json;
 mod json_gaps;
+mod json_keys;
 mod owl;
 mod sandboxed;
 mod statements;
@@ -13,6 +14,7 @@ mod text;
 mod turtle;
 mod xml;
 mod xml_doctype;
+mod xml_encoding;
 mod xml_entities;
 mod xml_grammar;
 mod xml_literal;

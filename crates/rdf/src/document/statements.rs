@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use oxrdf::{Quad, TermRef};
 
 use super::text::Quads;
-use super::{detect, json, owl, turtle, xml};
+use super::{detect, json, owl, turtle, xml, xml_encoding};
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
 
@@ -31,7 +31,10 @@ fn open<'a>(mut text: impl Read + Send + 'a, named: Format) -> Result<Quads<'a>,
         start.drain(..BYTE_ORDER_MARK.len());
     }
     let format = detect::format_of(&start, named)?;
-    let text = Cursor::new(start).chain(text);
+    let text = match format {
+        Format::RdfXml | Format::OwlXml => xml_encoding::in_utf_8(start, text)?,
+        _ => Box::new(Cursor::new(start).chain(text)),
+    };
     match format {
         Format::RdfXml => Ok(xml::quads(text)),
         Format::JsonLd => json::quads(text),

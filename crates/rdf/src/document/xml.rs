@@ -144,8 +144,8 @@ fn write_event(event: &Event<'_>, output: &mut Vec<u8>) {
             b'&' => write(&[b"&amp;"]),
             _ => write(&[&[byte]]),
         }),
-        Event::Decl(declaration) => write(&[b"<?", declaration, b"?>"]),
-        Event::DocType(_) | Event::Comment(_) | Event::PI(_) | Event::Eof => {}
+        // The text is UTF-8 by now, whatever it declares.
+        Event::Decl(_) | Event::DocType(_) | Event::Comment(_) | Event::PI(_) | Event::Eof => {}
     }
     // By now an LF follows each CR.
     if output.contains(&b'\r') {

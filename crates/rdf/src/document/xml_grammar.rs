@@ -5,6 +5,7 @@ use quick_xml::events::{BytesStart, Event};
 use quick_xml::name::ResolveResult;
 
 use super::xml_entities::Entities;
+use crate::rdf_12;
 
 const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
 
@@ -50,7 +51,7 @@ impl Grammar {
                 name.as_ref() == b"RDF" && is_rdf(&namespace, entities)
             };
             let content = match self.0.last() {
-                None if is_envelope() => Content::Nodes,
+                None if is_envelope() => attributes().map(|_| Content::Nodes)?,
                 None | Some(Content::Nodes) => attributes()?.of_node()?,
                 Some(Content::Properties) => attributes()?.of_property()?,
                 Some(Content::Text) => {
@@ -87,6 +88,8 @@ impl Attributes {
                 b"datatype" => found.datatype = true,
                 b"type" => found.rdf_type = true,
                 b"parseType" => found.parse_type = Some(entities.unescape(&attribute.value)?.into_owned()),
+                b"annotation" | b"annotationNodeID" => return Err(rdf_12::refusal("rdf:annotation")),
+                b"version" => return Err(rdf_12::refusal("rdf:version")),
                 _ => found.property = true,
             }
         }
@@ -104,6 +107,7 @@ impl Attributes {
         let has_object = self.resource || self.node_id || self.property;
         let refusal = match self.parse_type.as_deref() {
             _ if self.about => "a property element cannot have rdf:about. Name its object with rdf:resource",
+            Some("Triple") => return Err(rdf_12::refusal("the rdf:parseType `Triple`")),
             Some(_) if has_object || self.rdf_type || self.datatype => {
                 "an element with rdf:parseType can have no other attribute than rdf:ID"
             }

@@ -41,7 +41,9 @@ impl Rewriter {
             return Ok(());
         }
         match event {
-            Event::DocType(_) => self.entities.declare(&String::from_utf8_lossy(output))?,
+            Event::DocType(_) => {
+                self.entities.declare(str::from_utf8(output).map_err(|error| error.to_string())?)?
+            }
             Event::Start(tag) | Event::Empty(tag) => {
                 self.depth += 1;
                 self.literal = has_literal.then(XmlLiteral::default);

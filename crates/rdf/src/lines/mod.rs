@@ -11,13 +11,14 @@ mod plain;
 use std::io::{BufRead, Read};
 use std::mem;
 
-use memchr::{memchr, memrchr};
+use memchr::{memchr, memmem, memrchr};
 use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+pub use self::patch::Transactions;
 use crate::interner::{TERMS_AT_ONCE, Tagged};
 use crate::text::{LANG_STRING, check_terms, write_text};
-use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, TERM_BYTES_MAX};
+use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, TERM_BYTES_MAX, rdf_12};
 
 /// No term of a line this long can be too long, even with its scope's prefix.
 const PLAIN_BYTES_MAX: usize = TERM_BYTES_MAX - 256;
@@ -257,8 +258,14 @@ impl<'a> LineParser<'a> {
         {
             quads = NQuadsParser::new().lenient().for_slice(line).collect();
         }
-        let at_fault =
-            |error: TurtleSyntaxError| Error::syntax(1, error.location().start.column + 1, error.message());
+        let at_fault = |error: TurtleSyntaxError| {
+            let start = error.location().start;
+            // A `<` too many is a mistake, unless the line closes it.
+            let text = line
+                .get(start.offset as usize..)
+                .filter(|it| !it.starts_with(b"<<") || memmem::find(it, b">>").is_some());
+            Error::syntax(1, start.column + 1, rdf_12::message_for(&error, text.unwrap_or_default()))
+        };
         for Quad { subject, predicate, object, graph_name } in quads.map_err(at_fault)? {
             let triple = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()];
             let triple = triple.map(|term| {

@@ -4,7 +4,40 @@ use std::ops::Range;
 
 use oxttl::TurtleParser;
 
-use crate::{Action, Error};
+use crate::{Action, BYTE_ORDER_MARK, Error, rdf_12};
+
+/// Notices a `TX` that no `TC` closes, which is the one sign that a patch is not whole.
+#[derive(Default)]
+pub struct Transactions {
+    /// The line of the `TX` that is open.
+    open: Option<u64>,
+    /// That of the first which another `TX` has followed.
+    abandoned: Option<u64>,
+}
+
+impl Transactions {
+    /// Takes the next whole `rows` of a patch.
+    pub fn follow(&mut self, rows: &[u8], lines_before: u64) {
+        let starts = std::iter::once(0).chain(memchr::memchr_iter(b'\n', rows).map(|end| end + 1));
+        for (start, line) in starts.zip(lines_before + 1..) {
+            let row = &rows[start..];
+            let row = row.strip_prefix(BYTE_ORDER_MARK).unwrap_or(row);
+            match &row[row.iter().take_while(|byte| b" \t\x0c".contains(byte)).count()..] {
+                [b'T', b'X', ..] => self.abandoned = self.abandoned.or(self.open.replace(line)),
+                [b'T', b'C' | b'A', ..] => self.open = None,
+                _ => {}
+            }
+        }
+    }
+
+    /// For the end of the patch.
+    pub fn check_closed(&self) -> Result<(), Error> {
+        let Some(line) = self.abandoned.or(self.open) else { return Ok(()) };
+        Err(Error::unusable(format!(
+            "no TC closes the TX of line {line}, so the patch is cut short. Get a whole copy"
+        )))
+    }
+}
 
 /// What a row does, and its triple or quad as a line of N-Quads. `None` if it changes nothing.
 ///
@@ -23,6 +56,9 @@ pub fn read_row(row: &[u8]) -> Result<Option<(Action, Vec<u8>)>, Error> {
         b"TA" => return refuse("a patch that aborts a transaction cannot be saved"),
         _ => return refuse("a row begins with A, D, H, TX, TC, PA or PD"),
     };
+    if let Some(word) = arguments.iter().find(|word| row[word.start..].starts_with(b"<<")) {
+        return Err(Error::syntax(1, word.start as u64 + 1, rdf_12::refusal("a triple in << >>")));
+    }
     let is_dot = |word: &Range<usize>| &row[word.clone()] == b".";
     let terms = arguments.iter().take_while(|word| !is_dot(word)).count();
     if terms + 1 != arguments.len() || !expected.contains(&terms) {

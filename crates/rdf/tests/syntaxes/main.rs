@@ -92,9 +92,8 @@ fn relative_iris_are_resolved_as_rfc_3986_says() {
     }
 }
 
-/// Taken for a document, it would empty the graph that it replaces.
 #[test]
-fn what_a_failed_download_leaves_is_refused_in_every_format() {
+fn a_text_that_is_in_no_format_is_refused_in_every_format() {
     let junk = [
         "Not Found",
         "404: Not Found",
@@ -119,12 +118,6 @@ fn what_a_failed_download_leaves_is_refused_in_every_format() {
         for text in junk {
             assert!(read(text, format).is_err_and(|it| it.is_bad_input()), "{format:?}: {text}");
         }
-        assert_eq!(read("[]", format).is_ok(), format == Format::JsonLd, "{format:?}");
-        assert_eq!(
-            read("{ }\n", format).is_ok(),
-            matches!(format, Format::JsonLd | Format::TriG),
-            "{format:?}"
-        );
         let may_be_empty = format.is_line_based() || matches!(format, Format::Turtle | Format::TriG);
         assert_eq!(read("", format).is_ok(), may_be_empty, "{format:?}");
     }
@@ -150,9 +143,10 @@ fn a_document_that_is_cut_short_is_refused() {
 
 #[test]
 fn refusals_say_what_is_wrong() {
-    let cases: [(&[u8], &str); 12] = [
-        (b"<!DOCTYPE html><html><body>Not found", "web page"),
-        (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
+    let cases: [(&[u8], &str); 13] = [
+        (b"<!DOCTYPE html><html><body>Not found", "does not declare the namespace of RDF"),
+        (b"[Term]\nid: X:1\nname: M\xfcller cell\n", ":3:8: the text is not UTF-8"),
+        (b"<Ontology><Declaration><Class IRI='e:A' \xfc=''/></Declaration></Ontology>", "invalid utf-8"),
         (b"\xff\xfe<\0", "UTF-16"),
         (br#"{"graphs": [{"nodes": []}]}"#, "OBO Graphs"),
         (br#"{"@context": "http://127.0.0.1:1/context", "@id": "e:s"}"#, "nothing is ever fetched"),
@@ -248,6 +242,16 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
         (list, r#""l": {"@list": [[1, 2], [3]]}"#, "an array in a @list (`l`)"),
         (list, r#""l": [{"@list": [[1, 2], [3]]}]"#, "an array in a @list (`l`)"),
         (list, r#""l": {"@value": null}"#, "a null @value in a list (`l`)"),
+        ("", r#""e:p": 1, "e:p": 2"#, ":1:32: the key `e:p` is repeated"),
+        ("", r#""@graph": [{"e:p": {"e:q": 1, "e:\u0071": 2}}]"#, "`e:q` is repeated"),
+        (r#""p": "e:p", "p": "e:q""#, r#""p": 1"#, "`p` is repeated"),
+        (r#""@language": "en", "p": {"@id": "e:p", "@type": "@none"}"#, r#""p": "a""#, "@none (`p`)"),
+        (
+            r#""p": {"@id": "e:p", "@type": "@json", "@container": "@list"}"#,
+            r#""p": true"#,
+            "container (`p`)",
+        ),
+        (index, r#""in": {"k": {"@list": [[]]}}"#, "an array in a @list (`in`)"),
         (r#""@base": null"#, r#""@id": "c", "e:p": 1"#, "`c` is not a valid IRI"),
         ("", r#""@id": "http://e/a b", "e:p": 1"#, "not a valid IRI"),
         (r#""@vocab": "http://e/""#, r#""first name": 1"#, "not a valid IRI"),

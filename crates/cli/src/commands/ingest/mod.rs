@@ -7,6 +7,7 @@ mod ids;
 mod release;
 mod spool;
 mod stamp;
+mod tenth;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -16,11 +17,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tessera_api::{Batch, Problem};
 use tessera_client::{Client, Saved, Target};
-use tessera_rdf::{BadLines, Chunk, Compression, Format, Scope, Source};
+use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
 use self::ids::Choice;
 use self::spool::{BUFFER_BYTES, Spool};
 use self::stamp::Stamp;
+use self::tenth::{Judged, Tally};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::imports;
@@ -31,8 +33,8 @@ use crate::units::{count, size};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz or
-    /// .zst, or - for N-Triples on stdin.
+    /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz,
+    /// .zst, .bz2 or .xz, or - for N-Triples on stdin.
     /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -46,6 +48,9 @@ pub struct Args {
     /// and one that it no longer has is emptied
     #[arg(long, requires = "graph")]
     replace: bool,
+    /// Replace even if under a tenth of the graph's triples would be left, which is otherwise taken for a failed download
+    #[arg(long, requires = "replace")]
+    force: bool,
     /// Stdin is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
@@ -109,13 +114,17 @@ struct Upload {
     is_import: bool,
     /// The graphs that the command's other files replace, if it is what imports them.
     imports: Vec<String>,
+    /// The imports that have no file here, if it is what imports them.
+    missing_imports: Vec<String>,
     derived_id: OnceLock<String>,
+    /// What it must come up to, if it is a replacement that can be read only once.
+    tally_of_pipe: OnceLock<Tally>,
 }
 
 /// The imports come first, so that a patch among the files may change them.
 fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
     let stamps = Vec::from_iter(args.files.iter().map(|path| Stamp::of(path)));
-    let found = args.imports.follow(&args.files)?;
+    let Imports { found, missing } = args.imports.follow(&args.files)?;
     let imports = Vec::from_iter(found.iter().filter(|_| args.replace).map(|(iri, _)| iri.clone()));
     let imported = found.into_iter().map(|(iri, path)| {
         let graph = if args.replace { Some(iri) } else { args.graph.clone() };
@@ -123,7 +132,8 @@ fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
     });
     let named = args.files.iter().cloned().zip(stamps).map(|(path, stamp)| {
         let (id, graph, imports) = (args.id.clone(), args.graph.clone(), imports.clone());
-        Upload { path, stamp, id, graph, imports, ..Upload::default() }
+        let missing_imports = missing.iter().map(|(iri, _)| iri.clone()).collect();
+        Upload { path, stamp, id, graph, imports, missing_imports, ..Upload::default() }
     });
     Ok(imported.chain(named).zip(0..).map(|(upload, position)| Upload { position, ..upload }).collect())
 }
@@ -198,8 +208,8 @@ impl Ingest {
         let outcome = match file_bytes(path) {
             _ if is_filtered => return self.send_good_lines(target, upload),
             Some(_) => self.send_file(target, upload, format, compression),
-            None if path == Path::new("-") => self.send_stream(target, io::stdin(), format),
-            None => self.send_stream(target, compression.unpack(File::open(path)?), format),
+            None if path == Path::new("-") => self.send_stream(target, upload, io::stdin(), format),
+            None => self.send_stream(target, upload, compression.unpack(File::open(path)?), format),
         };
         outcome.map_err(|error| explain(error, path, format))
     }
@@ -212,19 +222,29 @@ impl Ingest {
         packed: Compression,
     ) -> SendResult {
         let mut file = Metered { reader: File::open(&upload.path)?, ingest: self, position: 0, furthest: 0 };
-        let mut copy = |body: &mut dyn Write| {
+        // HTTP has no encoding for the others, and they would take a node far longer.
+        let goes_as_it_is = matches!(packed, Compression::Gzip | Compression::Zstd);
+        let copy = |body: &mut dyn Write| {
             file.rewind()?;
-            io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, &mut file), body)?;
+            let content = if goes_as_it_is { Compression::None } else { packed }.unpack(&mut file);
+            io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, content), body)?;
             upload.stamp.check(&file.reader)
         };
-        if packed == Compression::None {
-            self.client.upload_text(target, format, copy)
+        if goes_as_it_is {
+            self.client.upload(target, (format, packed), copy)
         } else {
-            self.client.upload(target, (format, packed), &mut copy)
+            self.client.upload_text(target, format, copy)
         }
     }
 
-    fn send_stream(&self, target: Target<'_>, reader: impl Read, format: Format) -> SendResult {
+    fn send_stream(
+        &self,
+        target: Target<'_>,
+        upload: &Upload,
+        text: impl Read + Send,
+        format: Format,
+    ) -> SendResult {
+        let reader = Judged::new(text, format, upload);
         let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
         self.client.upload(target, (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
@@ -232,15 +252,9 @@ impl Ingest {
     fn send_good_lines(&self, target: Target<'_>, upload: &Upload) -> anyhow::Result<Saved> {
         let path = &upload.path;
         let source = Source::open(&[path.to_owned()], BadLines::Skip)?.in_graph(target.graph)?;
-        let unnamed: &[u8] = if target.graph.is_some() { b"_:g" } else { b"" };
-        let good_lines = GoodLines {
-            source: &source,
-            upload,
-            unnamed,
-            would_empty: target.replace,
-            unread: io::Cursor::default(),
-        };
-        let saved = self.send_stream(target, good_lines, Format::NQuads);
+        let unnamed = target.graph.map(|_| format!("<{UNNAMED_GRAPH}>")).unwrap_or_default();
+        let good_lines = GoodLines { source: &source, upload, unnamed, unread: io::Cursor::default() };
+        let saved = self.send_stream(target, upload, good_lines, Format::NQuads);
         source.notices().iter().for_each(|notice| self.progress.line(notice));
         saved.map_err(|error| explain(error, path, Format::NTriples))
     }
@@ -300,7 +314,7 @@ fn explain(error: tessera_client::Error, path: &Path, format: Format) -> anyhow:
             tessera_rdf::Error::Syntax { file: name, line, column, message }.with_advice(format).into()
         }
         tessera_client::Error::Local(error) => match error.downcast::<tessera_rdf::Error>() {
-            Ok(error) => error.in_file(&name).into(),
+            Ok(error) => error.in_file(&name).with_advice(format).into(),
             Err(error) => anyhow::Error::from(error).context(name),
         },
         other => anyhow::Error::from(other).context(name),
@@ -340,10 +354,8 @@ impl<R: Read> Read for Metered<'_, R> {
 struct GoodLines<'a> {
     source: &'a Source,
     upload: &'a Upload,
-    /// What to write for the unnamed graph. Where no name would mean another graph, a blank node means this one.
-    unnamed: &'static [u8],
-    /// Whether it is a replacement that has had no triple so far.
-    would_empty: bool,
+    /// What to write for the unnamed graph, where no name would mean another graph.
+    unnamed: String,
     unread: io::Cursor<Vec<u8>>,
 }
 
@@ -351,14 +363,7 @@ impl Read for GoodLines<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.unread.fill_buf()?.is_empty() {
             match self.source.next_chunk()? {
-                Some(chunk) => {
-                    (self.unread, self.would_empty) = (io::Cursor::new(quads(&chunk, self.unnamed)), false)
-                }
-                None if self.would_empty && self.source.has_skipped() => {
-                    let message =
-                        "all its lines are bad, so it would empty the graph. Is it a failed download?".into();
-                    return Err(tessera_rdf::Error::Unusable { file: String::new(), message }.into());
-                }
+                Some(chunk) => self.unread = io::Cursor::new(quads(&chunk, self.unnamed.as_bytes())),
                 None => self.upload.stamp.check_path(&self.upload.path)?,
             }
         }

@@ -24,9 +24,13 @@ const TRIES_MAX: usize = 20;
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
         let (file, imports) = self.uploads.split_last().expect("a replacement is of one file");
+        let drops_imports = self.args.imports.are_followed_in(&file.path);
         let mut filled = until_undisturbed(|| {
             let (imports, since) = self.permitted(file, imports)?;
             self.check_no_mixing(file, &imports)?;
+            let replacements = if drops_imports { self.client.replacements()? } else { Vec::new() };
+            let dropped = Vec::from_iter(dropped_imports(&replacements, file, false).into_keys());
+            self.check_tenths(file, &imports, &dropped)?;
             self.save_imports(&imports, since).map(Some)
         })?;
         let saved = self.save(file, None)?;
@@ -39,8 +43,8 @@ impl Ingest {
             filled = self.save_imports(&imports, since)?;
             Ok(None)
         })?;
-        if self.args.imports.are_followed_in(&file.path) {
-            until_undisturbed(|| self.empty_dropped_imports(file, &saved).map(Some))?;
+        if drops_imports {
+            until_undisturbed(|| self.empty_dropped_imports(file).map(Some))?;
         }
         Ok(())
     }
@@ -73,14 +77,14 @@ impl Ingest {
         Ok(())
     }
 
-    fn empty_dropped_imports(&self, file: &Upload, saved: &Batch) -> anyhow::Result<()> {
-        if dropped_imports(&self.client.replacements()?, file, saved).is_empty() {
+    fn empty_dropped_imports(&self, file: &Upload) -> anyhow::Result<()> {
+        if dropped_imports(&self.client.replacements()?, file, true).is_empty() {
             return Ok(());
         }
         // A record may lack imports, so the records alone can only tell that nothing is to be emptied.
         let replacements = self.client.replacements_with_all_imports()?;
         let since = replacements.iter().map(|it| it.batch.sequence).max();
-        for (graph, import) in dropped_imports(&replacements, file, saved) {
+        for (graph, import) in dropped_imports(&replacements, file, true) {
             if let Some(Batch { batch, .. }) = self.added_by_hand(&[graph], import.sequence)? {
                 self.progress.line(format!(
                     "<{graph}> is no longer imported, but stays: batch {batch} has added to it"
@@ -139,27 +143,33 @@ pub(super) fn is_import(listed: &ListedBatch) -> bool {
 }
 
 /// The graphs that some release of the graph of `file` has imported, that no graph's latest release imports, directly or not,
-/// and that nobody has replaced by hand. Each comes with the batch that filled it. `saved` is that of `file`.
+/// and that nobody has replaced by hand. Each comes with the batch that filled it. Until `file` is saved, this
+/// is what it would drop.
 fn dropped_imports<'a>(
     replacements: &'a [ListedBatch],
     file: &'a Upload,
-    saved: &Batch,
+    is_saved: bool,
 ) -> BTreeMap<&'a str, &'a Batch> {
     let latest = latest(replacements);
-    let with_their_imports = |releases: Vec<&'a ListedBatch>| {
-        let (mut graphs, mut unread) = (BTreeSet::new(), releases);
-        while let Some(release) = unread.pop() {
-            let new = release.source.imports.iter().filter(|iri| graphs.insert(*iri));
-            unread.extend(new.filter_map(|iri| latest.get(&Some(iri.as_str())).filter(|it| is_import(it))));
+    let with_their_imports = |mut unread: Vec<&'a String>| {
+        let mut graphs = BTreeSet::new();
+        while let Some(iri) = unread.pop() {
+            let import = latest.get(&Some(iri.as_str())).filter(|it| is_import(it));
+            if graphs.insert(iri) {
+                unread.extend(import.into_iter().flat_map(|it| &it.source.imports));
+            }
         }
         graphs
     };
-    let others = latest.values().copied().filter(|it| !is_import(it) && it.batch != *saved);
-    let mut wanted = with_their_imports(others.collect());
-    // Of this release, only the imports count whose files were found.
+    let is_own = |it: &&ListedBatch| it.source.graph.as_deref() == file.named_graph();
+    let in_force = latest.values().filter(|it| !is_import(it) && (is_saved || !is_own(it)));
+    // An import whose file was not found is still an import.
+    let mut wanted =
+        with_their_imports(in_force.flat_map(|it| &it.source.imports).chain(&file.missing_imports).collect());
     wanted.extend(&file.imports);
-    let releases = replacements.iter().filter(|it| it.source.graph.as_deref() == file.named_graph());
-    let unwanted = with_their_imports(releases.collect()).into_iter().filter(|iri| !wanted.contains(iri));
+    let ever_imported = replacements.iter().filter(is_own).flat_map(|it| &it.source.imports);
+    let unwanted =
+        with_their_imports(ever_imported.collect()).into_iter().filter(|iri| !wanted.contains(iri));
     let filled = unwanted.filter_map(|iri| Some((iri.as_str(), *latest.get(&Some(iri.as_str()))?)));
     filled.filter(|(_, it)| is_import(it)).map(|(iri, it)| (iri, &it.batch)).collect()
 }

@@ -1,6 +1,7 @@
 //! A table of mappings in [SSSOM/TSV](https://mapping-commons.github.io/sssom/spec-formats-tsv/).
 //!
-//! Each row gives its triple, or denies it if its `predicate_modifier` is `Not`. The other columns are not read.
+//! Each row gives its triple, or denies it if its `predicate_modifier` is `Not`. A mapping of a literal has no triple.
+//! The other columns are not read.
 //! But every row must have all columns, since one that is cut short or shifted may have lost its `Not`.
 
 use std::io::{Cursor, Read};
@@ -18,6 +19,7 @@ const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
 ];
 /// In the order of an assertion's arguments.
 const COLUMNS: [&str; 3] = ["predicate_id", "subject_id", "object_id"];
+const TYPES: [&str; 2] = ["subject_type", "object_type"];
 
 pub struct Sssom {
     rows: csv::Reader<Cursor<String>>,
@@ -25,6 +27,8 @@ pub struct Sssom {
     fields: usize,
     columns: [usize; 3],
     modifier_column: Option<usize>,
+    /// For the subject and the object: the column of its type, and whether the metadata says that all are literals.
+    types: [(Option<usize>, bool); 2],
     prefixes: Prefixes,
     metadata_lines: u64,
 }
@@ -37,6 +41,10 @@ impl Sssom {
         let metadata = text.split_inclusive('\n').take_while(|line| line.starts_with('#'));
         let (bytes, metadata_lines) = metadata.fold((0, 0), |sum, line| (sum.0 + line.len(), sum.1 + 1));
         declare(&mut prefixes, &text[..bytes]).map_err(|fault| fault.at(Position::default()))?;
+        let are_literals = TYPES.map(|name| {
+            let mut pairs = text[..bytes].lines().filter_map(|line| line[1..].split_once(':'));
+            pairs.any(|(key, value)| key.trim() == name && is_literal(value))
+        });
         text.drain(..bytes);
         let mut rows =
             csv::ReaderBuilder::new().delimiter(b'\t').flexible(true).from_reader(Cursor::new(text));
@@ -48,7 +56,17 @@ impl Sssom {
             return Err(Error::unusable("it is no SSSOM table, with subject_id, predicate_id and object_id"));
         };
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
-        Ok(Self { rows, row: Default::default(), fields, columns, modifier_column, prefixes, metadata_lines })
+        let types = [0, 1].map(|side| (column(TYPES[side]), are_literals[side]));
+        Ok(Self {
+            rows,
+            row: Default::default(),
+            fields,
+            columns,
+            modifier_column,
+            types,
+            prefixes,
+            metadata_lines,
+        })
     }
 }
 
@@ -66,6 +84,10 @@ fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
         prefixes.declare(name, namespace);
     }
     Ok(())
+}
+
+fn is_literal(entity_type: &str) -> bool {
+    matches!(entity_type.trim().trim_matches(['"', '\'']), "rdfs literal" | "rdfs:Literal")
 }
 
 /// A quote that is left open runs on to the next quote, or to the end of the text, and makes one field of the rows between.
@@ -92,7 +114,10 @@ impl Reader for Sssom {
         }
         let field = |column| self.row.get(column).unwrap_or_default().trim();
         let ids = self.columns.map(field);
-        if ids.contains(&"sssom:NoTermFound") {
+        let is_of_literal = ids[1..].iter().zip(self.types).any(|(id, (column, are_all))| {
+            id.is_empty() && (are_all || column.map(field).is_some_and(is_literal))
+        });
+        if is_of_literal || ids.contains(&"sssom:NoTermFound") {
             return Ok(Some(Vec::new()));
         }
         let keyword = match self.modifier_column.map_or("", field) {

@@ -136,7 +136,7 @@ impl<R: Read> OwlXml<R> {
                 Ok(Event::End(_) | Event::Eof) => return Ok(None),
                 Ok(Event::Text(written)) => text.push_str(&self.unescape(&written)?),
                 Ok(Event::DocType(doctype)) => {
-                    self.entities.declare(&String::from_utf8_lossy(&doctype)).map_err(fault)?
+                    self.entities.declare(str::from_utf8(&doctype).map_err(fault)?).map_err(fault)?
                 }
                 Ok(_) => {}
                 Err(quick_xml::Error::Io(error)) => {
@@ -150,14 +150,14 @@ impl<R: Read> OwlXml<R> {
     }
 
     fn tag(&self, tag: &BytesStart<'_>) -> Result<Tag, Fault> {
-        let name = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let name = |bytes: &[u8]| str::from_utf8(bytes).map(str::to_owned).map_err(fault);
         let mut attributes = HashMap::new();
         // The library's check for repeated attributes takes quadratic time.
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(fault)?;
-            attributes.insert(name(attribute.key.0), self.unescape(&attribute.value)?);
+            attributes.insert(name(attribute.key.0)?, self.unescape(&attribute.value)?);
         }
-        Ok(Tag { name: name(tag.local_name().into_inner()), attributes })
+        Ok(Tag { name: name(tag.local_name().into_inner())?, attributes })
     }
 
     fn unescape(&self, written: &[u8]) -> Result<String, Fault> {

@@ -16,7 +16,7 @@ use self::repeats::Repeats;
 use super::functional::Functional;
 use crate::Error;
 use crate::document::owl::axioms::{Fault, Node, Reader};
-use crate::document::text::Position;
+use crate::document::text::{Position, read_whole};
 use crate::line_ends::LineFeeds;
 
 const HEADINGS: [&str; 3] = ["[Term]", "[Typedef]", "[Instance]"];
@@ -38,12 +38,8 @@ pub struct Obo {
 
 impl Obo {
     pub fn new(text: impl Read) -> Result<Self, Error> {
-        let mut bytes = Vec::new();
-        LineFeeds::new(text).read_to_end(&mut bytes)?;
-        // Old files have stray bytes of other encodings.
-        let text =
-            String::from_utf8(bytes).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
-        // Any `word: text` is a line of a header, and so is many an error message.
+        let text = read_whole(LineFeeds::new(text))?;
+        // Any `word: text` is a line of a header, so that alone is no sign of OBO.
         let header = Stanza::first_of(&text, 0);
         let has_stanzas =
             text.lines().any(|line| HEADINGS.iter().any(|it| line.trim_start().starts_with(it)));
