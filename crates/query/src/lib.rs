@@ -26,4 +26,5 @@ pub use report::shortened;
 pub use request::pattern::{Pattern, View};
 pub use request::{Reply, Request, counts::Estimate, search::Texts};
 pub use shards::{LocalShards, ServiceCall, Shards, Upstream};
+pub use sparql::service::AnswerHead;
 use tessera_query_error as error;

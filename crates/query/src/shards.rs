@@ -70,7 +70,7 @@ impl Shards for LowerShards {
 pub enum ServiceCall {
     /// Fails unless this endpoint may be asked.
     Check(String),
-    /// Sends a query, and gives the media type of the answer.
+    /// Sends a query, and gives the [head](crate::AnswerHead) of the answer.
     Send {
         /// Its IRI.
         endpoint: String,

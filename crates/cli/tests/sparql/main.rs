@@ -19,6 +19,7 @@ mod service;
 mod spelling;
 mod stages;
 mod updates;
+mod virtuoso;
 mod w3c;
 mod w3c_update;
 

@@ -17,7 +17,7 @@ const XML: &str = "200 OK\r\ncontent-type: application/sparql-results+xml";
 const XML_START: &str = "<sparql><head><variable name='x'/></head><results>\
     <result><binding name='x'><literal> far </literal></binding></result>";
 
-fn allowing(urls: &str, nodes: usize) -> Cluster {
+pub fn allowing(urls: &str, nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(BINARY, nodes);
     cluster.environment.push(("TESSERA_ALLOW_SERVICE".into(), urls.into()));
     cluster.start_all();
@@ -54,16 +54,22 @@ impl Scripted {
         reader.by_ref().take(length.unwrap_or(0)).read_to_string(&mut request)?;
         requests.lock().unwrap().push(request.clone());
         let behaviour = request.split(' ').nth(1).unwrap().rsplit('/').next().unwrap();
+        let whole = format!("{OPENING}{SOLUTION}]}}}}");
         let (head, body) = match behaviour {
             "moved" => ("301 Moved\r\nlocation: good", String::new()),
             "loop" => ("307 Moved\r\nlocation: loop", String::new()),
             "escape" => ("302 Found\r\nlocation: ../private/good", String::new()),
             "failing" => ("500 Oops", "out of order".into()),
             "page" => ("200 OK\r\ncontent-type: text/html", "<html/>".into()),
+            "qlever" => (JSON, format!(r#"{OPENING}{SOLUTION}]}}, "meta": {{"result-size-total": 1}}}}"#)),
+            "capped" => (&format!("{JSON}\r\nx-sparql-maxrows: 1")[..], whole),
+            "below-cap" => (&format!("{JSON}\r\nx-sparql-maxrows: 2")[..], whole),
+            "interrupted" => (&format!("{JSON}\r\nx-sql-state: S1TAT")[..], whole),
+            "partial" => (&JSON.replace("200 OK", "206 Partial Content")[..], whole),
             "xml" => (XML, format!("{XML_START}</results></sparql>")),
             "cut-xml" => (XML, XML_START.into()),
             "cut" | "endless" | "stalled" => (JSON, format!("{OPENING}{SOLUTION}")),
-            _ => (JSON, format!("{OPENING}{SOLUTION}]}}}}")),
+            _ => (JSON, whole),
         };
         write!(socket, "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{body}")?;
         match behaviour {
@@ -80,7 +86,13 @@ impl Scripted {
 fn a_join_with_another_cluster_is_that_of_their_data() {
     let far = Cluster::start(BINARY, 1);
     let numbers: String = (0..1000).map(|n| format!("<e:s{n}> <e:size> {n} . ")).collect();
-    publish(&far, "far", &format!("{numbers} <e:alias> <e:size> -1 . [] <e:left> 1 ; <e:right> 2 ."));
+    publish(
+        &far,
+        "far",
+        &format!(
+            "{numbers} <e:alias> <e:size> -1 . [] <e:left> 1 ; <e:right> 2 . <e:s1> <e:name> 'a', 'b' ."
+        ),
+    );
     let url = far.url(0, "/sparql");
     let near = allowing(&url, 3);
     let things: String = (500..1100).map(|n| format!("<e:s{n}> a <e:Thing> . ")).collect();
@@ -100,6 +112,7 @@ fn a_join_with_another_cluster_is_that_of_their_data() {
             "(COUNT(*) AS ?n) { VALUES ?k { 7 8 'a b' } BIND(IRI(CONCAT('e:s', STR(?k))) AS ?s) SERVICE @ { ?s :size ?v } }",
             "1003",
         ),
+        ("?n { VALUES (?n ?m) { ('a' 'b') ('b' 'c') } SERVICE @ { [] :name ?n, ?m } }", "\"a\""),
         ("?v { :far :at ?there SERVICE ?there { :s7 :size ?v } }", "7"),
         ("?s { service silent @ { ?s :size ?v FILTER((?v + 1) * 2 = 8) # }\n } }", "<e:s3>"),
         ("?n { VALUES ?n { 1 2 } SERVICE @ { SELECT (COUNT(*) AS ?n) { ?s :left ?o } } }", "1"),
@@ -141,6 +154,11 @@ fn an_endpoint_gets_batches_and_nothing_else_and_can_only_fail_its_query() {
         ("/public/page", 424, "text/html"),
         ("/public/cut", 424, "cannot be read"),
         ("/public/cut-xml", 424, "cannot be read"),
+        ("/public/qlever", 200, "e:far"),
+        ("/public/capped", 424, "short at 1 rows"),
+        ("/public/below-cap", 200, "e:far"),
+        ("/public/interrupted", 424, "only a part"),
+        ("/public/partial", 424, "only a part"),
         ("/public/xml", 200, " far "),
         ("/public/endless", 422, "of memory"),
         ("/public/stalled", 422, "took more"),

@@ -16,7 +16,7 @@ mod parse;
 mod plan;
 mod results;
 mod row;
-mod service;
+pub(crate) mod service;
 mod shuffle;
 mod update;
 

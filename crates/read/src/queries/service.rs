@@ -7,11 +7,11 @@ use std::pin::pin;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderName, LOCATION};
+use reqwest::header::{ACCEPT, AsHeaderName, CONTENT_TYPE, LOCATION};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url};
 use tessera_node::AllowedService;
-use tessera_query::{Error, ServiceCall};
+use tessera_query::{AnswerHead, Error, ServiceCall};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -45,7 +45,7 @@ impl Services {
                 ServiceCall::Send { endpoint, query } => {
                     let failure = |why| Error::Service(format!("the service <{endpoint}> {why}"));
                     let response = self.send(self.check(&endpoint)?, &query).await.map_err(failure)?;
-                    Ok(header(open.insert(response), CONTENT_TYPE).into())
+                    Ok(answer_head(open.insert(response)).map_err(failure)?.to_bytes())
                 }
                 ServiceCall::Read => {
                     let response = open.as_mut().expect("a query was sent");
@@ -113,7 +113,18 @@ impl Services {
     }
 }
 
-fn header(response: &Response, name: HeaderName) -> &str {
+/// Virtuoso answers with success and what it has so far when it meets a limit, and says so only in these headers.
+fn answer_head(response: &Response) -> Result<AnswerHead, String> {
+    if response.status() == StatusCode::PARTIAL_CONTENT || header(response, "x-sql-state") == "S1TAT" {
+        let reason = header(response, "x-sql-message");
+        return Err(format!("ran out of time, and gave only a part of its answer. {reason:.100}"));
+    }
+    let cap = response.headers().get("x-sparql-maxrows");
+    let rows_max = cap.map(|cap| cap.to_str().ok().and_then(|it| it.parse().ok()).unwrap_or(0));
+    Ok(AnswerHead { media_type: header(response, CONTENT_TYPE).into(), rows_max })
+}
+
+fn header(response: &Response, name: impl AsHeaderName) -> &str {
     response.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 

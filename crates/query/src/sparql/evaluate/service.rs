@@ -9,27 +9,24 @@ use crate::Error;
 use crate::error::Result;
 use crate::sparql::plan::Service;
 use crate::sparql::row::{Row, Value};
-use crate::sparql::service::ServiceRequest;
-
-/// Enough to make a request worth its round trip, and few enough for any endpoint's parser.
-const BATCH_ROWS: usize = 200;
+use crate::sparql::service::{Extent, RequestShape, ServiceRequest};
 
 /// Some values for the variables that are sent, and the rows that have them.
 type RowsWithValues = (Vec<Value>, Vec<Row>);
 
 impl Evaluator<'_> {
     pub(super) fn service(&self, service: &Service, rows: Vec<Row>, sink: Sink) -> Result<()> {
-        let mut requests = BTreeMap::<ServiceRequest, HashMap<Vec<Value>, Vec<Row>>>::new();
+        let mut shapes = BTreeMap::<RequestShape, HashMap<Vec<Value>, Vec<Row>>>::new();
         for row in rows {
-            let request = ServiceRequest::for_row(service, &row);
-            let values = row.pick(&request.sent);
-            requests.entry(request).or_default().entry(values).or_default().push(row);
+            let shape = RequestShape::for_row(service, &row);
+            let values = shape.list(&row);
+            shapes.entry(shape).or_default().entry(values).or_default().push(row);
         }
         self.batched(sink, |out| {
-            requests.into_iter().try_for_each(|(request, rows_for)| {
-                let rows_for = Vec::from_iter(rows_for);
+            shapes.into_iter().try_for_each(|(shape, rows_for)| {
+                let (request, rows_for) = (ServiceRequest::new(service, shape), Vec::from_iter(rows_for));
                 rows_for
-                    .chunks(BATCH_ROWS)
+                    .chunks(request.lists_max())
                     .try_for_each(|batch| self.join_batch(service, &request, batch, out))
             })
         })
@@ -44,12 +41,22 @@ impl Evaluator<'_> {
     ) -> Result<()> {
         // An answer counts only once it is whole, so that a failure can be passed over.
         let (mut solutions, mut held) = (HashMap::<Vec<Value>, Vec<Row>>::new(), self.budget.hold(0)?);
-        let query = request.query(service, batch.iter().map(|(values, _)| &values[..]));
-        let asked = request.ask(self.closure, service, query, self.unit(), |solution| {
+        let lists = Vec::from_iter(batch.iter().map(|(values, _)| &values[..]));
+        let asked = request.ask(self.closure, &lists, self.unit(), |solution| {
             held.grow(2 * solution.bytes())?;
-            solutions.entry(solution.pick(&request.sent)).or_default().push(solution);
+            solutions.entry(request.shape.list(&solution)).or_default().push(solution);
             Ok(())
         });
+        let asked = match asked {
+            Ok(Extent::Whole) => Ok(()),
+            // The batch may be what made the answer too long for the endpoint.
+            Ok(Extent::Capped(_)) if batch.len() > 1 => {
+                drop((solutions, held));
+                let mut halves = batch.chunks(batch.len().div_ceil(2));
+                return halves.try_for_each(|half| self.join_batch(service, request, half, out));
+            }
+            Ok(Extent::Capped(failure)) | Err(failure) => Err(failure),
+        };
         if service.silent && matches!(asked, Err(Error::Service(_) | Error::BadQuery(_))) {
             return batch.iter().flat_map(|(_, rows)| rows).try_for_each(|row| out.push(row.clone()));
         }

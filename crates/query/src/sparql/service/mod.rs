@@ -1,5 +1,8 @@
 //! The conversation with another endpoint, for `SERVICE`: what it is sent, and how its answer is read.
 
+mod json;
+mod request;
+mod solution;
 mod xml;
 
 use std::io;
@@ -7,18 +10,13 @@ use std::io::{Cursor, Read};
 
 use hashbrown::HashMap;
 use oxrdf::BlankNode;
-use sparesults::{
-    QueryResultsFormat, QueryResultsParser, QuerySolution, ReaderQueryResultsParserOutput as Parsed,
-};
+use serde::{Deserialize, Serialize};
+use sparesults::QueryResultsFormat;
 
-use self::xml::XmlSolutions;
-use super::plan::Service;
-use super::row::{Row, Term, Value, Var};
+pub(super) use self::request::{RequestShape, ServiceRequest};
+use super::row::{Row, Value};
 use crate::error::Result;
 use crate::{Closure, Error, ServiceCall};
-
-/// Is sent in place of a blank node, which no other endpoint can have either.
-const NOTHING: &str = "<urn:tessera:nothing>";
 
 impl Closure {
     pub(super) fn call_service(&self, call: ServiceCall) -> Result<Vec<u8>> {
@@ -27,91 +25,76 @@ impl Closure {
     }
 }
 
-/// The endpoint and the variables of a request, without their values.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ServiceRequest {
-    endpoint: String,
-    /// The variables whose values go with the pattern.
-    pub sent: Vec<Var>,
+/// What the headers of another endpoint's answer say.
+#[derive(Serialize, Deserialize)]
+pub struct AnswerHead {
+    /// Its `Content-Type`.
+    pub media_type: String,
+    /// The number of solutions at which the endpoint says that it stops.
+    pub rows_max: Option<u64>,
 }
 
-impl ServiceRequest {
-    pub fn for_row(service: &Service, row: &Row) -> Self {
-        let endpoint = service.endpoint.value(row);
-        let text = endpoint.term().map(|term| String::from_utf8_lossy(&term.text)).unwrap_or_default();
-        let sent = service.certain.iter().copied().filter(|&at| row.values[at].is_bound()).collect();
-        Self { endpoint: text.trim_matches(['<', '>']).to_owned(), sent }
+impl AnswerHead {
+    /// As the reply to [`ServiceCall::Send`].
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a vector takes any head")
     }
+}
 
-    /// The query for the solutions that have one of these lists of values.
-    pub fn query<'v>(&self, service: &Service, values: impl Iterator<Item = &'v [Value]>) -> String {
-        if self.sent.is_empty() {
-            return format!("SELECT * WHERE {}", service.text);
-        }
-        let columns = self.sent.iter().flat_map(|sent| service.columns.iter().find(|(_, at)| at == sent));
-        let mut query = format!(
-            "SELECT * WHERE {{ VALUES ({}) {{\n",
-            String::from_iter(columns.map(|(name, _)| format!(" ?{name}")))
-        );
-        for list in values {
-            query += "(";
-            for text in list.iter().filter_map(Value::term).map(|term| String::from_utf8_lossy(&term.text)) {
-                query.extend([" ", if text.starts_with("_:") { NOTHING } else { &text }]);
-            }
-            query += ")\n";
-        }
-        query + "}\n" + &service.text + " }"
-    }
+/// Whether an answer that was read to its end has all the solutions.
+pub(super) enum Extent {
+    Whole,
+    /// The endpoint stopped at its limit of rows. This is the failure, unless less can be asked for.
+    Capped(Error),
+}
 
-    /// Sends `query`, and hands `take` each solution as an extension of the row `unit`.
+impl ServiceRequest<'_> {
+    /// Asks for the solutions that have one of these `lists` of values, and hands `take` each as an extension of the row `unit`.
     pub fn ask(
         &self,
         closure: &Closure,
-        service: &Service,
-        query: String,
+        lists: &[&[Value]],
         unit: Row,
         mut take: impl FnMut(Row) -> Result<()>,
-    ) -> Result<()> {
-        let failure = |why: String| Error::Service(format!("the service <{}> {why}", self.endpoint));
+    ) -> Result<Extent> {
+        let failure = |why: String| Error::Service(format!("the service <{}> {why}", self.endpoint()));
         let unreadable = |error| failure(format!("gave an answer that cannot be read: {error}"));
-        let send = ServiceCall::Send { endpoint: self.endpoint.clone(), query };
-        let media_type = String::from_utf8_lossy(&closure.call_service(send)?).into_owned();
-        let format = QueryResultsFormat::from_media_type(&media_type)
-            .filter(|format| matches!(format, QueryResultsFormat::Json | QueryResultsFormat::Xml))
-            .ok_or_else(|| failure(format!("answered with `{media_type}`, and not with SPARQL results")))?;
-        let body = ResponseBody { closure, piece: Cursor::default() };
+        let send = ServiceCall::Send { endpoint: self.endpoint().into(), query: self.query(lists) };
+        let AnswerHead { media_type, rows_max } =
+            postcard::from_bytes(&closure.call_service(send)?).expect("the node wrote a head");
+        let read = match QueryResultsFormat::from_media_type(&media_type) {
+            Some(QueryResultsFormat::Json) => json::read,
+            Some(QueryResultsFormat::Xml) => xml::read,
+            _ => return Err(failure(format!("answered with `{media_type}`, and not with SPARQL results"))),
+        };
         // A label means something only within one answer.
-        let mut blank_nodes = HashMap::<BlankNode, BlankNode>::new();
-        for solution in solutions(format, body).map_err(unreadable)? {
-            let (solution, mut row) = (solution.map_err(unreadable)?, unit.clone());
-            for (name, variable) in &service.columns {
-                row.values[*variable] = match solution.get(name.as_str()) {
-                    Some(oxrdf::Term::BlankNode(node)) => {
-                        Value::Term(Term::new(&*blank_nodes.entry(node.clone()).or_default()))
-                    }
-                    None if service.certain.contains(variable) => {
+        let (mut blank_nodes, mut count) = (HashMap::<String, BlankNode>::new(), 0);
+        let mut accept = |solution: solution::Solution| {
+            count += 1;
+            let mut row = unit.clone();
+            for (name, variable) in &self.service.columns {
+                row.values[*variable] = match solution.get(&**name) {
+                    Some(written) => Value::Term(written.term(&mut blank_nodes).map_err(unreadable)?),
+                    None if self.service.certain.contains(variable) => {
                         return Err(failure(format!("gave a solution without ?{name}")));
                     }
-                    term => term.map(Term::new).into(),
+                    None => Value::Unbound,
                 };
             }
-            take(row)?;
-        }
-        Ok(())
-    }
-}
-
-fn solutions<'a>(
-    format: QueryResultsFormat,
-    body: ResponseBody<'a>,
-) -> xml::Result<Box<dyn Iterator<Item = xml::Result<QuerySolution>> + 'a>> {
-    if format == QueryResultsFormat::Xml {
-        let mut solutions = XmlSolutions::start(body)?;
-        return Ok(Box::new(std::iter::from_fn(move || solutions.solution().transpose())));
-    }
-    match QueryResultsParser::from_format(format).for_reader(body)? {
-        Parsed::Solutions(solutions) => Ok(Box::new(solutions.map(|solution| Ok(solution?)))),
-        Parsed::Boolean(_) => Err("it is a boolean".into()),
+            if self.is_repeat(lists, &solution, &row) { Ok(()) } else { take(row) }
+        };
+        let mut accepted = Ok(());
+        let outcome = read(ResponseBody { closure, piece: Cursor::default() }, &mut |solution| {
+            accepted = accept(solution);
+            if accepted.is_ok() { Ok(()) } else { Err("no more is wanted".into()) }
+        });
+        accepted.and(outcome.map_err(unreadable))?;
+        Ok(match rows_max {
+            Some(most) if count >= most => Extent::Capped(failure(format!(
+                "cut its answer short at {most} rows; make the pattern narrower, or bind its variables before the SERVICE"
+            ))),
+            _ => Extent::Whole,
+        })
     }
 }
 

@@ -4,22 +4,29 @@
 
 use std::io::{BufReader, Read};
 
-use oxrdf::{BlankNode, Literal, NamedNode, Term, Variable};
 use quick_xml::Reader;
 use quick_xml::escape::unescape;
 use quick_xml::events::{BytesStart, Event};
-use sparesults::QuerySolution;
 
-pub(super) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+use super::solution::{Result, Solution, Take, WrittenTerm};
 
-pub(super) struct XmlSolutions<R> {
+/// Fails unless `body` has a whole document.
+pub(super) fn read(body: impl Read, take: Take) -> Result<()> {
+    let mut solutions = XmlSolutions::start(body)?;
+    while let Some(solution) = solutions.solution()? {
+        take(solution)?;
+    }
+    Ok(())
+}
+
+struct XmlSolutions<R> {
     reader: Reader<BufReader<R>>,
     buffer: Vec<u8>,
 }
 
 impl<R: Read> XmlSolutions<R> {
     /// Reads up to the first solution.
-    pub fn start(body: R) -> Result<Self> {
+    fn start(body: R) -> Result<Self> {
         let mut this = Self { reader: Reader::from_reader(BufReader::new(body)), buffer: Vec::new() };
         this.reader.config_mut().expand_empty_elements = true;
         this.child("sparql")?;
@@ -30,34 +37,25 @@ impl<R: Read> XmlSolutions<R> {
     }
 
     /// Gives `None` once, when the document has been closed.
-    pub fn solution(&mut self) -> Result<Option<QuerySolution>> {
+    fn solution(&mut self) -> Result<Option<Solution>> {
         if self.child("result")?.is_none() {
             return self.close().map(|()| None);
         }
-        let (mut variables, mut terms) = (Vec::new(), Vec::new());
+        let mut solution = Solution::new();
         while let Some(binding) = self.child("binding")? {
-            variables.push(Variable::new(attribute(&binding, "name")?.ok_or("a <binding> has no name")?)?);
-            terms.push(self.term()?);
+            let name = attribute(&binding, "name")?.ok_or("a <binding> has no name")?;
+            solution.extend(self.term()?.map(|term| (name, term)));
         }
-        Ok(Some((variables, terms).into()))
+        Ok(Some(solution))
     }
 
     /// Reads the rest of a binding.
-    fn term(&mut self) -> Result<Option<Term>> {
+    fn term(&mut self) -> Result<Option<WrittenTerm>> {
         let Some(element) = self.any_child()? else { return Ok(None) };
-        let text = self.text()?;
-        let term = match element.local_name().as_ref() {
-            b"uri" => NamedNode::new(text.trim())?.into(),
-            b"bnode" if text.trim().is_empty() => BlankNode::default().into(),
-            b"bnode" => BlankNode::new(text.trim())?.into(),
-            b"literal" => match (attribute(&element, "xml:lang")?, attribute(&element, "datatype")?) {
-                (Some(language), _) => Literal::new_language_tagged_literal(text, language)?.into(),
-                (None, Some(datatype)) => Literal::new_typed_literal(text, NamedNode::new(datatype)?).into(),
-                (None, None) => Literal::from(text).into(),
-            },
-            _ => return Err(unexpected(&element)),
-        };
-        self.close().map(|()| Some(term))
+        let (kind, text) = (str::from_utf8(element.local_name().into_inner())?.to_owned(), self.text()?);
+        let value = if kind == "literal" { text } else { text.trim().to_owned() };
+        let (language, datatype) = (attribute(&element, "xml:lang")?, attribute(&element, "datatype")?);
+        self.close().map(|()| Some(WrittenTerm { kind, value, language, datatype }))
     }
 
     /// Reads the rest of an element that has no children.
@@ -127,16 +125,21 @@ mod tests {
     const ANSWER: &str = r#"<?xml version="1.0"?>
         <sparql xmlns="http://www.w3.org/2005/sparql-results#"><head><variable name="x"/><link href="a"/></head>
         <results ordered="true"><result/>
-          <result><binding name="x"> <uri>e:a&amp;b</uri> </binding><binding name="y"><bnode>b</bnode></binding></result>
+          <result><binding name="x"> <uri>e:a&amp;b</uri> </binding><binding name="y"><bnode>nodeID://b</bnode></binding></result>
           <result><binding name="x"><literal xml:lang="EN"> a <!-- --> <![CDATA[<&>]]>&#13; </literal></binding></result>
           <result><binding name="x"><literal datatype="e:d"/></binding></result>
         </results></sparql>"#;
 
     fn read(answer: &str) -> Result<Vec<String>> {
-        let (mut solutions, mut lines) = (XmlSolutions::start(answer.as_bytes())?, Vec::new());
-        while let Some(solution) = solutions.solution()? {
-            lines.push(solution.iter().map(|(variable, term)| format!("{variable}={term}")).collect());
-        }
+        let mut blank_nodes = [("nodeID://b".to_owned(), oxrdf::BlankNode::new("b")?)].into();
+        let mut lines = Vec::new();
+        super::read(answer.as_bytes(), &mut |solution| {
+            let bindings = solution
+                .iter()
+                .map(|(name, it)| Ok(format!("?{name}={}", it.term(&mut blank_nodes)?.parsed())));
+            lines.push(bindings.collect::<Result<String>>()?);
+            Ok(())
+        })?;
         Ok(lines)
     }
 
