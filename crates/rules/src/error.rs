@@ -47,6 +47,20 @@ pub enum RuleError {
          use them only without the rules of equality"
     )]
     TellsEqualTermsApart(String),
+    /// A rule reads edges of `owl-el`, which derives none in this company.
+    #[error(
+        "{rule}: this rule reads {predicate} between two classes, but owl-el derives no such edges together with \
+         {beside}; leave out {beside}, or first write the edges to a file with `tessera reason --rules owl-el`. If your data \
+         has such triples, say so among the rules, with the fact `{predicate} a <http://www.w3.org/1999/02/22-rdf-syntax-ns#Property>`"
+    )]
+    NeedsEdges {
+        /// The rule's name.
+        rule: String,
+        /// That of the edges.
+        predicate: String,
+        /// A built-in set.
+        beside: String,
+    },
 }
 
 /// What is wrong with a statement of a Notation3 file, and what to do about it.
@@ -66,9 +80,14 @@ pub enum N3Error {
     #[error(
         "the built-in {0} is not supported; a body may use math:greaterThan, lessThan, notGreaterThan, \
          notLessThan, equalTo and notEqualTo, string:contains, startsWith, endsWith and matches, \
-         log:notEqualTo and `?x a tessera:Resource`"
+         log:notEqualTo, tessera:notSameTerm, differentValue, inDatatype and notInDatatype, \
+         and `?x a tessera:Resource`, IRI or BlankNode"
     )]
     BuiltIn(String),
+    #[error("there is no built-in <{0}>; did you mean <{1}>?")]
+    Misspelt(String, &'static str),
+    #[error("{0} is not the name of a known datatype; write one in quotes, such as \"xsd:int\"")]
+    UnknownDatatype(String),
     #[error("{0} is a test; put it in the body, and apply it to variables")]
     MisplacedTest(String),
     #[error("the regular expression of string:matches cannot be used: {0}")]
@@ -117,6 +136,12 @@ pub enum SrlError {
          the NOT, or put it after GROUP BY"
     )]
     Reused(String),
+    #[error("{0} may be used only among triple patterns that follow each other; write a variable instead")]
+    ReusedLabel(String),
+    #[error("SPARQL-RL has no built-in {0}, so it would match nothing; write a FILTER, a SET or a NOT")]
+    BuiltIn(String),
+    #[error("there is no <{0}>; did you mean <{1}>?")]
+    Misspelt(String, &'static str),
     #[error("{0} cannot stand inside these braces; conclude that part in a rule of its own")]
     Nested(String),
     #[error("a path may only have / and ^; write a recursive rule, or one rule for each choice")]

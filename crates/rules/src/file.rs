@@ -68,10 +68,22 @@ impl RuleFile {
 
     /// Whether `files` have `owl-el`, and no built-in set that would misread its edges. It shows them only then.
     pub fn is_el_alone(files: &[Self]) -> bool {
-        let misreads = |file: &Self| {
+        files.iter().any(Self::is_el) && Self::beside_el(files).is_none()
+    }
+
+    /// The name of the last built-in set that keeps `owl-el` from showing edges, if `files` have both.
+    pub(crate) fn beside_el(files: &[Self]) -> Option<&str> {
+        let misreads = |file: &&Self| {
             !file.is_el() && file.name != DATATYPES.0 && Self::built_in_set(&file.name).is_some()
         };
-        files.iter().any(Self::is_el) && !files.iter().any(misreads)
+        // A set's own file comes after those of the sets that it includes, but `owl-rl` ends with `consistency`.
+        let set = files.iter().filter(misreads).max_by_key(|file| file.name.starts_with("owl-"))?;
+        files.iter().any(Self::is_el).then_some(&set.name)
+    }
+
+    /// Whether `literal` is the name that the set `datatypes` gives to one of those that it knows.
+    pub(crate) fn names_datatype(literal: &str) -> bool {
+        DATATYPES.1.contains(&format!(":name {literal} ."))
     }
 
     pub(crate) fn is_el(&self) -> bool {

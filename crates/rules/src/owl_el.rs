@@ -9,11 +9,17 @@ use crate::{Atom, Rule, RuleSet, SAME_AS, Slot, Test};
 /// The label of the rules that show edges.
 const EDGE: &str = "el-edge";
 
+/// The label of the rule that reports the restrictions whose edges are left out.
+const NO_EDGE: &str = "el-no-edge";
+
 /// The file's `rules` that apply.
 pub(crate) fn select(mut rules: Vec<Rule>, is_alone: bool) -> Vec<Rule> {
-    if !is_alone {
-        rules.retain(|rule| rule.name != EDGE);
-        rules.iter_mut().for_each(|rule| rule.body.retain(|atom| !atom[1].is_asserted()));
+    rules.retain(|rule| rule.name != if is_alone { NO_EDGE } else { EDGE });
+    for rule in rules.iter_mut().filter(|_| !is_alone) {
+        rule.body.retain(|atom| !atom[1].is_asserted());
+        if rule.name == NO_EDGE {
+            rule.name = "ignored".to_owned();
+        }
     }
     rules
 }

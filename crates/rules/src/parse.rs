@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use crate::helpers::Helpers;
-use crate::{Rule, RuleError, RuleFile, RuleSet, n3, owl_el, srl};
+use crate::{Rule, RuleError, RuleFile, RuleSet, edges, n3, owl_el, srl};
 
 /// How many renamings of variables are tried in the search for repeated rules. A repeat that is missed only costs time.
 const RENAMINGS_MAX: usize = 2_000_000;
@@ -41,8 +41,12 @@ impl RuleSet {
             }
             el = owl_el::under_equality(&el, &rules);
         }
+        let upper = srl::upper_layer(&upper)?;
+        if let Some(set) = RuleFile::beside_el(&files) {
+            edges::check_unread(&rules, &upper, set)?;
+        }
         el.append(&mut rules);
-        Ok(Self { rules: el, equality, upper: srl::upper_layer(&upper)? })
+        Ok(Self { rules: el, equality, upper })
     }
 }
 

@@ -11,7 +11,7 @@ use regex::{Regex, RegexBuilder};
 use tessera_expression::{OverLimit, PATTERN_BYTES_MAX, PatternError, RecentPatterns, Value, compile_within};
 
 use crate::datatypes::DataValue;
-use crate::{N3Error, Slot};
+use crate::{N3Error, RuleFile, Slot};
 
 /// A pattern from the data is compiled outside any sandbox, so it needs a limit.
 const COMPILED_BYTES_MAX: usize = 1_000_000;
@@ -134,6 +134,11 @@ pub struct ValueTest {
 impl ValueTest {
     /// Fails on a constant regular expression that is invalid or too large.
     pub fn new(left: Slot, operator: BuiltIn, right: Slot) -> Result<Self, N3Error> {
+        if let (BuiltIn::InDatatype | BuiltIn::NotInDatatype, Slot::Constant(name)) = (operator, &right)
+            && !RuleFile::names_datatype(name)
+        {
+            return Err(N3Error::UnknownDatatype(name.clone()));
+        }
         let pattern = match (operator, &right) {
             (BuiltIn::Matches, Slot::Constant(text)) => literal(text.as_bytes()).and_then(|it| it.lexical()),
             _ => None,

@@ -124,6 +124,31 @@ fn refusals_give_file_line_and_reason() {
         ("{ ?a :q ?b } <= { ?a :p ?b } .", 2, "backward"),
         ("{ ?a ?p ?b } => { ?a (t:asserted ?p) ?b } .", 2, "only in a body"),
         ("{ ?a t:asserted ?b } => { ?a :p ?b } .", 2, "(tessera:asserted ?p)"),
+        ("{ ?a :p ?b .\n ?a t:notSameTrem ?b } => { ?a :q ?b } .", 3, "mean <urn:tessera:notSameTerm>"),
+        ("{ ?a :p ?b . ?a a t:Iri } => { ?a :q ?b } .", 2, "mean <urn:tessera:IRI>"),
+        ("{ ?a (t:assertd ?p) ?b } => { ?a :q ?b } .", 2, "mean <urn:tessera:asserted>"),
+        ("{ ?a :p ?b } => { ?a t:violate :c } .", 2, "mean <urn:tessera:violates>"),
+        ("{ ?a :p ?b . ?b t:lessThan 1 } => { ?a :q ?b } .", 2, "math#lessThan>?"),
+        ("{ ?a :p ?b . ?b math:lesThan 1 } => { ?a :q ?b } .", 2, "math#lessThan>?"),
+        ("{ ?a :p ?b . ?b <urn:tesera:notSameTerm> ?a } => { ?a :q ?b } .", 2, "did you mean"),
+        (
+            "{ ?a :p ?b . ?b <https://w3.org/2000/10/swap/log#notEqualTo> ?a } => { ?a = ?b } .",
+            2,
+            "log#notEqualTo>?",
+        ),
+        (
+            "{ ?a :p ?b . ?b <http://www.w3.org/2000/01/swap/math#equalTo> 1 } => { ?a :q ?b } .",
+            2,
+            "math#equalTo>?",
+        ),
+        (
+            "{ ?a :p ?b . (?b 1) <https://www.w3.org/2000/10/swap/math#sum> ?c } => { ?a :q ?c } .",
+            2,
+            "not supported",
+        ),
+        ("{ ?a :p ?b . ?b t:search 'a' } => { ?a :q ?b } .", 2, "not supported"),
+        ("{ ?a :p ?b . ?b t:inDatatype 'xsd:itn' } => { ?a :q ?b } .", 2, "known datatype"),
+        ("{ ?a :p ?b . ?b t:notInDatatype xsd:int } => { ?a :q ?b } .", 2, "known datatype"),
         ("{ ?a :p ?b } => false .", 2, "`false`"),
         ("{ ?a :p ?b } => { { ?a :q ?c } => { ?a :r ?c } } .", 2, "formula"),
         ("{ :a :p :b } .", 2, "formula"),
@@ -159,6 +184,50 @@ fn owl_el_shows_no_edges_to_a_set_that_would_misread_them() {
     assert!(has_edges(own("{ ?a <x:p> ?b } => { ?b <x:q> ?a } .")));
     let equality = own(&RuleFile::resolve("equality").unwrap()[0].text);
     assert!(matches!(with(equality), Err(RuleError::TellsEqualTermsApart(_))));
+}
+
+#[test]
+fn names_that_only_resemble_built_ins_are_ordinary() {
+    let contact = "<http://www.w3.org/2000/10/swap/pim/contact#fullName>";
+    parse(&format!("{{ ?a :contains ?b ; a :IRI ; {contact} ?c }} => {{ ?a t:violates t:mine }} .")).unwrap();
+}
+
+#[test]
+fn a_rule_that_needs_edges_is_refused_where_there_are_none() {
+    let prefixes = "PREFIX : <x:> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>\n";
+    // (file, text, whether it needs edges)
+    let cases = [
+        ("a.n3", include_str!("../../../examples/located-in.n3"), true),
+        ("a.srl", "RULE { ?x a ?d } WHERE { ?x a ?c . ?c :partOf ?d }", true),
+        (
+            "a.srl",
+            "RULE { ?x :outside :N } WHERE { ?x a ?c . :N rdfs:subClassOf [] NOT { ?c :partOf :N } }",
+            true,
+        ),
+        ("a.n3", "{ ?c :partOf ?d . ?d rdfs:subClassOf ?e . ?x a ?c } => { ?c :partOf ?e } .", true),
+        ("a.n3", "{ ?x a ?c . ?c :replacedBy ?d } => { ?x a ?d } . :replacedBy a :Property .", false),
+        (
+            "a.srl",
+            "RULE { ?x a ?d } WHERE { ?x a ?c . ?c :replacedBy ?d } DATA { :replacedBy a :Property }",
+            false,
+        ),
+        ("a.n3", "{ ?x :partOf ?y . ?y a ?c . ?c rdfs:label ?l } => { ?x :in ?c ; rdfs:label ?l } .", false),
+        ("a.srl", include_str!("../../../examples/direct-parents.srl"), false),
+    ];
+    for (name, text, needs_edges) in cases {
+        for set in RuleFile::BUILT_IN_SETS {
+            let mut files = RuleFile::resolve_all(&["owl-el", set]).unwrap();
+            files.push(RuleFile { name: name.into(), text: format!("{prefixes}{text}") });
+            let refusal = RuleSet::parse(&files).err().map(|it| it.to_string());
+            let is_refused = refusal.as_ref().is_some_and(|it| it.contains(&format!("leave out {set},")));
+            assert_eq!(
+                is_refused,
+                needs_edges && !RuleFile::is_el_alone(&files),
+                "{set}, {text}: {refusal:?}"
+            );
+            assert!(needs_edges || refusal.is_none(), "{set}, {text}: {refusal:?}");
+        }
+    }
 }
 
 #[test]

@@ -54,6 +54,11 @@ fn each_mistake_is_found_where_it_is() {
             "cannot make terms equal",
         ),
         ("DATA { :a §<http://www.w3.org/2002/07/owl#sameAs> :b }", "cannot make terms equal"),
+        ("RULE {} WHERE { _:b :p ?x FILTER(?x) §_:b :q ?x }", "write a variable instead"),
+        ("RULE {} WHERE { ?x :p ?y . ?x §<urn:tessera:notSameTerm> ?y }", "write a FILTER"),
+        ("RULE {} WHERE { ?x :p/§<https://www.w3.org/2000/10/swap/math#lessThan> 1 }", "write a FILTER"),
+        ("RULE {} WHERE { ?x :p 1 NOT { ?x a §<urn:tessera:Iri> } }", "write a FILTER"),
+        ("RULE {} WHERE { ?x §<urn:tessera:violate> ?y }", "mean <urn:tessera:violates>"),
         ("IMPORTS §<https://example.org/b.srl>", "nothing is fetched"),
         ("IMPORTS §<b.srl>", "not among the rules"),
     ];

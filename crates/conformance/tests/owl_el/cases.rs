@@ -80,6 +80,21 @@ pub const ENTAILED: &[(&str, &str)] = &[
         :C rdfs:subClassOf [ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :y ] [ owl:onProperty :q ; owl:hasSelf true ]) ] . \
         :D rdfs:subClassOf [ owl:unionOf ([ owl:onProperty :p ; owl:hasValue :x ] [ owl:onProperty :p ; owl:hasSelf true ]) ]",
         "B subClassOf A"),
+    // A range applies to what a chain reaches, and not to that filler elsewhere.
+    (":r owl:propertyChainAxiom (:p :q) ; rdfs:subPropertyOf :s . :s rdfs:range :C . :E rdfs:subClassOf [ owl:onProperty :q ; owl:someValuesFrom :B ] . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :E ] . \
+        [ owl:onProperty :r ; owl:someValuesFrom [ owl:intersectionOf (:B :C) ] ] rdfs:subClassOf :D . \
+        [ owl:onProperty :q ; owl:someValuesFrom :C ] rdfs:subClassOf :F",
+        "A p E, A r B, A r C, A s B, A s C, A subClassOf D, E q B"),
+    (":p owl:propertyChainAxiom (:p :q) ; rdfs:range :C . :B rdfs:subClassOf [ owl:onProperty :q ; owl:someValuesFrom :B ] . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ]", "A p B, A p C, B q B"),
+    (":r owl:propertyChainAxiom (:p :q) ; rdfs:range :C . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:onProperty :q ; owl:someValuesFrom [ owl:intersectionOf (:B) ] ] ]",
+        "A r B, A r C"),
+    // Each new successor has a chain of its own.
+    (":r owl:propertyChainAxiom (:p :p) ; rdfs:range :C . :p a owl:ReflexiveProperty . :A a owl:Class", "A p A, A r A, A r C, C p C, C r C"),
+    (":r owl:propertyChainAxiom (:p :q) ; rdfs:range :C . :B owl:disjointWith :C . \
+        :x a owl:Thing ; :p :y . :y a [ owl:onProperty :q ; owl:someValuesFrom :B ]", "x p y, x violates el-inconsistent"),
     // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
     (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
 ];
@@ -97,6 +112,8 @@ pub const IGNORED: &[(&str, &str)] = &[
     (":p a owl:ObjectProperty . :x a owl:NamedIndividual ; :p :y ; :note :z . :u :p :x", "2 an undeclared individual"),
     (":A owl:equivalentClass :B . :C owl:equivalentClass :D . :D a owl:Class . :Age a rdfs:Datatype ; owl:equivalentClass xsd:int",
         "1 an undeclared class"),
+    (":r owl:propertyChainAxiom (:q :p), (:p :q), (:p :p :s) ; rdfs:range :C . :q rdfs:range :C . :s rdfs:range :B . :B rdfs:subClassOf :C . \
+        :t owl:propertyChainAxiom (:p :u) ; rdfs:range _:d . :u rdfs:range _:d", "1 a range in the steps of a chain"),
     (":x a owl:Nothing ; owl:sameAs :y . :A owl:oneOf (:x), (:y)", "2 owl:oneOf, 1 owl:sameAs"),
 ];
 

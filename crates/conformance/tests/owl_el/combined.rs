@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tessera_conformance::{agreed_closure, turtle, turtle_lines};
 use tessera_rules::{RuleFile, RuleSet};
 
-use crate::{by_reference, model, ontology, owl_el, pairs_and_edges};
+use crate::{by_reference, ignored, model, ontology, owl_el, pairs_and_edges};
 
 fn rules(sets: &[&str]) -> RuleSet {
     RuleSet::parse(&RuleFile::resolve_all(sets).unwrap()).unwrap()
@@ -29,6 +29,13 @@ fn merged_individuals_are_in_the_classes_that_only_owl_el_finds() {
         ":TCell rdfs:subClassOf :TCell",
     ];
     assert!(!misread.into_iter().any(holds));
+}
+
+#[test]
+fn the_edges_that_are_left_out_are_listed() {
+    let ontology = ":A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom :B ]";
+    assert_eq!(ignored(&rules(&["owl-el", "equality"]), ontology), "1 edges, beside another built-in set");
+    assert_eq!(ignored(&rules(&["owl-el", "datatypes"]), ontology), "");
 }
 
 #[test]

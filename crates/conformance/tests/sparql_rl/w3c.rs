@@ -11,6 +11,8 @@ use tessera_testkit::Suite;
 
 use crate::{relabelled, triple};
 
+const SUITE: &str = "sparql-rl-2026-12";
+
 struct Test {
     /// The end of its type's name, such as `NegativeSyntaxTest`.
     kind: String,
@@ -21,14 +23,9 @@ struct Test {
 
 #[test]
 fn the_w3c_tests_pass() {
-    let Some(suite) = Suite::unpack("sparql-rl") else { return };
+    let Some(suite) = Suite::unpack(SUITE) else { return };
     let folders = ["syntax", "wellformed", "stratification", "eval", "eval2", "examples"];
-    let mut tests = Vec::from_iter(folders.iter().flat_map(|folder| manifest(&suite.path().join(folder))));
-    for number in [1, 3, 8, 18, 20, 25, 27, 31] {
-        let file = |end| suite.path().join(format!("group-sample/eval-group-{number:02}{end}"));
-        let graphs = Some([file("-data.ttl"), file("-results.ttl")]);
-        tests.push(Test { kind: "EvalTest".into(), rules: file(".srl"), graphs });
-    }
+    let tests = Vec::from_iter(folders.iter().flat_map(|folder| manifest(&suite.path().join(folder))));
     let unmet = include_str!("unmet.txt").lines().filter(|line| !line.starts_with('#'));
     let unmet: BTreeSet<&str> = unmet.flat_map(str::split_whitespace).collect();
     let mut surprises = Vec::new();
@@ -41,19 +38,18 @@ fn the_w3c_tests_pass() {
         }
     }
     assert!(surprises.is_empty(), "{}", surprises.join("\n"));
-    assert_eq!((tests.len(), unmet.len()), (184 + 8, 50));
-}
-
-#[test]
-fn files_that_import_each_other_are_read_once() {
-    let Some(suite) = Suite::unpack("sparql-rl") else { return };
-    let upper = parse(&suite.path().join("imports/rs1.srl")).unwrap().upper;
-    assert_eq!((upper.data.len(), upper.rules().count()), (4, 2));
+    assert_eq!((tests.len(), unmet.len()), (394, 51));
 }
 
 fn check(Test { kind, rules, graphs }: &Test) -> Result<(), String> {
     let is_about_scope = |cause: &SrlError| {
-        matches!(cause, SrlError::Unbound(_) | SrlError::AssignedTwice(_) | SrlError::Reused(_))
+        matches!(
+            cause,
+            SrlError::Unbound(_)
+                | SrlError::AssignedTwice(_)
+                | SrlError::Reused(_)
+                | SrlError::ReusedLabel(_)
+        )
     };
     // A test of one stage says nothing of the later ones.
     let rules = match (kind.as_str(), parse(rules)) {

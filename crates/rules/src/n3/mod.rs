@@ -14,22 +14,14 @@ use oxrdf::vocab::{rdf, rdfs};
 use oxttl::n3::{N3Parser, N3Term};
 
 use crate::helpers::{self, Helpers};
+use crate::reserved::{self, KINDS, NOT_EQUAL_TO, NOT_SAME_TERM};
 use crate::{Atom, BuiltIn, N3Error, Rule, RuleFile, Slot, Test, ValueTest};
 
 const IMPLIES: &str = "http://www.w3.org/2000/10/swap/log#implies";
 const IMPLIED_BY: &str = "http://www.w3.org/2000/10/swap/log#isImpliedBy";
-const NOT_EQUAL_TO: &str = "http://www.w3.org/2000/10/swap/log#notEqualTo";
-const NOT_SAME_TERM: &str = "urn:tessera:notSameTerm";
-/// The classes that `?x a` tests for, each with its test.
-const KINDS: [(&str, KindTest); 3] = [
-    ("urn:tessera:Resource", Test::Resource),
-    ("urn:tessera:IRI", Test::Iri),
-    ("urn:tessera:BlankNode", Test::Blank),
-];
+/// The test for each of the [`KINDS`].
+const KIND_TESTS: [KindTest; 3] = [Test::Resource, Test::Iri, Test::Blank];
 const TRUE: &str = "\"true\"^^<http://www.w3.org/2001/XMLSchema#boolean>";
-/// Where other Notation3 reasoners keep the predicates that they compute.
-const BUILT_IN_NAMESPACES: [&str; 2] =
-    ["http://www.w3.org/2000/10/swap/", "http://eulersharp.sourceforge.net/2003/03swap/"];
 const NEGATIONS: [&str; 2] = ["#notIncludes", "#onNegativeSurface"];
 
 /// Checking and planning a rule take time with the square of its length, or more.
@@ -274,15 +266,19 @@ impl N3Document {
                 tessera_rdf::check_terms(&[&tessera_rdf::to_text(literal)]).map_err(N3Error::BadLiteral)?;
             }
         }
-        if let N3Term::NamedNode(predicate) = &terms[1] {
-            let iri = predicate.as_str();
-            let is_built_in = BUILT_IN_NAMESPACES.iter().any(|namespace| iri.starts_with(namespace));
-            if is_built_in && NEGATIONS.iter().any(|negation| iri.ends_with(negation)) {
-                return Err(N3Error::Negation(predicate.to_string()));
-            }
-            if is_built_in && !is_test(terms) && iri != IMPLIES {
-                return Err(N3Error::BuiltIn(predicate.to_string()));
-            }
+        // A list may begin with a misspelt `tessera:asserted`.
+        let names_object = is(&terms[1], rdf::TYPE.as_str()) || is(&terms[1], rdf::FIRST.as_str());
+        if let N3Term::NamedNode(name) = &terms[1 + usize::from(names_object)]
+            && reserved::is_reserved(name.as_str())
+            && !is_test(terms)
+            && ![IMPLIES, helpers::ASSERTED_NAME].contains(&name.as_str())
+        {
+            let iri = name.as_str();
+            return Err(match reserved::meant(iri) {
+                _ if NEGATIONS.iter().any(|it| iri.ends_with(it)) => N3Error::Negation(name.to_string()),
+                Some(meant) => N3Error::Misspelt(iri.to_owned(), meant),
+                None => N3Error::BuiltIn(name.to_string()),
+            });
         }
         if is(&terms[1], IMPLIES) || terms.iter().any(|term| self.formulas.contains_key(term)) {
             return Err(N3Error::MisplacedFormula);
@@ -343,7 +339,7 @@ fn is_test(terms: &[N3Term; 3]) -> bool {
 }
 
 fn kind_test([_, predicate, object]: &[N3Term; 3]) -> Option<KindTest> {
-    let (_, test) = KINDS.into_iter().find(|(class, _)| is(object, class))?;
+    let (_, test) = KINDS.into_iter().zip(KIND_TESTS).find(|(class, _)| is(object, class))?;
     is(predicate, rdf::TYPE.as_str()).then_some(test)
 }
 

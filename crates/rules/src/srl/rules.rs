@@ -113,6 +113,9 @@ impl SrlParser<'_> {
                 Enclosing::Not => token.is("NOT") || token.is("GROUP") || token.is("SET"),
                 Enclosing::Group => token.is("NOT") || token.is("GROUP"),
             };
+            if ["FILTER", "SET", "NOT", "GROUP"].iter().any(|word| token.is(word)) {
+                self.variables.end_patterns();
+            }
             if is_misplaced {
                 return Err(token.error(SrlError::Nested(token.text.to_owned())));
             } else if self.reader.accept("FILTER") {
@@ -142,6 +145,7 @@ impl SrlParser<'_> {
                 );
             }
         }
+        self.variables.end_patterns();
         Ok(body)
     }
 
@@ -177,10 +181,10 @@ impl SrlParser<'_> {
         let before = self.variables.states.clone();
         self.variables.hide_all_but(&keys);
         let body = self.elements(Enclosing::Group, false)?;
+        self.reader.expect("[")?;
         written_keys.into_iter().try_for_each(|key| self.variables.read(key).map(drop))?;
 
         let mut written = Vec::new();
-        self.reader.expect("[")?;
         while !self.reader.accept("]") {
             if !written.is_empty() && !self.reader.accept(",") {
                 return Err(self.reader.next.instead_of("`,` or `]`"));

@@ -4,8 +4,8 @@ use oxrdf::NamedNodeRef;
 use oxrdf::vocab::rdf;
 
 use super::parser::SrlParser;
-use super::tokens::{Parsed, TokenKind};
-use crate::{Atom, SAME_AS, Slot, SrlError};
+use super::tokens::{Parsed, Token, TokenKind};
+use crate::{Atom, SAME_AS, Slot, SrlError, reserved};
 
 /// Where triples are written. Only a body may have paths, and `DATA` has no variables.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +23,16 @@ struct PathStep {
 
 fn constant(iri: NamedNodeRef) -> Slot {
     Slot::Constant(iri.to_string())
+}
+
+/// Refuses a predicate or a class that is meant as a built-in of Notation3.
+fn ordinary(name: Slot, token: Token) -> Parsed<Slot> {
+    let iri = name.constant().and_then(|text| text.strip_prefix('<')?.strip_suffix('>'));
+    let Some(iri) = iri.filter(|iri| reserved::is_reserved(iri)) else { return Ok(name) };
+    Err(token.error(match reserved::meant(iri) {
+        Some(meant @ reserved::VIOLATES) => SrlError::Misspelt(iri.to_owned(), meant),
+        _ => SrlError::BuiltIn(format!("<{iri}>")),
+    }))
 }
 
 impl SrlParser<'_> {
@@ -59,8 +69,11 @@ impl SrlParser<'_> {
         loop {
             let path = self.verb(part)?;
             loop {
-                let mut inner = Vec::new();
-                let object = self.node(part, &mut inner)?;
+                let (token, mut inner) = (self.reader.next, Vec::new());
+                let mut object = self.node(part, &mut inner)?;
+                if path.last().is_some_and(|step| step.predicate == constant(rdf::TYPE)) {
+                    object = ordinary(object, token)?;
+                }
                 let mut from = subject.clone();
                 for (number, step) in path.iter().enumerate() {
                     let to = if number + 1 == path.len() { object.clone() } else { self.anonymous() };
@@ -98,7 +111,7 @@ impl SrlParser<'_> {
     fn predicate(&mut self) -> Parsed<Slot> {
         match self.reader.next {
             _ if self.reader.accept("a") => Ok(constant(rdf::TYPE)),
-            token if token.is_iri() => Ok(constant(self.reader.iri()?.as_ref())),
+            token if token.is_iri() => ordinary(constant(self.reader.iri()?.as_ref()), token),
             token => Err(token.instead_of("a predicate")),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::tokens::{Parsed, Token};
+use super::tokens::{Parsed, Token, TokenKind};
 use crate::SrlError;
 
 /// What is known of a variable at some place in a body.
@@ -20,6 +20,8 @@ pub(super) struct Variables {
     pub names: Vec<String>,
     pub states: Vec<VariableState>,
     numbers: HashMap<String, usize>,
+    /// How many there were when the current run of triple patterns began. Earlier blank nodes cannot be used in it.
+    before_patterns: usize,
 }
 
 impl Variables {
@@ -49,9 +51,17 @@ impl Variables {
         (0..self.names.len()).filter(|&variable| self.names[variable].starts_with("_:")).collect()
     }
 
+    /// At whatever ends a run of triple patterns.
+    pub fn end_patterns(&mut self) {
+        self.before_patterns = self.names.len();
+    }
+
     /// For a triple pattern, which binds a variable or compares it.
     pub fn matched(&mut self, token: Token) -> Parsed<usize> {
         let variable = self.named(token);
+        if token.kind == TokenKind::Blank && variable < self.before_patterns {
+            return Err(token.error(SrlError::ReusedLabel(token.text.to_owned())));
+        }
         if self.states[variable] == VariableState::Elsewhere {
             return Err(token.error(SrlError::Reused(token.text.to_owned())));
         }
