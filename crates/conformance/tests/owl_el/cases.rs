@@ -92,7 +92,8 @@ pub const ENTAILED: &[(&str, &str)] = &[
         :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom [ owl:onProperty :q ; owl:someValuesFrom [ owl:intersectionOf (:B) ] ] ]",
         "A r B, A r C"),
     // Each new successor has a chain of its own.
-    (":r owl:propertyChainAxiom (:p :p) ; rdfs:range :C . :p a owl:ReflexiveProperty . :A a owl:Class", "A p A, A r A, A r C, C p C, C r C"),
+    (":r owl:propertyChainAxiom (:p :p) ; rdfs:range :C . :p a owl:ReflexiveProperty . :A a owl:Class . :C a owl:Class",
+        "A p A, A r A, A r C, C p C, C r C"),
     (":r owl:propertyChainAxiom (:p :q) ; rdfs:range :C . :B owl:disjointWith :C . \
         :x a owl:Thing ; :p :y . :y a [ owl:onProperty :q ; owl:someValuesFrom :B ]", "x p y, x violates el-inconsistent"),
     // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
