@@ -5,6 +5,7 @@ tests:
     input_series:
       - { series: tessera_ready, values: 1x30 0x30 }
       - { series: tessera_lost_history, values: 0x30 2x30 }
+      - { series: 'tessera_lost_batch{batch="genes"}', values: _x31 1x30 }
       - { series: tessera_under_replicated_files, values: 0x30 3x30 }
       - { series: tessera_catalog_repairs_total, values: 0x30 1x30 }
       - { series: tessera_catalog_bytes, values: 70x30 80x30 }
@@ -22,6 +23,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TesseraNodeNotReady"}', value: 1 }
           - { labels: '{alertname="TesseraHistoryLost"}', value: 1 }
+          - { labels: '{alertname="TesseraBatchLost"}', value: 1 }
           - { labels: '{alertname="TesseraFilesShortOfCopies"}', value: 1 }
           - { labels: '{alertname="TesseraCatalogDamaged"}', value: 1 }
           - { labels: '{alertname="TesseraCatalogFillingUp"}', value: 1 }

@@ -7,6 +7,13 @@ groups:
         for: 2m
       - alert: TesseraHistoryLost
         expr: max(tessera_lost_history) > 0
+      - alert: TesseraBatchLost
+        expr: max by (batch) (tessera_lost_batch) > 0
+        for: 1m
+        annotations:
+          summary: >-
+            No node has batch {{ $labels.batch }}. Start a node that has a copy, send the batch again under its id,
+            `tessera restore` a backup into the cluster, or `tessera withdraw` the batch.
       - alert: TesseraFilesShortOfCopies
         expr: max(tessera_under_replicated_files) > 0
         for: 10m

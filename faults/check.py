@@ -303,7 +303,7 @@ def versions_only_rise(record):
         status, pinned = event["status"], event["pinned"]
         if status == 200 and (shown(event) is None or pinned not in (None, shown(event))):
             yield "an answer does not name the version asked for", [event]
-        elif status == 200 and event["kind"] == "query" and f'"{shown(event)}"' not in (event["etag"] or ""):
+        elif status == 200 and event["kind"] == "query" and not (event["etag"] or "").startswith(f'W/"{shown(event)}-'):
             yield "the ETag names another version", [event]
         elif asks_for_latest(event) and shown(event) < floor:
             yield f"version {shown(event)} was served after version {floor}", [*before, event]

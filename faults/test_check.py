@@ -98,12 +98,12 @@ def good_history():
         "demand": dict(kind="demand", what="it works", met=True),
     }
     for time, event in enumerate(events.values()):
-        event.update(start=time, end=time + 0.5, type="application/problem+json", etag=f'"{event.get("version")}"')
+        event.update(start=time, end=time + 0.5, type="application/problem+json", etag=f'W/"{event.get("version")}-0f"')
     return events
 
 
 V3 = ("v3", "v3 again")
-STALE = {"version": 1, "etag": '"1"', "digest": closure("A", "B")}
+STALE = {"version": 1, "etag": 'W/"1-0f"', "digest": closure("A", "B")}
 
 # (the promise, words of the finding, {event: changes}). A change to "body" is merged into it.
 DOCTORED = [
@@ -160,7 +160,7 @@ DOCTORED = [
     ("rising", "served after", {"query": STALE}),
     ("rising", "does not name", {"pinned": {"pinned": 2}}),
     ("rising", "does not name", {"query": {"version": None}}),
-    ("rising", "ETag", {"query": {"etag": '"1"'}}),
+    ("rising", "ETag", {"query": {"etag": 'W/"1-0f"'}}),
     ("rising", "denied", {"dropped": {"status": 404}}),
     ("rising", "latest version was dropped", {"dropped": {"pinned": 2}}),
     ("idempotent", "two contents", {"conflict": put("a", "X", 200, 1)}),

@@ -2,7 +2,7 @@
 """If every disk that knew of a batch is rolled back at once, the batch is gone without a word, and its sequence number is given again.
 
 Promised (README, promises 2 and 5): an acknowledged batch is never lost, and old disks cause a delay.
-The disks are then byte for byte those of a cluster that never got the batch, so no program can tell.
+The disks are then byte for byte those of a cluster that never got the batch, so the cluster cannot tell. A client can: its ETags from the lost history match nothing.
 Meanwhile: after putting old disks back, send the latest batches again under their ids. Those that are there are not saved twice.
 """
 from rig import *

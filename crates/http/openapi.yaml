@@ -45,19 +45,21 @@ paths:
           { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {}, application/rdf-patch: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
-        "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content." }
+        "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content. If that could no longer be read, this has refilled it." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
         "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch is lost, and only a backup can refill it." }
         "412": { $ref: "#/components/responses/Changed" }
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
         default: { $ref: "#/components/responses/Problem" }
     get:
       summary: A batch's acknowledgement
       parameters:
-        - { name: confirmed, in: query, schema: { type: boolean }, description: "It is a 503 until the batch's record is on as many machines as a 201 needs. That of an upload that got no 201 may not be." }
+        - { name: confirmed, in: query, schema: { type: boolean }, description: "It is a 503 until the batch's record is on as many machines as a 201 needs, and a copy of each chunk has been read. The record of an upload that got no 201 may not be." }
       responses:
         "200": { $ref: "#/components/responses/Batch" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        "410": { $ref: "#/components/responses/Problem", description: The batch is lost. }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       summary: Leave a batch out from the next version on
@@ -66,7 +68,7 @@ paths:
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
-        "409": { $ref: "#/components/responses/Problem", description: It is from before a purge. }
+        "409": { $ref: "#/components/responses/Problem", description: "It is from before a purge, and is not lost or a purge is in progress." }
         "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/withdrawal:
@@ -591,9 +593,18 @@ paths:
       responses:
         "200": { description: The chunk., content: { application/octet-stream: {} } }
         "404": { $ref: "#/components/responses/Problem", description: There is no such chunk. }
+        "410": { $ref: "#/components/responses/Problem", description: The chunk is lost. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore:
     parameters: [$ref: "#/components/parameters/Turn"]
+    get:
+      summary: The records of the batches that no node that is up has whole, and that a backup could refill
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: None while history is lost, or a restore awaits batches.
+          content: { application/json: { schema: { $ref: "#/components/schemas/History/properties/batches" } } }
+        default: { $ref: "#/components/responses/Problem" }
     put:
       summary: Begin to restore a backup into an empty cluster, or into one that has lost history
       security: [token: [admin]]
@@ -621,7 +632,7 @@ paths:
   /admin/restore/batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch"]
     put:
-      summary: Supply a batch that a restore awaits
+      summary: Supply a batch that a restore awaits, or refill one that is lost
       security: [token: [admin]]
       requestBody:
         required: true
@@ -643,7 +654,7 @@ components:
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
     Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
-    IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, as in \"7\", that must lack no batch or withdrawal." }
+    IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, by its ETag or as in \"7\", that must lack no batch or withdrawal." }
   headers:
     Batch: { schema: { type: string }, description: The batch that a write became. }
     Version: { schema: { type: integer }, description: The one version that answered. }
@@ -790,6 +801,7 @@ components:
         version: { type: integer }
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
         purged: { $ref: "#/components/schemas/Purged" }
+        lost: { type: boolean, description: Present if no node has some chunk of it. }
     Version:
       type: object
       required: [version, batches, withdrawn, rules, triples]
@@ -923,7 +935,7 @@ components:
         closure_bytes: { type: integer, description: One copy of the closure's segments. }
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
         unfinished_purge: { type: boolean, description: "Present once the run has ended, for as long as the status says the same." }
-        waiting_for: { type: string, description: "What a purge that has published its version waits for, if that may need an operator." }
+        waiting_for: { type: string, description: "What it waits for, if that may need an operator: a lost batch, or a node that has not erased." }
     Round:
       type: object
       required: [round, derived, shipped, new, retired, seconds]
@@ -1025,6 +1037,14 @@ components:
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }
+        lost_batches:
+          description: Present if some chunk of a batch is on no node, or only on nodes that are gone.
+          type: object
+          required: [count, batches, ways_out]
+          properties:
+            count: { type: integer }
+            batches: { $ref: "#/components/schemas/Names", description: The first hundred. }
+            ways_out: { type: string }
         batch_copies: { type: integer }
         segment_copies: { type: integer }
         versions_kept: { type: integer, description: How many of the latest versions can be read. }

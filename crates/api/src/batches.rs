@@ -78,6 +78,9 @@ pub struct ListedBatch {
     pub withdrawn: Option<u64>,
     /// What is left of it, if it is from before a purge.
     pub purged: Option<Purged>,
+    /// Whether it is among the [`LostBatches`](crate::LostBatches).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost: bool,
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

@@ -23,7 +23,7 @@ pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use source::{KeyedHash, Source, Traces};
-pub use status::{NodeStatus, Status};
+pub use status::{LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.
 pub const VERSION_HEADER: &str = "tessera-version";
@@ -33,6 +33,10 @@ pub const BATCH_HEADER: &str = "tessera-batch";
 pub const TURN_HEADER: &str = "tessera-turn";
 /// How the ids of the patches of `tessera erase` begin.
 pub const ERASURE_PREFIX: &str = "erase-";
+/// How the ids begin of the batches in which `tessera ingest --replace` fills the graph of an import.
+pub const IMPORT_PREFIX: &str = "owl-imports-";
+/// What it puts before such an id, for the batch that empties that graph.
+pub const DROPPED_PREFIX: &str = "dropped-";
 
 /// Any error, sent as `application/problem+json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

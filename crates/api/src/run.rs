@@ -60,7 +60,7 @@ pub struct Run {
     /// Once it has ended: as in the present [`Status`](crate::Status).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unfinished_purge: bool,
-    /// What a purge that has published its version waits for, if that may need an operator.
+    /// What it waits for, if that may need an operator.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
     /// Why it failed.

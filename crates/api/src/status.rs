@@ -1,5 +1,7 @@
 //! The state of a cluster.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Contradictions;
@@ -34,6 +36,9 @@ pub struct Status {
     pub last_run: Option<u64>,
     /// The number of files that are short of copies.
     pub under_replicated: u64,
+    /// The batches that have lost every copy of a chunk, if any have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_batches: Option<LostBatches>,
     /// The copies that a batch should have.
     pub batch_copies: usize,
     /// The copies that a segment should have.
@@ -44,6 +49,39 @@ pub struct Status {
     pub changes_kept_seconds: u64,
     /// The nodes.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// Batches of which some chunk is on no node, or only on nodes that are gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LostBatches {
+    /// How many there are.
+    pub count: u64,
+    /// The ids of the first hundred.
+    pub batches: Vec<String>,
+    /// What an operator can do.
+    pub ways_out: String,
+}
+
+impl LostBatches {
+    /// `count` batches, of which these are the first.
+    pub fn new(count: u64, batches: Vec<String>) -> Self {
+        let ways_out = "start a node that has a copy; or send the same content again under the same id, as the same \
+            `tessera ingest` does; or `tessera restore` a backup into this cluster; or give it up with `tessera withdraw ID`";
+        Self { count, batches, ways_out: ways_out.to_owned() }
+    }
+}
+
+/// As in "the run waits for ...".
+impl fmt::Display for LostBatches {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { count, batches, ways_out }, named) = (self, self.batches.join(", "));
+        match count.saturating_sub(batches.len() as u64) {
+            _ if *count == 1 => write!(formatter, "the lost batch {named}: {ways_out}"),
+            0 => write!(formatter, "the lost batches {named}. For each, {ways_out}"),
+            more => write!(formatter, "the lost batches {named} and {more} more. For each, {ways_out}"),
+        }
+    }
 }
 
 /// One node, as the cluster sees it.

@@ -34,6 +34,9 @@ pub struct Batch {
     pub withdrawn: Option<u64>,
     /// What is left of it, if it is from before a purge.
     pub purged: Option<Purged>,
+    /// If its chunks were once lost, the first of them. The present ones then have the same rows, unless it was given up.
+    #[serde(default)]
+    pub replaces: Option<FileId>,
 }
 
 /// A batch that is being saved.
@@ -153,6 +156,7 @@ impl Catalog {
             bytes,
             withdrawn: batch.withdrawn,
             purged: batch.purged,
+            lost: self.is_batch_lost(batch),
         }
     }
 
@@ -168,7 +172,9 @@ impl Catalog {
         if self.is_restoring() {
             return !self.awaits_any();
         }
-        self.main.rules != *self.rules_of(self.latest()) || !self.main.pending.is_empty()
+        self.main.rules != *self.rules_of(self.latest())
+            || !self.main.pending.is_empty()
+            || self.main.has_old_labels
     }
 
     /// Whether changes to the next version are being refused.
@@ -253,10 +259,13 @@ impl Catalog {
     pub(crate) fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
         let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
+            self.give_up_if_lost(id);
             return Ok(version);
         }
-        if batch.purged.is_some() {
-            return Err(Refusal::Purged(id.to_owned()));
+        match (batch.purged.is_some(), self.is_batch_lost(batch), &self.purge) {
+            (true, false, _) => return Err(Refusal::Purged(id.to_owned())),
+            (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
+            _ => {}
         }
         self.check_unchanged(if_match)?;
         self.check_unsealed()?;
@@ -264,6 +273,7 @@ impl Catalog {
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
         self.record_batch(id, batch);
         self.set_back_for_withdrawal(id)?;
+        self.give_up_if_lost(id);
         Ok(version)
     }
 
@@ -279,6 +289,7 @@ impl Catalog {
     pub fn has_all_changes(&self, version: u64) -> bool {
         let mut later = self.main.versions.range(version..).skip(1);
         (self.version(version).is_some() && !self.is_restoring() && self.main.pending.is_empty())
+            && !self.main.has_old_labels
             && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
     }
 

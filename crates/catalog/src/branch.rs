@@ -28,4 +28,7 @@ pub struct Branch {
     /// The run in progress.
     pub run: Option<Run>,
     pub(crate) change_log: ChangeLog,
+    /// Whether a refill has relabelled blank nodes of the latest version, so that the next must be built from the batches.
+    #[serde(default)]
+    pub(crate) has_old_labels: bool,
 }

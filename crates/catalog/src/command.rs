@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewFile, NodeId, Placement,
-    Profile, Purpose, Remaining, Rules, Upload,
+    Checkpoint, Chunk, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile,
+    NodeId, Placement, Profile, Purpose, Remaining, Rules, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -88,6 +88,8 @@ pub enum Command {
     /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal and, unless the batch only
     /// adds, for a guard.
     SaveBatch { job: JobId, batch: String, upload: Box<Upload> },
+    /// Gives a batch `new` chunks in the place of its `old` ones, some of which cannot be read. Closes the job.
+    RefillBatch { job: JobId, batch: String, old: Vec<Chunk>, new: Vec<NewChunk>, is_relabelled: bool },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
     Withdraw { batch: String, if_match: Option<u64> },

@@ -27,6 +27,8 @@ mod lost;
 mod nodes;
 pub mod policy;
 mod purge;
+mod quotes;
+mod refill;
 mod refusal;
 mod report;
 mod restore;

@@ -18,9 +18,6 @@ use crate::{
     Report, RunState, planted,
 };
 
-/// Stands in the reports of earlier runs for any text that may have quoted a term.
-const ERASED: &str = "a purge has erased the reason";
-
 /// A purge that has been accepted, and has not published yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
@@ -93,35 +90,6 @@ impl Catalog {
     pub fn must_erase(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.erased < self.last_purge.version)
             && !self.is_incomplete()
-    }
-
-    /// Takes all that may quote a term out of a catalog from before a purge.
-    pub fn erase_terms(&mut self) {
-        self.main.change_log = ChangeLog::default();
-        self.erase_reports();
-        for (id, batch) in self.batches.clone().into_iter().filter(|(_, it)| !it.source.prefixes.0.is_empty())
-        {
-            let mut batch = Batch::clone(&batch);
-            batch.source.prefixes.0.clear();
-            self.batches.insert(id, Arc::new(batch));
-        }
-    }
-
-    /// Takes out of the reports of runs that have ended all that may quote a term.
-    fn erase_reports(&mut self) {
-        let has_ended = |report: &Report| report.state != RunState::Running;
-        let erased = |report: &Report| {
-            let mut report = Report { details: String::new(), changes: None, ..report.clone() };
-            let ends = report.attempts.iter_mut().filter_map(|attempt| attempt.ended_by.as_mut());
-            ends.filter(|reason| *reason != "fixpoint").for_each(|reason| *reason = ERASED.to_owned());
-            if let RunState::Failed(reason) | RunState::Runaway(reason) = &mut report.state {
-                *reason = ERASED.to_owned();
-            }
-            Arc::new(report)
-        };
-        let reports = self.reports.iter();
-        self.reports =
-            reports.map(|(run, it)| (*run, if has_ended(it) { erased(it) } else { it.clone() })).collect();
     }
 
     /// A second purge joins one that has not published, which starts again if there are new batches.
@@ -220,11 +188,9 @@ impl Catalog {
                 if batch.withdrawn.is_some() { Vec::new() } else { self.chunks_to_load(&id).to_vec() };
             let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
             let purged = Purged { triples_sent: batch.triples(), triples_left, version: Some(version) };
-            let mut batch = Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) };
-            // A namespace may spell out a term that is being erased.
-            batch.source.prefixes.0.clear();
-            self.batches.insert(id, Arc::new(batch));
+            self.batches.insert(id, Arc::new(Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) }));
         }
+        self.erase_sources(through);
         self.purge = None;
         self.drop_all_before(version);
     }
@@ -293,7 +259,7 @@ impl Catalog {
         self.drop_unused_chunks();
     }
 
-    fn drop_unused_chunks(&mut self) {
+    pub(crate) fn drop_unused_chunks(&mut self) {
         let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
         let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here);
         let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file));

@@ -38,6 +38,10 @@ pub enum Refusal {
         "batch {0} is from before a purge, and can no longer be withdrawn; delete its triples with a patch"
     )]
     Purged(String),
+    #[error(
+        "a purge waits for the lost batch {0}; to withdraw that, first stop the purge with `tessera run --cancel`"
+    )]
+    PurgeNeeds(String),
     #[error("node {0} has yet to erase what was purged")]
     NotErased(NodeId),
     #[error("batch {0} was saved before with other content")]
@@ -125,6 +129,7 @@ impl Refusal {
                 | Self::TooFewMachines { .. }
                 | Self::Conflict(_)
                 | Self::Purged(_)
+                | Self::PurgeNeeds(_)
                 | Self::Changed(_)
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)

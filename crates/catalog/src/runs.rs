@@ -100,6 +100,7 @@ impl Catalog {
         let id =
             self.add_report(Report { version: self.next_version(), started_ms: at_ms, ..Report::default() });
         self.begin_run(id);
+        let rebuild = rebuild || self.main.has_old_labels;
         self.go_back_to(self.extensible_version().or_else(|| self.terms_and_quads()).filter(|_| !rebuild));
         id
     }

@@ -99,6 +99,7 @@ impl Catalog {
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
             C::SaveBatch { .. }
+            | C::RefillBatch { .. }
             | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::StartRun { .. }
@@ -138,6 +139,9 @@ impl Catalog {
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
+            C::RefillBatch { job, batch, old, new, is_relabelled } => {
+                self.refill_batch(*job, batch, (old, new), *is_relabelled)?
+            }
             C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::refusal::require;
 use crate::{
@@ -31,6 +32,9 @@ pub struct Version {
     pub rules: RulesId,
     /// How many lines its canonical form has.
     pub triples: u64,
+    /// Tells it from a version with its number in another history. It is 0 in a record from a backup, or of release 0.3.
+    #[serde(default)]
+    pub stamp: u64,
 }
 
 /// The files of a version, or of a checkpoint on the way to one.
@@ -83,6 +87,11 @@ impl Catalog {
     /// The record of a version, if it has been published.
     pub fn version(&self, version: u64) -> Option<&Version> {
         self.main.versions.get(&version).map(Arc::as_ref)
+    }
+
+    /// Names a published version as no other history or cluster does: its number, a dash, and 16 digits.
+    pub fn tag(&self, version: u64) -> Option<String> {
+        Some(format!("{version}-{:016x}", self.version(version)?.stamp ^ u64::from(self.cluster)))
     }
 
     /// The closure of a version, if it is kept. That of version 0 has no partitions.
@@ -226,10 +235,13 @@ impl Catalog {
             withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
             rules,
             triples,
+            // A cluster that goes on from old disks skips a random number of jobs. The time tells if it was resumed with its memory.
+            stamp: xxh3_64_with_seed(&at_ms.to_le_bytes(), self.next_job),
         };
         self.main.closures.insert(version, Arc::new(self.checkpointed().clone()));
         self.main.versions.insert(version, Arc::new(record));
         self.main.pending.clear();
+        self.main.has_old_labels = false;
         self.report_mut().details = details.to_owned();
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
         self.publish_purge(version);
@@ -316,15 +328,20 @@ impl Catalog {
         self.irregular_files(closure).any(|id| self.is_any_lost(&[*id]))
     }
 
-    /// Whether the latest version has lost a segment for good, so that only a run can bring answers back.
+    /// Whether the latest version has lost a segment for good, so that only a run can bring answers back, or has blank
+    /// nodes that a refill has relabelled.
     pub fn needs_recomputing(&self) -> bool {
-        self.main.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
+        self.main.has_old_labels
+            || self.main.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
     }
 
-    /// Whether one of these segments is on no node, or only on nodes that are gone.
-    pub fn is_any_lost(&self, segments: &[FileId]) -> bool {
-        let is_gone = |node: &NodeId| self.nodes[node].health == Health::Gone;
-        segments.iter().any(|id| self.files[id].holders.iter().all(is_gone))
+    /// Whether one of these files is on no node, or only on nodes that are gone.
+    pub fn is_any_lost(&self, files: &[FileId]) -> bool {
+        files.iter().any(|id| self.has_no_copy(&self.files[id]))
+    }
+
+    pub(crate) fn has_no_copy(&self, file: &File) -> bool {
+        file.holders.iter().all(|node| self.nodes[node].health == Health::Gone)
     }
 
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.

@@ -269,6 +269,11 @@ impl Client {
         })
     }
 
+    /// The records of the batches that no node that is up has whole, and that a backup could refill.
+    pub fn refillable_batches(&self) -> Result<Vec<tessera_api::PastBatch>, Error> {
+        self.get(&["admin", "restore"])
+    }
+
     /// Begins a restore, or goes on with it. Returns the batches that the cluster still awaits.
     pub fn begin_restore(&self, restore: &Restore) -> Result<Vec<String>, Error> {
         self.call(Method::PUT, &["admin", "restore"], |request| request.json(restore))

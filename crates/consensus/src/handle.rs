@@ -35,7 +35,9 @@ impl Consensus {
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         let outcome = self.commit(&command).await?;
         match &command {
-            Command::SaveBatch { batch, .. } => self.confirm_history(Some(batch)).await?,
+            Command::SaveBatch { batch, .. } | Command::RefillBatch { batch, .. } => {
+                self.confirm_history(Some(batch)).await?
+            }
             Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
             Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}

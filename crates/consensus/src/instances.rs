@@ -33,7 +33,7 @@ impl Consensus {
             instance.log.flush().await?;
         }
         if let Some(earlier) = kept.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
-            Arc::make_mut(&mut earlier.catalog).erase_terms();
+            Arc::make_mut(&mut earlier.catalog).erase_terms(&self.local());
         }
         let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));
         let earlier = kept.earlier.clone();

@@ -107,6 +107,7 @@ impl Ordering {
             | C::RestorePart { .. }
             | C::NoteKeyedHashes { .. }
             | C::RewriteBatches { .. }
+            | C::RefillBatch { .. }
             | C::Fetched { .. }
             | C::Merge { .. }
             | C::StartAttempt { .. }

@@ -30,7 +30,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/backup", get(history))
         .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
-        .route("/admin/restore", put(begin_restore).layer(Extension(HistoryRooms::default())))
+        .route("/admin/restore", get(refillable).put(begin_restore).layer(Extension(HistoryRooms::default())))
         .route("/admin/restore/batches/{id}", put(restore_batch))
 }
 
@@ -69,12 +69,16 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
 
 async fn chunk(
     State(node): State<Arc<Node>>,
+    Extension(uploads): Extension<Arc<Uploads>>,
     Extension(room): Extension<ChunkRoom>,
     Path((id, number)): Path<(String, usize)>,
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?;
     let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
     let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
+    if catalog.is_any_lost(&[file]) {
+        return Err(uploads.unreadable(&id, "").into());
+    }
     let bytes = catalog.files[&file].bytes;
     drop(catalog);
     let read = move || {
@@ -82,6 +86,14 @@ async fn chunk(
         async move { node.read_file(file).await }
     };
     Ok(room.answer(bytes, read).await?)
+}
+
+/// The records of the batches that a backup is to refill. Lost history, or a restore that has begun, comes first.
+async fn refillable(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::PastBatch>>, Problem> {
+    let catalog = node.consensus.read().await?;
+    let batches = catalog.batches.iter().filter(|_| !catalog.is_incomplete());
+    let lost = batches.filter(|(_, batch)| catalog.is_out_of_reach(&batch.chunks));
+    Ok(Json(lost.map(|(id, batch)| describe_batch(id, batch)).collect()))
 }
 
 async fn begin_restore(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode, Version};
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
@@ -21,6 +21,7 @@ use tessera_rdf::{Compression, Format};
 use tessera_read::Reads;
 
 use crate::body::{reader, while_wanted};
+use crate::if_match::if_match;
 use crate::output::body;
 use crate::{Caller, Problem, Role};
 
@@ -120,13 +121,6 @@ pub(crate) async fn save_body(
     Ok(uploads.save_text(new, reader(&uploads.node, body), format, compression).await?)
 }
 
-/// The version that `If-Match` names.
-pub(crate) fn if_match(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
-    let Some(tag) = headers.get(IF_MATCH) else { return Ok(None) };
-    let version = tag.to_str().unwrap_or_default().trim_start_matches("W/").trim_matches('"').parse();
-    version.map(Some).map_err(|_| Problem::bad_request("If-Match must name one version, as in \"7\""))
-}
-
 fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
@@ -184,15 +178,16 @@ struct LookUpOptions {
 }
 
 async fn look_up(
-    State(node): State<Arc<Node>>,
+    Extension(uploads): Extension<Arc<Uploads>>,
     Path(id): Path<String>,
     Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
 ) -> Result<Json<Batch>, Problem> {
-    let batch = node.catalog().await?.batch(&id)?.acknowledgement(&id);
-    if confirmed {
-        node.consensus.confirm_history(Some(&id)).await?;
-    }
-    Ok(Json(batch))
+    let catalog = uploads.node.catalog().await?;
+    Ok(Json(match catalog.batch(&id)? {
+        _ if confirmed => uploads.acknowledge_again(&catalog, &id).await?,
+        batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
+        batch => batch.acknowledgement(&id),
+    }))
 }
 
 async fn look_up_withdrawal(

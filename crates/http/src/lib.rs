@@ -14,6 +14,7 @@ mod connection;
 mod console;
 mod history_room;
 mod host;
+mod if_match;
 mod metrics;
 mod output;
 mod parameters;
@@ -83,6 +84,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
     let origins = &node.config.cors_origins;
     let routes = open_routes()
         .layer(middleware::from_fn(turn::keep))
+        .layer(middleware::map_request_with_state(node.clone(), if_match::check_history))
         .layer(Extension(uploads))
         .layer(Extension(reads))
         .layer(Extension(Arc::<update::Updates>::default()))

@@ -2,7 +2,7 @@
 //! still answers when the cluster cannot.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
@@ -10,12 +10,17 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{TryStreamExt, stream};
+use tessera_api::Status;
 use tessera_catalog::Catalog;
 use tessera_node::Node;
 use tessera_node::counters::Counters;
 use tessera_read::Reads;
+use tokio::time::timeout;
 
-use crate::status::describe;
+use crate::status::{describe, ready};
+
+/// A node that has just been cut off must still answer before a scrape times out.
+const READY_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// A name, what it means, and its value. Counters are those whose name ends in `_total`.
 type Metric = (&'static str, &'static str, u64);
@@ -24,16 +29,30 @@ pub(crate) async fn metrics(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
 ) -> impl IntoResponse {
+    let is_ready = timeout(READY_TIME_MAX, ready(State(node.clone()))).await.is_ok_and(|it| it.is_ok());
     let catalog = node.consensus.local();
-    let mut metrics = of_node(&node, &reads);
-    if catalog.is_created() {
-        metrics.extend(of_cluster(&node, &catalog));
-    }
+    let mut metrics = vec![("ready", "Whether /readyz answers 200.", is_ready.into())];
+    metrics.extend(of_node(&node, &reads));
+    let status = catalog.is_created().then(|| describe(&node, &catalog));
+    metrics.extend(status.iter().flat_map(|status| of_cluster(status, &catalog)));
+    let lost = status.and_then(|status| status.lost_batches).unwrap_or_default().batches;
     let lines = metrics.into_iter().map(|(name, help, value)| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         format!("# HELP tessera_{name} {help}\n# TYPE tessera_{name} {kind}\ntessera_{name} {value}\n")
     });
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], lines.collect::<String>() + &query_durations(&node))
+    let text = lines.collect::<String>() + &lost_batches(&lost) + &query_durations(&node);
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+/// A series for each, so that an alert can name it. An id has no line breaks.
+fn lost_batches(ids: &[String]) -> String {
+    let name = "tessera_lost_batch";
+    let sample =
+        |id: &String| format!("{name}{{batch=\"{}\"}} 1\n", id.replace('\\', r"\\").replace('"', r#"\""#));
+    let samples = String::from_iter(ids.iter().map(sample));
+    format!(
+        "# HELP {name} One of the first hundred batches that no node has whole.\n# TYPE {name} gauge\n{samples}"
+    )
 }
 
 fn query_durations(node: &Node) -> String {
@@ -83,7 +102,6 @@ impl Drop for QueryTimer {
 fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
     let (counters, scrub) = (&node.counters, node.consensus.scrub_report());
     vec![
-        ("ready", "Whether this node has caught up.", node.consensus.is_ready().into()),
         (
             "leader",
             "Whether this node leads the catalog.",
@@ -114,8 +132,7 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
     ]
 }
 
-fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
-    let status = describe(node, catalog);
+fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
     let published = catalog.reports.values().rfind(|report| report.has_made_version());
     let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
     let round = catalog.main.run.as_ref().and_then(|run| run.round).unwrap_or(0);
@@ -145,6 +162,11 @@ fn of_cluster(node: &Node, catalog: &Catalog) -> Vec<Metric> {
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
         ("under_replicated_files", "Files that are short of copies.", status.under_replicated),
+        (
+            "lost_batches",
+            "Batches that no node has whole.",
+            status.lost_batches.as_ref().map_or(0, |it| it.count),
+        ),
         (
             "lost_history",
             "Batches, withdrawals and versions that only nodes know.",

@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
 use axum::http::{HeaderName, StatusCode, Version};
-use tessera_read::Output;
+use tessera_read::{Output, Reads};
 
 use crate::Problem;
 
@@ -20,10 +20,10 @@ pub(crate) fn body(output: Output, http: Version) -> Result<Body, Problem> {
 }
 
 /// Names the version that answers. The tag is weak because rows may come in any order.
-pub(crate) fn version_headers(version: u64) -> [(HeaderName, String); 4] {
+pub(crate) fn version_headers(reads: &Reads, version: u64) -> [(HeaderName, String); 4] {
     [
         (HeaderName::from_static("tessera-version"), version.to_string()),
-        (ETAG, format!("W/\"{version}\"")),
+        (ETAG, format!("W/\"{}\"", reads.versions.tag(version))),
         // A cache that did not ask could show an older version than a client has seen.
         (CACHE_CONTROL, "no-cache".to_owned()),
         (VARY, "Accept".to_owned()),

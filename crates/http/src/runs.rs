@@ -107,7 +107,8 @@ async fn report(
     let no_changes_because = described.changes.is_none().then(|| why_no_changes(&catalog, report)).flatten();
     let keeping =
         catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
-    let waiting_for = keeping.map(|node| catalog.why_unerased(*node));
+    let lost_input = || catalog.lost_input().filter(|_| is_running(&catalog)).map(|lost| lost.to_string());
+    let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or_else(lost_input);
     Ok(Json(api::Run { unfinished_purge, waiting_for, no_changes_because, ..described }))
 }
 

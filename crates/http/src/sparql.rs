@@ -102,7 +102,7 @@ pub(crate) async fn answer(
     text: String,
     &Parameters { view, ref dataset, plan, time_limit, .. }: &Parameters,
 ) -> Result<Response, Problem> {
-    let headers = version_headers(reader.version);
+    let headers = version_headers(reads, reader.version);
     let [_, (_, tag), ..] = &headers;
     let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
     if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {

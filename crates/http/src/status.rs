@@ -16,8 +16,7 @@ use crate::Problem;
 /// back without have been copied again too, so that an operator may go on to the next disk.
 pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     if !node.consensus.is_ready() {
-        let reason = node.consensus.status().waiting_for;
-        return Err(Problem::retry(format!("waiting for {}", reason.as_deref().unwrap_or("the cluster"))));
+        return Err(Problem::retry(node.consensus.why_waiting()));
     }
     if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
         return Err(Problem::retry(damage));
@@ -78,6 +77,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         run: catalog.main.run.as_ref().map(|run| run.id),
         last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
+        lost_batches: catalog.lost_batches(),
         batch_copies: catalog.copies.batch,
         segment_copies: catalog.copies.segment,
         versions_kept: catalog.versions_kept,

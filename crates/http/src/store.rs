@@ -64,7 +64,7 @@ pub(crate) async fn read(
         && !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await?
     {
         let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
-        return Ok((version_headers(version), absent).into_response());
+        return Ok((version_headers(&reads, version), absent).into_response());
     }
     sparql::answer(&reads, reader, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
 }

@@ -105,9 +105,7 @@ impl Update<'_> {
         if batch.source.traces.request != Some(self.request.digest()) {
             return Err(Refusal::Conflict(id.clone()).into());
         }
-        // The first try may have ended between the catalog's yes and the history files.
-        self.node.consensus.confirm_history(Some(id)).await?;
-        Ok(Some(batch.acknowledgement(id)))
+        Ok(Some(self.write.uploads.acknowledge_again(&catalog, id).await?))
     }
 
     async fn save_in_order(&self) -> Result<Batch, Error> {

@@ -50,7 +50,7 @@ async fn triples(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let (version, output) = reads.versions.export(number_of(&version)?, options.form).await?;
-    Ok((version_headers(version), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
+    Ok((version_headers(&reads, version), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
         .into_response())
 }
 
@@ -61,7 +61,7 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let (version, output) = reads.versions.changes(options.since, number_of(&version)?, options.form).await?;
-    Ok((version_headers(version), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
+    Ok((version_headers(&reads, version), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
 }
 
@@ -142,9 +142,9 @@ async fn explain(
     };
     let Some(proof) = reads.queries.explain(reader, fact, format, TIME_LIMIT_MAX).await? else {
         let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
-        return Ok((version_headers(version), absent).into_response());
+        return Ok((version_headers(&reads, version), absent).into_response());
     };
-    Ok((version_headers(version), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
+    Ok((version_headers(&reads, version), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
 }
 
 /// The terms are in the body, which is never logged.

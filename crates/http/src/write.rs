@@ -16,7 +16,7 @@ use tessera_read::Reads;
 use tessera_run::start_run;
 use tokio::time::timeout;
 
-use crate::batches::if_match;
+use crate::if_match::if_match;
 use crate::{Caller, Problem, Role};
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.

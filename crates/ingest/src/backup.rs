@@ -164,7 +164,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
             let source = record::restored(source)?;
             Ok((
                 batch,
-                Batch { content_hash, chunks: Vec::new(), sequence, source, version, withdrawn, purged },
+                Batch { content_hash, sequence, source, version, withdrawn, purged, ..Batch::default() },
             ))
         },
     );
@@ -173,7 +173,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
 }
 
 impl Uploads {
-    /// Saves a batch that a restore awaits. Each of its `chunks` comes after its length.
+    /// Saves a batch that a restore awaits, or refills one that is lost. Each of its `chunks` comes after its length.
     pub async fn restore_batch(
         self: &Arc<Self>,
         id: String,
@@ -188,8 +188,8 @@ impl Uploads {
             None => None,
         };
         let mut body = BufReader::new(chunks);
-        let pieces = self.pieces_of(std::iter::from_fn(move || read_chunk(&mut body).transpose()));
-        Ok(self.upload_restored(id, record, survivors, pieces).await?.1)
+        let chunks = std::iter::from_fn(move || read_chunk(&mut body).transpose());
+        Ok(self.upload_restored(id, record, survivors, chunks).await?.1)
     }
 }
 

@@ -198,6 +198,11 @@ impl SentRows {
         Ok(sum)
     }
 
+    /// Whether a replacement whose rows have the hash `whole` has any.
+    pub fn has_blank_nodes(&self, whole: ContentHash) -> bool {
+        self.relabelled.lock().sum != whole.keyed.sum
+    }
+
     /// For the record of an upload whose rows have the hash `whole`.
     pub fn keyed_hash(&self, whole: ContentHash) -> KeyedHash {
         KeyedHash { key: self.hasher.key.to_le_bytes(), sum: whole.keyed.sum.to_le_bytes() }

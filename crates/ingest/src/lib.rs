@@ -17,6 +17,7 @@ mod labels;
 pub mod prefixes;
 mod purge;
 mod record;
+mod refill;
 pub mod salvage;
 mod shared;
 mod sums;

@@ -23,6 +23,7 @@ use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{counted, too_few_machines};
 use crate::labels::Labels;
+use crate::refill::Origin;
 use crate::turns::Turn;
 use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
 
@@ -38,11 +39,13 @@ const TESTS_MAX: usize = 20;
 const LATER_TESTS_MAX: usize = 500;
 
 /// What the pieces of one upload share.
-struct UploadState {
-    content: Content,
-    sent: SentRows,
-    /// `None` if the batch has been saved before, so that its content is only compared.
-    job: Option<JobId>,
+pub(crate) struct UploadState {
+    pub content: Content,
+    pub sent: SentRows,
+    /// `None` if the batch has been saved before and can be read, so that its content is only compared.
+    pub job: Option<JobId>,
+    /// Its record, if it has been saved before and cannot be read.
+    unreadable: Option<Arc<tessera_catalog::Batch>>,
     files_made: AtomicU64,
 }
 
@@ -70,7 +73,7 @@ struct Closing {
 /// Turns a parsed chunk into the one to save.
 type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
 
-const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
+pub(crate) const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
 
 impl Uploads {
     /// Saves a batch, and says whether it is new.
@@ -83,11 +86,19 @@ impl Uploads {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Some(&new)).await?;
         let (id, graph) = (new.id.clone(), new.graph.clone());
-        let outcome = match self.receive(new, opening, pieces, state.clone()).await {
-            Ok((false, batch)) => {
-                self.compare(&id, graph.as_deref(), &state.sent).await.map(|()| (false, batch))
+        let outcome = match state.unreadable.as_deref() {
+            Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
+                Err(Refusal::Conflict(id).into())
             }
-            outcome => outcome,
+            Some(saved) => {
+                self.refill((&id, saved), Origin::Resend, pieces, &state).await.map(|it| (false, it))
+            }
+            None => match self.receive(new, opening, pieces, state.clone()).await {
+                Ok((false, batch)) => {
+                    self.compare(&id, graph.as_deref(), &state.sent).await.map(|()| (false, batch))
+                }
+                outcome => outcome,
+            },
         };
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
@@ -232,16 +243,25 @@ impl Uploads {
         id: String,
         record: tessera_catalog::Batch,
         survivors: Option<Survivors>,
-        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
-        let tessera_catalog::Batch { source, content_hash: recorded, purged, .. } = record;
-        let mut content = Content::new(source.kind, None, self.blank_memory.clone());
+        let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, .. } = record;
+        let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
+        let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
         content.survivors = survivors;
         let (_turn, _job, state) = self.begin(&id, "a restore", content, None).await?;
-        let (sent, chunks) = self.digest_all(pieces, &state, Content::admit_restored).await?;
+        if let Some(saved) = state.unreadable.as_deref() {
+            let is_opening =
+                move |chunk: &Chunk| source.kind == BatchKind::Replace && chunk.triples.is_empty();
+            let pieces = self.pieces_of(chunks.filter(move |it| !it.as_ref().is_ok_and(is_opening)));
+            return Ok((false, self.refill((&id, saved), Origin::Backup, pieces, &state).await?));
+        }
+        let (sent, chunks) = self.digest_all(self.pieces_of(chunks), &state, Content::admit_restored).await?;
         // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
         // size can be compared.
         let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
+            // It was lost, and has been given up.
+            _ if withdrawn.is_some() && sent.triples() == 0 => true,
             // A repeat may have more than was saved of it.
             Some(purged) if state.job.is_none() => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
@@ -254,7 +274,7 @@ impl Uploads {
             .await
     }
 
-    /// Waits for a turn among the uploads, and opens a job unless the batch has been saved before. One that is not `new` is being restored.
+    /// Waits for a turn among the uploads, and opens a job unless the batch is saved and can be read. One that is not `new` is being restored.
     async fn begin(
         &self,
         id: &str,
@@ -265,7 +285,12 @@ impl Uploads {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
         let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog().await?;
-        let job = if catalog.batches.contains_key(id) {
+        let saved = catalog.batches.get(id);
+        let unreadable = match saved {
+            Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
+            _ => None,
+        };
+        let job = if saved.is_some() && unreadable.is_none() {
             None
         } else if purpose == Purpose::Upload && catalog.awaits(id) {
             // The catalog would refuse it too, but only once its chunks were on the disks.
@@ -274,15 +299,21 @@ impl Uploads {
             return Err(too_few_machines(&catalog, None));
         } else {
             // A restore has room for its whole history, or has been refused.
-            if new.is_some_and(|new| !(new.may_erase && record::is_erasure(id, new.kind, &catalog))) {
+            if saved.is_none()
+                && new.is_some_and(|new| !(new.may_erase && record::is_erasure(id, new.kind, &catalog)))
+            {
                 self.node.check_room_for_batch()?;
             }
             Some(self.node.consensus.open(purpose).await?)
         };
-        let saved = catalog.batches.get(id);
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
-        let state =
-            UploadState { content, sent, job: job.as_ref().map(OpenJob::id), files_made: AtomicU64::new(0) };
+        let state = UploadState {
+            content,
+            sent,
+            job: job.as_ref().map(OpenJob::id),
+            unreadable,
+            files_made: AtomicU64::new(0),
+        };
         Ok((turn, job, Arc::new(state)))
     }
 
@@ -300,7 +331,7 @@ impl Uploads {
 
     /// Parses and hashes all pieces, and saves their chunks if there is a job. Of several errors, the earliest in the
     /// text wins.
-    async fn digest_all(
+    pub(crate) async fn digest_all(
         self: &Arc<Self>,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: &Arc<UploadState>,

@@ -87,6 +87,12 @@ impl Scope {
         Some([b"_:", term.strip_prefix(b"_:")?.strip_prefix(STORED.as_bytes())?].concat())
     }
 
+    /// Whether `term` is one of its blank nodes.
+    pub fn has(&self, term: &[u8]) -> bool {
+        let rest = term.strip_prefix(b"_:").and_then(|label| label.strip_prefix(self.prefix.as_bytes()));
+        rest.and_then(<[u8]>::first).is_some_and(|mark| !mark.is_ascii_alphanumeric())
+    }
+
     /// The term for the blank node that the file calls `label`.
     pub fn label(&self, label: &[u8]) -> Vec<u8> {
         let mut term = Vec::new();

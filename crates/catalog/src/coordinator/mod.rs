@@ -243,8 +243,5 @@ fn patience(catalog: &Catalog, run: &Run) -> Duration {
 /// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt
 /// could only fail, and might discard a checkpoint whose holders will return.
 fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
-    let held = run.closure.as_ref().filter(|it| !catalog.is_unreachable(it));
-    let batches = catalog.changeset_for(&held.cloned().unwrap_or_default()).batches;
-    let mut chunks = batches.iter().flat_map(|batch| catalog.chunks_to_load(batch));
-    chunks.all(|chunk| catalog.files[&chunk.file].holders.iter().any(|holder| catalog.is_up(*holder)))
+    !catalog.input_of(run).iter().any(|batch| catalog.is_out_of_reach(catalog.chunks_to_load(batch)))
 }

@@ -82,7 +82,7 @@ pub fn follow(
         report.rounds.iter().skip(rounds_seen).for_each(&mut on_round);
         rounds_seen = rounds_seen.max(report.rounds.len());
         if let Some(what) = report.waiting_for.as_ref().filter(|_| report.waiting_for != waiting_for) {
-            progress.line(format!("the purge waits for {what}"));
+            progress.line(format!("run {run} waits for {what}"));
         }
         waiting_for.clone_from(&report.waiting_for);
         progress.show(format!("run {run}: round {}", report.round), None);

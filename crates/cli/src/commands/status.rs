@@ -63,7 +63,8 @@ pub fn describe(status: &Status) -> String {
     } else {
         String::new()
     };
-    lines.join("\n") + &purge + &contradictions.unwrap_or_default() + &uncounted
+    let lost = status.lost_batches.as_ref().map(|lost| format!("\n\nNO NODE HAS {lost}."));
+    lines.join("\n") + &lost.unwrap_or_default() + &purge + &contradictions.unwrap_or_default() + &uncounted
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {

@@ -188,6 +188,15 @@ fn has_secret(path: &Path) -> bool {
 }
 
 #[test]
+fn its_backup_refills_its_batches_when_every_file_is_lost() {
+    let mut cluster = unpacked("purged", NODES);
+    (0..NODES).flat_map(|node| cluster.files(node)).for_each(|path| fs::remove_file(path).unwrap());
+    start(&mut cluster);
+    assert!(cluster.tessera(&["restore", &old(&cluster, "backup")]).starts_with("refilled"));
+    assert_goes_on(&cluster);
+}
+
+#[test]
 fn a_backup_and_a_salvage_of_old_directories_are_restored() {
     let (source, restored) = (unpacked("purged", NODES), unpacked("restored", 1));
     let salvaged = old(&source, "salvaged");

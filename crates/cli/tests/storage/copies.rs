@@ -224,6 +224,16 @@ fn a_node_on_an_empty_disk_is_ready_only_when_its_batches_are_back() {
 }
 
 #[test]
+fn a_node_that_waits_for_its_batches_is_not_ready_in_its_metrics_either() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    save_batches(&cluster, "early", 1);
+    assert!(cluster.get(2, "/metrics").text.contains("\ntessera_ready 1\n"));
+    replace_disk(&mut cluster, 2, &[("TESSERA_DISK_RESERVE", "100000GiB")]);
+    wait_until("it waits", || cluster.get(2, "/readyz").text.contains("waiting for copies"));
+    assert!(cluster.get(2, "/metrics").text.contains("\ntessera_ready 0\n"));
+}
+
+#[test]
 fn chunks_that_nobody_has_keep_no_node_from_being_ready() {
     let mut cluster = Cluster::start(TESSERA, 3);
     save_batches(&cluster, "early", 3);

@@ -14,8 +14,10 @@ fn is_full(answer: &Answer) -> bool {
 
 /// Whether an empty batch with a long record found room.
 fn save(cluster: &Cluster, node: usize, number: usize) -> bool {
-    let imports = numbered(60, |n| format!("x:{n}{}+", "i".repeat(100)));
-    let (id, mut is_saved) = (format!("{number}?graph=x:{}&imports={imports}", "g".repeat(2000)), false);
+    // A purge keeps only those imports that name a graph.
+    let graph = format!("x:{}", "g".repeat(2000));
+    let imports = numbered(4, |_| format!("{graph}+"));
+    let (id, mut is_saved) = (format!("{number}?graph={graph}&imports={imports}"), false);
     wait_until("a batch is saved or refused", || {
         let answer = cluster.put_batch(node, &id, "");
         assert!(matches!(answer.status, 0 | 200 | 201 | 503), "{answer:?}");

@@ -11,6 +11,7 @@ mod collisions;
 mod copies;
 mod costly;
 mod costly_variants;
+mod etags;
 mod forks;
 mod full_catalog;
 mod hostile;
@@ -21,6 +22,8 @@ mod last_copies;
 mod late;
 mod lost_chunks;
 mod operations;
+mod purged_imports;
+mod refills;
 mod slow_clients;
 
 use std::collections::BTreeMap;

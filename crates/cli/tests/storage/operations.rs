@@ -176,7 +176,7 @@ fn the_example_alerts_name_metrics_that_exist() {
     let names: Vec<_> = words.filter(|word| word.starts_with("tessera_")).collect();
     assert!(!names.is_empty());
     for name in names {
-        assert!(metrics.contains(&format!("\n{name} ")), "{name}");
+        assert!(metrics.contains(&format!("\n# TYPE {name} ")), "{name}");
     }
 }
 

@@ -81,6 +81,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /prefixes", "", "", 200),
     ("get /graphs?version=1&from=0&limit=5", "", "", 200),
     ("get /admin/backup", "", "", 200),
+    ("get /admin/restore", "", "", 200),
     ("get /admin/backup/batches/genes/9", "", "", 404),
     ("get /status", "", "", 200),
     ("get /metrics", "", "", 200),

@@ -44,7 +44,7 @@ impl Disks {
         for (batch, labels, is_the_clusters) in sets.into_values() {
             if is_alone || labels.iter().all(|label| self.good_copy(*label).is_some()) {
                 whole.push((batch, labels));
-            } else if batch.has_lost_triples() {
+            } else if batch.has_lost_triples() && !self.was_refilled(id, labels) {
                 may_hold_purged = true;
                 if !is_the_clusters {
                     return Ok(None);
@@ -68,6 +68,11 @@ impl Disks {
             copied.triples += triples;
         }
         Ok(Some(copied))
+    }
+
+    /// Whether another record has the same rows in other chunks.
+    fn was_refilled(&self, id: &str, labels: &[Label]) -> bool {
+        self.batches[id].values().any(|(other, _)| other.replaces == labels.first().map(|label| label.id))
     }
 
     /// Takes note of what records say by being in the same file. Its other copy may be from before the node joined a group.

@@ -190,6 +190,7 @@ impl Disks {
 fn latest(found: &Found) -> Batch {
     let mut records = found.values().map(|(batch, _)| batch);
     let latest = Batch::clone(records.clone().next().expect("a batch has a record"));
-    let purged = records.clone().filter_map(|batch| batch.purged).max_by_key(|purged| purged.version);
-    Batch { withdrawn: records.find_map(|batch| batch.withdrawn), purged, ..latest }
+    let last_purged = records.clone().rev().max_by_key(|batch| batch.purged.map(|purged| purged.version));
+    let Batch { purged, source, .. } = Batch::clone(last_purged.expect("a batch has a record"));
+    Batch { withdrawn: records.find_map(|batch| batch.withdrawn), purged, source, ..latest }
 }

@@ -41,6 +41,11 @@ impl Versions {
         }
     }
 
+    /// The [tag](Catalog::tag) of a version that this node has opened.
+    pub fn tag(&self, version: u64) -> String {
+        self.node.consensus.local().tag(version).expect("a process follows one history")
+    }
+
     /// Opens `version`, or the latest in `catalog`, without asking the leader.
     pub fn open_in(
         self: &Arc<Self>,

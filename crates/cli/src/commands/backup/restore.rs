@@ -1,15 +1,17 @@
 //! `tessera restore`: gives an empty cluster a backup's history, then the batches it awaits, and runs.
-//! A cluster that has lost history awaits only the batches that it lacks.
+//! A cluster that has lost history awaits only the batches that it lacks, and one that has lost the chunks of batches has those refilled.
 //! The cluster remembers how far that has come, so the same command goes on after any interruption.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anyhow::Context;
-use tessera_api::Restore;
+use anyhow::{Context, ensure};
+use tessera_api::{LostBatches, PastBatch, Restore};
+use tessera_client::Client;
 
-use super::TRANSFERS_AT_ONCE;
 use super::archive::{Archive, Manifest};
+use super::{Chunks, TRANSFERS_AT_ONCE};
 use crate::commands::init::rule_sets;
 use crate::commands::run::publish;
 use crate::connection::Connection;
@@ -57,6 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             _ => error,
         }
     })?;
+    let lost = client.refillable_batches()?;
+    if !lost.is_empty() {
+        return refill(&client, &archive, &manifest, &lost, &backup);
+    }
     let last_seen = args.last_seen.ok_or_else(|| {
         bad_input(format!(
             "backup {backup} ends at version {}, and cannot know of later ones. Say with --last-seen \
@@ -76,17 +82,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         rules,
     };
     let awaited = client.begin_restore(&restore)?;
-    let (progress, done) = (Progress::start(), AtomicUsize::new(0));
+    let progress = Progress::start();
     progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
-    in_parallel(&awaited, TRANSFERS_AT_ONCE, |batch| {
-        let stored = chunks.get(batch).with_context(|| format!("the backup lacks the batch {batch}"))?;
-        let read = |chunk| archive.chunk(chunk).map_err(|error| io::Error::other(format!("{error:#}")));
-        client.restore_batch(batch, || stored.iter().map(read)).with_context(|| format!("batch {batch}"))?;
-        tessera_failpoints::failpoint("restore-after-batch");
-        progress
-            .show("sending batches", Some((done.fetch_add(1, Relaxed) + 1) as f64 / awaited.len() as f64));
-        Ok(())
-    })?;
+    send(&client, &archive, &chunks, &awaited, &progress)?;
 
     if client.status()?.version <= last_seen {
         publish(&client, false, &progress, |_| {})?;
@@ -94,4 +92,54 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
+}
+
+/// Sends those of the `lost` batches that the backup has as they were, and fails if any are left.
+fn refill(
+    client: &Client,
+    archive: &Archive,
+    manifest: &Manifest,
+    lost: &[PastBatch],
+    backup: &str,
+) -> anyhow::Result<()> {
+    // A purge keeps the hash, and another upload of a replacement has it with other labels.
+    let identity = |it: &PastBatch| {
+        let erased = it.purged.map_or(0, |purged| purged.triples_sent - purged.triples_left);
+        (it.batch.clone(), it.content_hash, it.source.saved_ms, erased)
+    };
+    let backed_up =
+        HashSet::<_>::from_iter(manifest.history.batches.iter().filter(|it| it.chunks > 0).map(identity));
+    let ids = |is_there| {
+        Vec::from_iter(
+            lost.iter().filter(|it| backed_up.contains(&identity(it)) == is_there).map(|it| it.batch.clone()),
+        )
+    };
+    let (found, left) = (ids(true), ids(false));
+    send(client, archive, &manifest.chunks, &found, &Progress::start())?;
+    print(format!("refilled {} of {} lost batches from {backup}", found.len(), lost.len()))?;
+    ensure!(
+        left.is_empty(),
+        "backup {backup} is from before the saving, or the last purge, of {}",
+        LostBatches::new(left.len() as u64, left)
+    );
+    Ok(())
+}
+
+fn send(
+    client: &Client,
+    archive: &Archive,
+    chunks: &Chunks,
+    batches: &[String],
+    progress: &Progress,
+) -> anyhow::Result<()> {
+    let done = AtomicUsize::new(0);
+    in_parallel(batches, TRANSFERS_AT_ONCE, |batch| {
+        let stored = chunks.get(batch).with_context(|| format!("the backup lacks the batch {batch}"))?;
+        let read = |chunk| archive.chunk(chunk).map_err(|error| io::Error::other(format!("{error:#}")));
+        client.restore_batch(batch, || stored.iter().map(read)).with_context(|| format!("batch {batch}"))?;
+        tessera_failpoints::failpoint("restore-after-batch");
+        progress
+            .show("sending batches", Some((done.fetch_add(1, Relaxed) + 1) as f64 / batches.len() as f64));
+        Ok(())
+    })
 }

@@ -8,16 +8,13 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 
 use anyhow::Context;
-use tessera_api::{Batch, ListedBatch};
+use tessera_api::{Batch, IMPORT_PREFIX, ListedBatch};
 use tessera_rdf::{IdentityHash, means_unnamed_graph};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::spool::BUFFER_BYTES;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
-
-/// Begins the id of an import that replaces its graph.
-pub const IMPORT_PREFIX: &str = "owl-imports-";
 
 pub enum Choice {
     Send(String),
@@ -32,16 +29,25 @@ impl Ingest {
             // Only the cluster can tell whether an id of the user's was saved with this content.
             return Ok(Choice::Send(id.clone()));
         }
-        let first = self.derived_id(upload)?;
-        let (mut unused, mut count, mut last) = (first.to_owned(), 1, None);
-        while let Some(batch) = self.client.batch(&unused)? {
-            count += 1;
-            (unused, last) = (format!("{first}-{count}"), Some(batch));
-        }
+        let (mut ids, mut last) = (self.possible_ids(upload)?, None);
+        let unused = loop {
+            let id = ids.next().expect("derived ids have no end");
+            let Some(batch) = self.client.batch(&id)? else { break id };
+            last = Some(batch);
+        };
         Ok(match last {
             Some(batch) if !self.is_undone(upload, &batch.batch)? => Choice::InForce(batch),
             _ => Choice::Send(unused),
         })
+    }
+
+    /// The ids that a file's batches have, or would get, in order.
+    pub(super) fn possible_ids(&self, upload: &Upload) -> anyhow::Result<impl Iterator<Item = String>> {
+        let (first, last) = match &upload.id {
+            Some(id) => (id.clone(), 1),
+            None => (self.derived_id(upload)?.to_owned(), u64::MAX),
+        };
+        Ok((1..=last).map(move |count| if count == 1 { first.clone() } else { format!("{first}-{count}") }))
     }
 
     fn is_undone(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
@@ -85,9 +91,11 @@ impl Ingest {
         }
         let ids = derive_ids(upload, self.args.replace);
         let [id, id_of_0_2] = ids.with_context(|| format!("cannot read {}", upload.path.display()))?;
-        let is_old = self.client.batch(&id_of_0_2)?.is_some()
-            && self.client.batch(&id)?.is_none()
-            && self.was_saved_by_0_2(upload, &id_of_0_2)?;
+        let is_used = |id| match self.client.batch(id) {
+            Err(lost) if lost.status() == Some(410) => Ok(true),
+            found => found.map(|batch| batch.is_some()),
+        };
+        let is_old = is_used(&id_of_0_2)? && !is_used(&id)? && self.was_saved_by_0_2(upload, &id_of_0_2)?;
         Ok(upload.derived_id.get_or_init(|| if is_old { id_of_0_2 } else { id }))
     }
 

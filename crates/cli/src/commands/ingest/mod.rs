@@ -4,6 +4,7 @@
 
 mod by_hand;
 mod ids;
+mod refill;
 mod release;
 mod spool;
 mod stamp;
@@ -94,6 +95,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args,
         uploads,
     };
+    if ingest.refill_lost()? {
+        return Ok(());
+    }
     if ingest.args.replace {
         return ingest.save_release();
     }
@@ -155,7 +159,7 @@ impl Ingest {
             Choice::InForce(batch) => {
                 self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
                 // The command that sent it may have got a 503.
-                Saved { batch: self.client.confirmed_batch(&batch.batch)?, already: true }
+                self.confirm(upload, &batch.batch)?
             }
         };
         self.report(upload, &saved)?;

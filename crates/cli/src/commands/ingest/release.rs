@@ -9,11 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use tessera_api::{Batch, BatchKind, ListedBatch};
+use tessera_api::{Batch, BatchKind, DROPPED_PREFIX, IMPORT_PREFIX, ListedBatch};
 use tessera_client::Target;
 use tessera_rdf::Format;
 
-use super::ids::{Choice, IMPORT_PREFIX};
+use super::ids::Choice;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 use crate::parallel::in_parallel;
@@ -91,7 +91,7 @@ impl Ingest {
                 ));
                 continue;
             }
-            let id = format!("dropped-{}", import.batch);
+            let id = format!("{DROPPED_PREFIX}{}", import.batch);
             let target = Target { graph: Some(graph), replace: true, since, ..Target::from(&id) };
             if !self.client.upload_text(target, Format::NTriples, |_| Ok(()))?.already {
                 self.progress.line(format!("<{graph}> is no longer imported, and is emptied by batch {id}"));

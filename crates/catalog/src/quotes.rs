@@ -1,0 +1,75 @@
+//! Where the catalog quotes the data, and how a purge takes that out.
+//!
+//! The log of changes and the reports of runs quote terms. A batch's record has the prefixes that it declared, and the objects of its
+//! `owl:imports`. An import's own batch names its graph after such an object. Nothing else in the catalog comes from triples.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessera_api::{DROPPED_PREFIX, IMPORT_PREFIX, Source};
+
+use crate::change_log::ChangeLog;
+use crate::{Batch, Catalog, Report, RunState};
+
+/// Stands in the reports of earlier runs for any text that may have quoted a term.
+const ERASED: &str = "a purge has erased the reason";
+/// Stands for the graph of an import of which nothing is left.
+const ERASED_GRAPH: &str = "urn:tessera:purged";
+
+impl Catalog {
+    /// Takes all that may quote a term out of this catalog from before a purge, going by the `purged` one.
+    pub fn erase_terms(&mut self, purged: &Self) {
+        self.main.change_log = ChangeLog::default();
+        self.erase_reports();
+        let erased = |id: &String, batch: &Batch| {
+            let now = purged.saved_or_awaited(id).filter(|it| it.content_hash == batch.content_hash);
+            let graph = now.unwrap_or(batch).source.graph.clone();
+            let imports = now.map(|it| it.source.imports.clone()).unwrap_or_default();
+            let source = Source { graph, imports, prefixes: Default::default(), ..batch.source.clone() };
+            Batch { source, ..batch.clone() }
+        };
+        self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(erased(id, it)))).collect();
+        if let Some(restore) = &mut self.restore {
+            restore.awaited = restore.awaited.iter().map(|(id, it)| (id.clone(), erased(id, it))).collect();
+        }
+    }
+
+    /// For the batches up to the sequence `through`, which have been rewritten. Only those imports stay that name a graph
+    /// on record. They are the ones by which a later release knows what to empty.
+    pub(crate) fn erase_sources(&mut self, through: u64) {
+        let is_spent_import = |id: &str, batch: &Batch| {
+            id.trim_start_matches(DROPPED_PREFIX).starts_with(IMPORT_PREFIX)
+                && batch.sequence <= through
+                && batch.chunks.is_empty()
+        };
+        let batches = self.batches.clone();
+        let naming = batches.iter().filter(|(id, batch)| !is_spent_import(id, batch));
+        let graphs = BTreeSet::from_iter(naming.filter_map(|(_, batch)| batch.source.graph.as_ref()));
+        for (id, _) in batches.iter().filter(|(_, batch)| batch.sequence <= through) {
+            let source = &mut Arc::make_mut(&mut self.batches[id]).source;
+            // A namespace may spell out a term that is being erased.
+            source.prefixes.0.clear();
+            source.imports.retain(|iri| graphs.contains(iri));
+            if source.graph.as_ref().is_some_and(|iri| !graphs.contains(iri)) {
+                source.graph = Some(ERASED_GRAPH.to_owned());
+            }
+        }
+    }
+
+    /// Takes out of the reports of runs that have ended all that may quote a term.
+    pub(crate) fn erase_reports(&mut self) {
+        let has_ended = |report: &Report| report.state != RunState::Running;
+        let erased = |report: &Report| {
+            let mut report = Report { details: String::new(), changes: None, ..report.clone() };
+            let ends = report.attempts.iter_mut().filter_map(|attempt| attempt.ended_by.as_mut());
+            ends.filter(|reason| *reason != "fixpoint").for_each(|reason| *reason = ERASED.to_owned());
+            if let RunState::Failed(reason) | RunState::Runaway(reason) = &mut report.state {
+                *reason = ERASED.to_owned();
+            }
+            Arc::new(report)
+        };
+        let reports = self.reports.iter();
+        self.reports =
+            reports.map(|(run, it)| (*run, if has_ended(it) { erased(it) } else { it.clone() })).collect();
+    }
+}

@@ -1,0 +1,106 @@
+//! Batches that have lost every copy of a chunk, and the ways out: new chunks with the same rows, or a withdrawal.
+//!
+//! Invariant: a refill changes only where a batch's rows lie, unless it gives its blank nodes other labels. Then no version is
+//! published from a closure that has the old ones.
+
+use std::sync::Arc;
+
+use tessera_api::LostBatches;
+
+use crate::{Batch, Catalog, Chunk, Content, JobId, NewChunk, Refusal};
+
+/// So many are named.
+const NAMED_MAX: usize = 100;
+
+impl Catalog {
+    /// Whether some chunk of a batch is on no node, or only on nodes that are gone.
+    pub fn is_batch_lost(&self, batch: &Batch) -> bool {
+        batch.chunks.iter().any(|chunk| self.is_any_lost(&[chunk.file]))
+    }
+
+    /// The batches of which that is so, unless there are none.
+    pub fn lost_batches(&self) -> Option<LostBatches> {
+        // Quicker than to look up each batch's files.
+        self.files.values().find(|file| file.content == Content::Chunk && self.has_no_copy(file))?;
+        self.describe_lost(self.batches.keys())
+    }
+
+    /// Those of them that the run in progress waits for.
+    pub fn lost_input(&self) -> Option<LostBatches> {
+        let run = self.main.run.as_ref().filter(|run| run.attempt.is_none())?;
+        self.describe_lost(self.input_of(run).iter())
+    }
+
+    /// Whether some of these chunks is on no node that is up.
+    pub fn is_out_of_reach(&self, chunks: &[Chunk]) -> bool {
+        chunks.iter().any(|chunk| !self.files[&chunk.file].holders.iter().any(|node| self.is_up(*node)))
+    }
+
+    /// The batches that the next attempt of `run` has to load.
+    pub(crate) fn input_of(&self, run: &crate::Run) -> Vec<String> {
+        let held = run.closure.as_ref().filter(|it| !self.is_unreachable(it));
+        self.changeset_for(&held.cloned().unwrap_or_default()).batches
+    }
+
+    fn describe_lost<'a>(&self, ids: impl Iterator<Item = &'a String>) -> Option<LostBatches> {
+        let lost = self.in_sequence(ids.filter(|id| self.is_batch_lost(&self.batches[*id])));
+        let (count, batches) = (lost.len() as u64, Vec::from_iter(lost.into_iter().take(NAMED_MAX)));
+        (count > 0).then(|| LostBatches::new(count, batches))
+    }
+
+    pub(crate) fn refill_batch(
+        &mut self,
+        job: JobId,
+        id: &str,
+        (old, new): (&[Chunk], &[NewChunk]),
+        is_relabelled: bool,
+    ) -> Result<(), Refusal> {
+        let batch = self.batch(id)?.clone();
+        if batch.chunks != old {
+            return Err(Refusal::Superseded);
+        }
+        self.finish(job)?;
+        let reason = format!("batch {id} was refilled");
+        let run = self.main.run.clone();
+        let checkpoint = run.as_ref().and_then(|run| run.closure.as_ref());
+        let has_old_labels = is_relabelled
+            && checkpoint
+                .into_iter()
+                .chain(self.main.closures.values().next_back())
+                .any(|it| it.batches.contains(batch.sequence));
+        let mut changesets = self.attempt().into_iter().flat_map(|attempt| &attempt.changesets);
+        // What a purge has rewritten may keep some of the old chunks.
+        let starts_over = has_old_labels || self.running_purge().is_some();
+        if starts_over || changesets.any(|it| it.batches.iter().any(|loaded| loaded == id)) {
+            self.end_attempt(&reason);
+        }
+        if starts_over && run.is_some() {
+            self.note_lost_work(&reason);
+            self.discard_checkpoint();
+        }
+        self.main.has_old_labels |= has_old_labels;
+        if let Some(purge) = &mut self.purge {
+            purge.rewritten = None;
+        }
+        let chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
+        self.set_chunks(id, chunks);
+        Ok(())
+    }
+
+    /// A withdrawn batch that is lost is given up, so that backups and the removal of nodes do not wait for it.
+    pub(crate) fn give_up_if_lost(&mut self, id: &str) {
+        if self.purge.is_none() && self.is_batch_lost(&self.batches[id]) {
+            self.set_chunks(id, Vec::new());
+        }
+    }
+
+    fn set_chunks(&mut self, id: &str, chunks: Vec<Chunk>) {
+        let batch = Arc::make_mut(&mut self.batches[id]);
+        let old = std::mem::replace(&mut batch.chunks, chunks);
+        batch.replaces = old.first().map(|chunk| chunk.file);
+        if self.purge.is_some() {
+            return self.drop_unused_chunks();
+        }
+        old.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+    }
+}

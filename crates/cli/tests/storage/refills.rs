@@ -1,0 +1,209 @@
+//! A batch that has lost every copy is named, and is not acknowledged again until a resend or a backup has refilled it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Output;
+
+use serde_json::json;
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+
+use crate::catalog::{assert_says, metric, salvage, salvaged, stop_all};
+use crate::{TESSERA, lines};
+
+const TURTLE: &str = "text/turtle";
+const PATCH: &str = "application/rdf-patch";
+const RELEASE: &str = "<x:a> <x:p> [ <x:q> 1 ], <x:b> .";
+
+fn put(cluster: &Cluster, path: &str, content_type: &str, text: &str) -> u16 {
+    retried(|| cluster.send(0, "PUT", &format!("/batches/{path}"), content_type, text)).status
+}
+
+fn chunks(cluster: &Cluster) -> Vec<PathBuf> {
+    let files = cluster.running().into_iter().flat_map(|node| cluster.files(node));
+    files.filter(|path| fs::read(path).is_ok_and(|it| it.starts_with(tessera_rdf::Chunk::MAGIC))).collect()
+}
+
+/// The chunks that `work` has made.
+fn made_by(cluster: &Cluster, work: impl FnOnce()) -> Vec<PathBuf> {
+    let before = chunks(cluster);
+    work();
+    chunks(cluster).into_iter().filter(|path| !before.contains(path)).collect()
+}
+
+#[track_caller]
+fn lose(cluster: &Cluster, files: Vec<PathBuf>, batches: u64) {
+    files.iter().for_each(|path| drop(fs::remove_file(path)));
+    wait_until("the batches count as lost", || metric(cluster, 0, "lost_batches") == batches);
+}
+
+fn tried(cluster: &Cluster, arguments: &[&str]) -> Output {
+    cluster.command(arguments).current_dir(cluster.directory()).output().unwrap()
+}
+
+/// The closure of the batches as they lie on the disks.
+fn rebuilt(cluster: &Cluster) -> Vec<String> {
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["run", "--rebuild"]);
+    exported(cluster)
+}
+
+fn exported(cluster: &Cluster) -> Vec<String> {
+    let mut lines = Vec::from_iter(cluster.tessera(&["export"]).lines().map(str::to_owned));
+    lines.sort();
+    lines
+}
+
+#[test]
+fn a_lost_batch_is_named_and_a_resend_of_its_rows_refills_it() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let id = "a%22needle";
+    assert_eq!(put(&cluster, id, TURTLE, "<x:a> <x:p> 1, 2 ."), 201);
+    lose(&cluster, chunks(&cluster), 1);
+    let run = retried(|| cluster.send(0, "POST", "/runs", "", "")).json()["run"].clone();
+    assert_eq!(cluster.status(1)["lost_batches"]["batches"], json!(["a\"needle"]));
+    assert!(cluster.get(0, "/metrics").text.contains("\ntessera_lost_batch{batch=\"a\\\"needle\"} 1\n"));
+    let waiting_for = retried(|| cluster.get(2, &format!("/runs/{run}"))).json()["waiting_for"].clone();
+    for said in [waiting_for.as_str().unwrap(), &cluster.tessera(&["status"])] {
+        let expected = ["a\"needle", "tessera ingest", "tessera restore", "tessera withdraw"];
+        assert!(expected.iter().all(|it| said.contains(it)), "{said}");
+    }
+    assert_eq!(cluster.get(0, &format!("/batches/{id}")).status, 410);
+    assert_says(tried(&cluster, &["backup", "backup"]), false, "the lost batch a\"needle");
+
+    for (path, text) in
+        [(id, "<x:a> <x:p> 1, 3 ."), (id, "<x:a> <x:p> 1 ."), ("a%22needle?graph=x:g", "<x:a> <x:p> 1, 2 .")]
+    {
+        assert_eq!(put(&cluster, path, TURTLE, text), 409, "{path} {text}");
+    }
+    wait_until("the refused chunks are collected", || chunks(&cluster).is_empty());
+    // Its chunk has other bytes than the lost one.
+    assert_eq!(put(&cluster, id, TURTLE, "<x:a> <x:p> 2, 1 ."), 200);
+    assert_eq!(chunks(&cluster).len(), 3);
+    wait_until("the run has gone on by itself", || cluster.status(0)["version"] == 1);
+    assert_eq!(exported(&cluster).len(), 2);
+    assert_eq!((metric(&cluster, 0, "lost_batches"), metric(&cluster, 0, "batches")), (0, 1));
+}
+
+#[test]
+fn a_resend_mends_damage_that_nobody_has_noticed() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.environment.push(("TESSERA_SCRUB_EVERY".into(), "1h".into()));
+    cluster.start_all();
+    cluster.init();
+    let text = lines(0..5000);
+    fs::write(cluster.directory().join("file.nt"), &text).unwrap();
+    let resends: [&dyn Fn(); 2] = [&|| assert_eq!(put(&cluster, "put", TURTLE, &text) / 100, 2), &|| {
+        assert_says(tried(&cluster, &["ingest", "file.nt", "--graph", "x:g"]), true, "")
+    }];
+    for send in resends {
+        for path in made_by(&cluster, send) {
+            let mut stored = fs::read(&path).unwrap();
+            stored[20] ^= 1;
+            fs::write(path, stored).unwrap();
+        }
+        assert_eq!(made_by(&cluster, send).len(), 1);
+    }
+    assert_eq!(rebuilt(&cluster).len(), 5000);
+}
+
+#[test]
+fn the_same_ingest_refills_each_kind_of_batch() {
+    let cluster = Cluster::start(TESSERA, 1);
+    for (name, text) in [
+        ("release.ttl", RELEASE),
+        ("facts.ttl", "<x:c> <x:p> [], <x:d>, <x:e> ."),
+        ("fix.rdfp", "D <x:c> <x:p> <x:d> .\nA <x:c> <x:p> _:new .\n"),
+    ] {
+        fs::write(cluster.directory().join(name), text).unwrap();
+    }
+    let commands: [&[&str]; 2] =
+        [&["ingest", "facts.ttl", "fix.rdfp"], &["ingest", "release.ttl", "--graph", "x:g", "--replace"]];
+    commands.iter().rev().for_each(|command| assert_says(tried(&cluster, command), true, ""));
+    let before = rebuilt(&cluster);
+    lose(&cluster, chunks(&cluster), 3);
+    commands
+        .iter()
+        .for_each(|command| assert_says(tried(&cluster, command), true, "refilled the lost batch"));
+    assert_eq!(cluster.status(0)["batches"], 3);
+
+    // It must find the release's blank node under the label that the new chunks give it.
+    cluster.tessera(&["update", "DELETE WHERE { ?node <x:q> 1 }"]);
+    let updated = exported(&cluster);
+    assert_eq!(updated.len(), before.len() - 1);
+    assert_eq!(rebuilt(&cluster), updated);
+}
+
+#[test]
+fn a_backup_refills_what_no_resend_may() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let back_up = |place| assert_says(tried(&cluster, &["backup", place]), true, "");
+    let (people, release) = ("<x:ada> <x:p> 1 . <x:bob> <x:p> 2 .", "release?graph=x:g&replace=true");
+    assert_eq!(put(&cluster, "people", TURTLE, people), 201);
+    assert_eq!(put(&cluster, "plain?graph=x:h&replace=true", TURTLE, "<x:a> <x:b> <x:c> ."), 201);
+    back_up("early");
+    cluster.tessera(&["erase", "--yes", "<x:ada>"]);
+    assert_eq!(put(&cluster, release, TURTLE, RELEASE), 201);
+    let headers = [("content-type", "application/sparql-update"), ("tessera-batch", "edit")];
+    let edit = || {
+        retried(|| request("POST", &cluster.url(0, "/sparql"), &headers, b"DELETE WHERE { ?node <x:q> 1 }"))
+    };
+    let edits = made_by(&cluster, || assert_eq!(edit().status, 200));
+    back_up("late");
+    let before = exported(&cluster);
+
+    lose(&cluster, chunks(&cluster).into_iter().filter(|path| !edits.contains(path)).collect(), 3);
+    assert_eq!(put(&cluster, "people", TURTLE, people), 410, "it has the person who was erased");
+    assert_eq!(put(&cluster, release, TURTLE, RELEASE), 410, "the edit names its blank node");
+    lose(&cluster, edits, 4);
+    assert_eq!(edit().status, 410);
+    assert_says(tried(&cluster, &["restore", "early"]), false, "the lost batches edit, people, release");
+    assert_eq!(metric(&cluster, 0, "lost_batches"), 3);
+    assert_says(tried(&cluster, &["restore", "late"]), true, "");
+    assert_eq!(edit().status, 200);
+    assert_eq!(rebuilt(&cluster), before);
+
+    stop_all(&mut cluster);
+    assert_says(salvage(&cluster, &[0], &[]), true, "salvaged 5 of 5");
+    let other = Cluster::start(TESSERA, 1);
+    other.tessera(&["restore", &salvaged(&cluster), "--last-seen", "99"]);
+    assert_eq!(exported(&other), before);
+}
+
+#[test]
+fn a_purge_that_waits_for_a_lost_batch_goes_on_once_that_is_refilled() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = "<x:a> <x:p> <x:b>, <x:c> .";
+    let files = made_by(&cluster, || assert_eq!(put(&cluster, "lost", TURTLE, text), 201));
+    assert_eq!(put(&cluster, "fix", PATCH, "D <x:a> <x:p> <x:b> .\n"), 201);
+    lose(&cluster, files, 1);
+    let run = format!("/runs/{}", retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"]);
+    assert!(cluster.get(0, &run).text.contains("the lost batch lost"));
+    assert_says(tried(&cluster, &["withdraw", "lost"]), false, "run --cancel");
+    assert_eq!(put(&cluster, "lost", TURTLE, text), 200);
+    wait_until("the purge is done", || cluster.get(0, &run).json()["state"] == "published");
+    assert_eq!(rebuilt(&cluster), ["<x:a> <x:p> <x:c> ."]);
+}
+
+#[test]
+fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let save = |id: &str| {
+        made_by(&cluster, || assert_eq!(put(&cluster, id, TURTLE, &format!("<x:{id}> <x:p> <x:o> .")), 201))
+    };
+    let purged = save("purged");
+    save("kept");
+    cluster.tessera(&["admin", "purge"]);
+    let (pending, withdrawn) = (save("pending"), save("withdrawn"));
+    cluster.tessera(&["withdraw", "withdrawn"]);
+    lose(&cluster, [purged, pending, withdrawn].concat(), 3);
+    for id in ["purged", "pending", "withdrawn"] {
+        cluster.tessera(&["withdraw", id]);
+    }
+    cluster.tessera(&["run"]);
+    assert_eq!(exported(&cluster), ["<x:kept> <x:p> <x:o> ."]);
+    assert_eq!(["lost_batches", "under_replicated_files"].map(|name| metric(&cluster, 0, name)), [0, 0]);
+    let (place, other) = (salvaged(&cluster), Cluster::start(TESSERA, 1));
+    cluster.tessera(&["backup", &place]);
+    other.tessera(&["restore", &place, "--last-seen", "9"]);
+    assert_eq!(exported(&other), exported(&cluster));
+}

@@ -1,0 +1,158 @@
+//! A batch is acknowledged again only if each of its chunks can be read. Otherwise what was sent refills it.
+//!
+//! The rows are checked against the hashes in the record, so it does not matter how they are cut into chunks or encoded. Those
+//! hashes are of the rows as they were sent. Two things set the saved rows apart from them:
+//! - A purge may have taken some out, and has not recorded which. Only a later backup has what is left.
+//! - A replacement's blank nodes were relabelled. A backup has those labels. A resend gives other ones, which does no harm once the
+//!   closure is rebuilt, unless a later batch names a stored node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_api::{BatchKind, LostBatches};
+use tessera_catalog::{Batch, Catalog, Command, FileId, NewChunk, Refusal};
+use tessera_consensus::addressee;
+use tessera_node::Error;
+use tessera_rdf::{Chunk, Kind, Piece, Scope};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::Uploads;
+use crate::content_hash::ContentHash;
+use crate::upload::{AS_IT_IS, UploadState};
+
+const READS_AT_ONCE: usize = 8;
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Where the rows of a refill come from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Resend,
+    Backup,
+}
+
+impl Uploads {
+    /// The acknowledgement of a batch that is on record, once it is as safe as when it was first given.
+    pub async fn acknowledge_again(&self, catalog: &Catalog, id: &str) -> Result<tessera_api::Batch, Error> {
+        let batch = catalog.batch(id)?;
+        if !self.can_read(catalog, batch).await {
+            return Err(self.unreadable(id, ""));
+        }
+        // The first try may have ended between the catalog's yes and the history files.
+        self.node.consensus.confirm_history(Some(id)).await?;
+        Ok(batch.acknowledgement(id))
+    }
+
+    /// The error for a batch that cannot be read. It is final only once the catalog calls the batch lost.
+    pub fn unreadable(&self, id: &str, hindrance: &str) -> Error {
+        let catalog = self.node.consensus.local();
+        if catalog.batches.get(id).is_some_and(|batch| catalog.is_batch_lost(batch)) {
+            Error::Gone(format!("{hindrance}no node has {}", LostBatches::new(1, vec![id.to_owned()])))
+        } else {
+            Error::unavailable(format!("no node that is up can read all of batch {id}"))
+        }
+    }
+
+    /// Whether some holder of each chunk finds its copy sound. The catalog learns of a bad copy only once that has been read.
+    pub(crate) async fn can_read(&self, catalog: &Catalog, batch: &Batch) -> bool {
+        let slow = &self.node.consensus.slow_nodes();
+        let is_sound = |file: FileId| async move {
+            let mut holders = catalog.files[&file].holders.clone();
+            holders.sort_by_key(|node| slow.contains(node));
+            for node in holders.into_iter().filter(|node| catalog.is_up(*node)) {
+                let to = addressee(catalog, node);
+                let read = self.node.while_up(node, self.node.files.verify(&to, file));
+                if let Ok(Ok(Ok(_))) = timeout(READ_TIME_MAX, read).await {
+                    return true;
+                }
+            }
+            false
+        };
+        let reads = Vec::from_iter(batch.chunks.iter().map(|chunk| is_sound(chunk.file)));
+        stream::iter(reads).buffer_unordered(READS_AT_ONCE).all(std::future::ready).await
+    }
+
+    /// Makes `pieces` the chunks of the batch `id`, if they have the rows that its record `saved` describes. A replacement's
+    /// come without the chunk that clears its graph.
+    pub(crate) async fn refill(
+        self: &Arc<Self>,
+        (id, saved): (&str, &Batch),
+        origin: Origin,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: &Arc<UploadState>,
+    ) -> Result<tessera_api::Batch, Error> {
+        if origin == Origin::Resend && saved.has_lost_triples() {
+            return Err(self.unreadable(id, "a resend would bring back what a purge has erased, and "));
+        }
+        let is_replacement = saved.source.kind == BatchKind::Replace;
+        // A purge has dropped that chunk.
+        let opening = if saved.purged_in().is_none() { state.content.opening() } else { Vec::new() };
+        let (_, mut chunks) =
+            self.digest_all(self.pieces_of(opening.into_iter().map(Ok)), state, AS_IT_IS).await?;
+        let (sent, rest) = self.digest_all(pieces, state, AS_IT_IS).await?;
+        chunks.extend(rest);
+
+        let is_as_sent = ContentHash::new(&saved.source).followed_by(sent).to_bytes() == saved.content_hash
+            && saved.source.traces.keyed_hash.is_none_or(|it| it == state.sent.keyed_hash(sent));
+        let has_own_labels = is_replacement && state.sent.has_blank_nodes(sent);
+        let triples: u64 = saved.chunks.iter().map(|chunk| chunk.triples).sum();
+        // A purge does not count the rows that clear a graph.
+        let is_cut = saved.has_lost_triples()
+            || (saved.source.kind == BatchKind::Patch && saved.purged_in().is_some());
+        let goes_by_size = origin == Origin::Backup && (has_own_labels || is_cut);
+        if !(is_as_sent || goes_by_size) || sent.triples() != triples {
+            return Err(Refusal::Conflict(id.to_owned()).into());
+        }
+        // A backup may be from before an earlier refill.
+        let is_relabelled = has_own_labels && (origin == Origin::Resend || saved.replaces.is_some());
+        if is_relabelled {
+            self.check_may_relabel(id, saved).await?;
+        }
+        self.record_refill(id, saved, chunks, is_relabelled, state).await
+    }
+
+    async fn record_refill(
+        &self,
+        id: &str,
+        saved: &Batch,
+        mut new: Vec<NewChunk>,
+        is_relabelled: bool,
+        state: &UploadState,
+    ) -> Result<tessera_api::Batch, Error> {
+        self.read_back(new.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
+        let (job, old) = (state.job.expect("a refill has a job"), saved.chunks.clone());
+        self.node
+            .propose(Command::RefillBatch { job, batch: id.to_owned(), old, new, is_relabelled })
+            .await?;
+        tracing::warn!(batch = id, is_relabelled, "refilled a batch that could not be read");
+        Ok(saved.acknowledgement(id))
+    }
+
+    /// Refuses while the old labels may yet come back, or if a later batch may name one of them.
+    async fn check_may_relabel(&self, id: &str, saved: &Batch) -> Result<(), Error> {
+        let catalog = self.node.catalog().await?;
+        if !catalog.is_batch_lost(catalog.batch(id)?) {
+            return Err(self.unreadable(id, ""));
+        }
+        let later = catalog.batches.iter().filter(|(_, it)| {
+            let may_name_nodes = it.source.kind == BatchKind::Patch || it.source.traces.request.is_some();
+            may_name_nodes && it.sequence > saved.sequence && it.withdrawn.is_none()
+        });
+        let chunks = later.flat_map(|(other, it)| it.chunks.iter().map(move |chunk| (other, chunk.file)));
+        let checks = Vec::from_iter(chunks.map(|(other, file)| async move {
+            let bytes = self.node.read_file(file).await.map_err(|_| self.unreadable(other, ""))?;
+            let scope = Scope::of_batch(other);
+            let is_foreign = move |term: &[u8]| Kind::of(term) == Kind::Blank && !scope.has(term);
+            let names_any = move || Chunk::decode(&bytes).map(|chunk| chunk.terms.iter().any(is_foreign));
+            if spawn_blocking(names_any).await.map_err(Error::internal)?.map_err(Error::internal)? {
+                let why = format!(
+                    "this would relabel blank nodes that batch {other} may name, so withdraw that first: "
+                );
+                return Err(self.unreadable(id, &why));
+            }
+            Ok(())
+        }));
+        stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await
+    }
+}
