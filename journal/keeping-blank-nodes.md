@@ -33,7 +33,10 @@ equal branches would be paired crosswise. A walk from the rarest colour keeps ea
 | ingested plainly | 25,530 and 888 | 8,752 and 341 | 8,752 and 341 |
 | a replacement, and then a note on one node | 25,530 and 888 | 8,762 and 341 | 8,762 and 341 |
 
-**Cost.** Additions and patches do none of this. Saving a replacement of 600,000 triples, half of them with blank nodes, took a node 2.2 to 2.9 CPU seconds in a test build, against 0.5 to 0.7 in a release build of 0.3.
+**Cost.** Additions, patches, replacements without blank nodes, and those beyond the memory for them, do none of this. Saving a replacement of 600,000 triples, half of them with blank nodes, takes one node
+1.3 to 1.8 CPU seconds, against 0.5 to 0.7 in 0.3 (release builds, six each, on a busy machine). That is about 3.5 µs more for each triple with a blank node. A profile of a test build is flat, and most of its top is
+reading the version: the terms' text, and two look-ups of each node in other graphs. With 1 GiB, both designs keep 24,000 such triples and not 30,000.
+If no holder of a partition answers, the read gives up after 30 s, as any heavy read does, and the batch is saved with new nodes.
 
 ## What is left
 - Only what other graphs hold *now* counts. Copy a graph, drop the copy, replace the graph, and withdraw the drop: the copy then shares the unchanged structures with the new release. To see that coming would take reading every patch ever saved.

@@ -71,6 +71,16 @@ fn a_stored_node_is_given_once_and_not_if_its_structure_is_withheld() {
 }
 
 #[test]
+fn a_node_that_a_rule_made_is_not_kept() {
+    for (label, expected) in
+        [("tsrb1_x", [0, 0]), ("tsrg011_0", [0, 0]), ("tsrn1", [1, 1]), ("tsrd1", [1, 1])]
+    {
+        let old = tessera_rdf::parse_document(format!("A _:{label} <e:p> <e:o> ."), Format::Patch).unwrap();
+        assert_eq!(changes(&[old], &turtle("[] <e:p> <e:o> .", "new"), &[], 0), expected, "{label}");
+    }
+}
+
+#[test]
 fn the_next_release_of_an_ontology_removes_only_what_is_gone() {
     let release = |name: &str| {
         let file = File::open(tessera_testkit::shared(&format!("data/releases/{name}.nt.gz"))?).unwrap();
