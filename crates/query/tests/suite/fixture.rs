@@ -49,12 +49,15 @@ impl Shards for Metered {
 }
 
 /// Partitions whose estimates are random, so that the planner takes every kind of plan even for a tiny graph.
-struct Misleading(Arc<Metered>, Mutex<fastrand::Rng>);
+/// With one seed, a request always gets the same reply.
+struct Misleading(Arc<Metered>, u64);
 
 impl Shards for Misleading {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        let (mut replies, mut random) = (self.0.ask(requests)?, self.1.lock().unwrap());
-        for reply in &mut replies {
+        let seed =
+            |request| xxhash_rust::xxh3::xxh3_64_with_seed(&postcard::to_stdvec(request).unwrap(), self.1);
+        let (seeds, mut replies) = (Vec::from_iter(requests.iter().map(seed)), self.0.ask(requests)?);
+        for (reply, mut random) in replies.iter_mut().zip(seeds.into_iter().map(fastrand::Rng::with_seed)) {
             let [triples, subjects, objects] = [(); 3].map(|()| 10_f64.powi(random.i32(0..8)));
             let figures =
                 postcard::to_stdvec(&[triples, subjects.min(triples), objects.min(triples)]).unwrap();
@@ -115,8 +118,11 @@ impl Metered {
 
     /// A reader that is given random estimates.
     pub fn misled_reader(self: &Arc<Self>, seed: u64) -> Closure {
-        let shards = Misleading(self.clone(), Mutex::new(fastrand::Rng::with_seed(seed)));
-        Closure::new(self.local.layout.clone(), Arc::new(shards))
+        Closure::new(self.local.layout.clone(), self.misleading(seed))
+    }
+
+    pub fn misleading(self: &Arc<Self>, seed: u64) -> Arc<dyn Shards> {
+        Arc::new(Misleading(self.clone(), seed))
     }
 
     /// A reader that has nothing cached.

@@ -14,6 +14,8 @@ use crate::{
 struct Readers {
     copies: [Arc<Metered>; 2],
     thresholds: Option<Thresholds>,
+    /// The seed of their estimates, if those are random.
+    misleading: Option<u64>,
     warm: Closure,
     dice: fastrand::Rng,
 }
@@ -21,13 +23,24 @@ struct Readers {
 impl Readers {
     fn new(shards: Arc<Metered>, thresholds: Option<Thresholds>) -> Self {
         let warm = shards.reader();
-        Self { copies: [shards.merged(), shards], thresholds, warm, dice: fastrand::Rng::with_seed(1) }
+        Self {
+            copies: [shards.merged(), shards],
+            thresholds,
+            misleading: None,
+            warm,
+            dice: fastrand::Rng::with_seed(1),
+        }
     }
 
     fn ask(&mut self, view: View, query: &str) -> Vec<String> {
         let copy = &self.copies[self.dice.usize(..2)];
         let reader = if self.dice.bool() { self.warm.through(copy.clone()) } else { copy.reader() };
-        let reader = self.thresholds.map_or(reader.clone(), |it| Workers::new(copy, it).serving(&reader));
+        let reader = match (self.thresholds.map(|it| Workers::new(copy, it)), self.misleading) {
+            (Some(workers), Some(seed)) => workers.misled(seed).serving(&reader),
+            (Some(workers), None) => workers.serving(&reader),
+            (None, Some(seed)) => reader.through(copy.misleading(seed)),
+            (None, None) => reader,
+        };
         let limits = Limits { memory_bytes: 32 << self.dice.usize(20..24), ..LIMITS };
         ask(&reader, view, limits, query).unwrap_or_else(|error| panic!("{query}: {error}"))
     }
@@ -68,7 +81,7 @@ fn pages_of_random_queries_fit_together() {
 #[test]
 #[ignore = "takes a minute"]
 fn pages_of_many_more_random_queries_fit_together() {
-    (120..2000).for_each(check_random);
+    (120..600).for_each(check_random);
 }
 
 fn check_random(seed: u64) {
@@ -77,16 +90,20 @@ fn check_random(seed: u64) {
     let nights = GRAPHS.map(|graph| chunk(&format!("{graph} {{ {}{ANCHORS} }}", draw.triples())));
     let shards = Metered::build(&nights, draw.0.usize(1..6), if draw.0.bool() { 2 } else { 1000 });
     let thresholds = (!seed.is_multiple_of(5)).then(|| low_thresholds(seed));
-    let mut readers = Readers::new(shards, thresholds);
+    let plain = shards.reader();
+    let mut readers =
+        Readers { misleading: draw.0.bool().then_some(seed), ..Readers::new(shards, thresholds) };
     for _ in 0..25 {
         let view =
             *draw.0.choice(&[View::Expanded, View::Expanded, View::Canonical, View::Asserted]).unwrap();
         let order = draw.0.choice(["", "", " ORDER BY ?x", " ORDER BY DESC(BOUND(?y))"]).unwrap();
         let query = draw.query() + order;
-        if query.starts_with("SELECT")
-            && ask(&readers.warm, view, LIMITS, &format!("{query} LIMIT 1")).is_ok()
-        {
-            readers.check(view, &query, &format!("seed {seed}, {view:?}"));
+        if query.starts_with("SELECT") && ask(&plain, view, LIMITS, &format!("{query} LIMIT 1")).is_ok() {
+            let found = readers.check(view, &query, &format!("seed {seed}, {view:?}"));
+            assert!(
+                sorted(found) == sorted(ask(&plain, view, LIMITS, &query).unwrap()),
+                "seed {seed}: {query}"
+            );
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
 const SMALL: Limits = Limits { memory_bytes: 8 << 20, ..LIMITS };
 
 #[derive(Clone)]
-pub struct Workers(Arc<State>);
+pub struct Workers(Arc<State>, Arc<dyn Shards>);
 
 struct State {
     shards: Arc<Metered>,
@@ -44,7 +44,15 @@ pub fn low_thresholds(seed: u64) -> Thresholds {
 impl Workers {
     pub fn new(shards: &Arc<Metered>, thresholds: Thresholds) -> Self {
         let (stage, spilled, damages, tasks) = Default::default();
-        Self(Arc::new(State { shards: shards.clone(), thresholds, stage, spilled, damages, tasks }))
+        Self(
+            Arc::new(State { shards: shards.clone(), thresholds, stage, spilled, damages, tasks }),
+            shards.clone(),
+        )
+    }
+
+    /// Their readers are given random estimates.
+    pub fn misled(self, seed: u64) -> Self {
+        Self(self.0.clone(), self.0.shards.misleading(seed))
     }
 
     pub fn reader(&self) -> Closure {
@@ -59,7 +67,7 @@ impl Workers {
 
 impl Shards for Workers {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
-        self.0.shards.ask(requests)
+        self.1.ask(requests)
     }
 
     fn cluster(&self) -> Option<&dyn Cluster> {

@@ -36,13 +36,18 @@ impl Compiler<'_> {
             _ => (pattern, 0, None),
         };
         let needed = limit.map(|limit| limit.saturating_add(offset));
+        let before = (self.names.clone(), self.numbers.clone(), self.joins);
         self.wants_first_rows = true;
         let (mut plan, mut quick) = (self.window(inner, needed, PlanBuilder::default(), &[], false)?, None);
         // A small LIMIT never gets to the other plan, so it is shown the one that it runs.
         let is_only_head = self.is_shown && needed.is_some_and(|needed| needed as f64 <= MANY_ROWS);
         if self.has_refused_table.get() && !is_only_head {
             (self.wants_first_rows, self.relations) = (false, Default::default());
+            // With the same numbers for its variables and joins, it often turns out to be the same plan.
+            let width = self.names.len();
+            (self.names, self.numbers, self.joins) = before;
             let for_all = self.window(inner, needed, PlanBuilder::default(), &[], false)?;
+            (self.names.len()..width).for_each(|_| _ = self.fresh());
             quick = Some(replace(&mut plan, for_all).steps).filter(|quick| !is_same(quick, &plan.steps));
         }
         if offset > 0 || limit.is_some() || quick.is_some() && !self.is_shown {

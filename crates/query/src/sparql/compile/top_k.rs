@@ -4,7 +4,7 @@
 //! The owners can list a predicate's values without reading their subjects. So finding the latest ten of millions of
 //! dated events fetches each distinct date once, and matches the rest of the pattern only for the last date.
 
-use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
+use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 
 use super::atoms::AtomKind;
 use super::builder::PlanBuilder;
@@ -12,7 +12,7 @@ use super::cardinality::Cardinality;
 use super::cost::CHEAP;
 use super::{ActiveGraph, Compiler};
 use crate::error::Result;
-use crate::sparql::algebra::restrictable;
+use crate::sparql::algebra::{Subtree, restrictable};
 use crate::sparql::plan::{Direction, Place, Source, Step};
 use crate::sparql::row::Vars;
 
@@ -20,6 +20,14 @@ use crate::sparql::row::Vars;
 const VALUES_MAX: f64 = 50_000.0;
 /// This plan is chosen if it is expected to read at most this share of the rows.
 const SHARE_MAX: f64 = 0.25;
+
+/// Whether it has a `GROUP_CONCAT`, whose value another plan would change.
+fn concatenates(part: Subtree) -> bool {
+    let Subtree::Pattern(GraphPattern::Group { aggregates, .. }) = part else { return false };
+    aggregates.iter().any(|(_, call)| {
+        matches!(call, AggregateExpression::FunctionCall { name: AggregateFunction::GroupConcat { .. }, .. })
+    })
+}
 
 impl Compiler<'_> {
     /// A plan for some solutions of `pattern` among which are the first `needed` by `order`, if that is cheaper than finding all.
@@ -38,6 +46,7 @@ impl Compiler<'_> {
         if !matches!(self.active, ActiveGraph::View)
             || !start.substituted.is_empty()
             || !restrictable(pattern).contains(name)
+            || Subtree::Pattern(pattern).descendants().any(|(part, _)| concatenates(part))
         {
             return Ok(None);
         }

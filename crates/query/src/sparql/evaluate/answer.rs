@@ -22,8 +22,8 @@ const WORK_PER_TERM_WRITTEN: usize = 8;
 const HEAD_BYTES_MAX: usize = 4 << 20;
 
 /// Whether a second evaluation of a plan has the rows of the first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Repeatability {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Repeatability {
     Same,
     /// They differ in new terms, or in the order within a `GROUP_CONCAT`. So a trial that has found a row goes on to the end.
     OtherTerms,
@@ -34,7 +34,7 @@ enum Repeatability {
 }
 
 impl Repeatability {
-    fn of(plan: &Plan) -> Self {
+    pub fn of(plan: &Plan) -> Self {
         let of_step = |step: &Step| match step {
             Step::Service(_) => Self::Never,
             Step::Filter(it) | Step::Bind(_, it) => match it.formula.volatile_function() {

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use hashbrown::HashSet;
 use tessera_expression::OrderKey;
 
+use super::answer::Repeatability;
 use super::{Evaluator, Sink};
 use crate::Error;
 use crate::closure::pages::{FETCH_ROWS, FIRST_FETCH_ROWS};
@@ -79,6 +80,9 @@ impl Evaluator<'_> {
     }
 
     fn sort(&self, input: &Plan, keys: &[(Var, Direction)], needed: Option<usize>, sink: Sink) -> Result<()> {
+        // If the cluster would find other terms, a LIMIT must not decide whether the trial runs out of memory.
+        let needed =
+            needed.filter(|_| self.trial.is_none() || Repeatability::of(input) != Repeatability::OtherTerms);
         self.sort_in_runs(input, keys, needed, usize::MAX, &mut |mut rows| {
             self.batched(sink, |out| (&mut rows).try_for_each(|row| out.push(row)))
         })
