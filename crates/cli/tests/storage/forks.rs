@@ -137,7 +137,10 @@ fn forked(their_purges: usize, our_purges: usize) -> Cluster {
         save(cluster, "our-last", &["our-last"]);
         cluster.tessera(&["backup", cluster.directory().join("backup").to_str().unwrap()]);
     };
-    forked_by(common, theirs, ours)
+    let cluster = forked_by(common, theirs, ours);
+    // It writes them only after it has raised the alarm.
+    wait_until("the node that returns has the records of both sides", || on_record(&cluster).len() == 9);
+    cluster
 }
 
 /// Takes the salvaged history back, and looks at every way in which erased triples could return.
