@@ -26,7 +26,7 @@ It was not only OBO:
 
 Refusing a replacement with no triples would have missed half of these, and forbidden emptying a graph on purpose. So each syntax must now show one sign
 of being meant. That refuses a little valid input: RDF/XML that never declares the namespace of RDF, and JSON-LD with no keyword and no IRI as a key.
-OBO and N-Triples that are cut short at the end of a line still cannot be noticed.
+A replacement is now [judged by what it would leave](broken-downloads.md), which took the place of most of these tests.
 
 ## Imports
 There were four ways out of the folder: `../`, `file:`, a `rewriteURI` that passes on the `../` of the imported IRI, and a link. One test of the

@@ -383,3 +383,19 @@ fn a_mapping_of_a_literal_has_no_triple() {
         assert_eq!(triples.ok(), is_valid.then_some(1), "{table}");
     }
 }
+
+#[test]
+fn a_table_of_mappings_is_read_as_a_spreadsheet_saves_it() {
+    let read = |table: &str| lines(&parse_document(table, Format::Sssom).unwrap());
+    let plain = "#curie_map:\n#  A: http://a/\nsubject_id\tpredicate_id\tobject_id\tpredicate_modifier\n\
+        A:1\tA:p\tA:2\t\nA:1\tA:p\tA:3\tNot\n";
+    for (written, saved) in [
+        ("predicate_modifier", "Predicate Modifier"),
+        ("subject_id", "SUBJECT_ID"),
+        ("\t\n", "\t\n\t\t\t\n  \n"),
+        ("#curie_map:\n", "\"#comment: this, and that\"\t\t\t\n#curie_map:\t\t\t\n"),
+        ("#  A: http://a/\n", "\"#  A: \"\"http://a/\"\"\"\t\t\t\n\t\t\t\n"),
+    ] {
+        assert_eq!(read(&plain.replace(written, saved)), read(plain), "{saved}");
+    }
+}

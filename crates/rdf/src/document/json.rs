@@ -1,9 +1,9 @@
 //! JSON-LD. A remote context is an error: nothing is fetched.
 
+use std::collections::BTreeSet;
 use std::io::{Cursor, Read};
 use std::sync::Arc;
 
-use hashbrown::HashSet;
 use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
 use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
 use serde_json::Value;
@@ -30,38 +30,62 @@ pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
     json_gaps::check_integers(&text)?;
     // Written anew, so that the parser sees just what was checked.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
-    let parser = || JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
-    let quads = parser().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
-    let all = parser().lenient().for_reader(Cursor::new(text)).map_while(Result::ok);
-    let fault = std::iter::once_with(|| check_left_out(all)).filter_map(Result::err).map(Err);
+    let parser = JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
+    let quads = parser.clone().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
+    let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient()))
+        .filter_map(Result::err)
+        .map(Err);
     Ok(Box::new(quads.chain(fault)))
 }
 
 /// The strict parser leaves out, without a word, every triple with a malformed term. Of a key that the context does not
-/// define, it leaves out the key but wrongly keeps what is said below it. `all` are the quads of a lenient reading.
-fn check_left_out(all: impl Iterator<Item = Quad>) -> Result<(), Error> {
-    let (mut described, mut undefined) = (HashSet::new(), Vec::new());
-    let mut has_keys = false;
-    for quad in all {
+/// define, it leaves out the key but wrongly keeps what is said below it. A `lenient` one shows both.
+fn check_left_out(text: &[u8], lenient: JsonLdParser) -> Result<(), Error> {
+    let is_defined = |quad: &Quad| quad.predicate.as_str().contains(':');
+    let (mut kept, mut has_keys, mut undefined) = (0, false, BTreeSet::new());
+    for quad in lenient.clone().for_slice(text).map_while(Result::ok) {
         has_keys = true;
-        if quad.predicate.as_str().contains(':') {
+        if is_defined(&quad) {
             check_terms(&quad)?;
-            described.insert(quad.subject.to_string());
-            described.insert(quad.graph_name.to_string());
+            kept += 1;
         } else if !quad.object.is_literal() {
-            undefined.push((quad.predicate.into_string(), quad.object.to_string()));
+            undefined.insert(quad.predicate.into_string());
         }
     }
-    if has_keys && described.is_empty() {
+    if has_keys && kept == 0 {
         return Err(Error::unusable(
             "it is JSON, but says nothing in JSON-LD: no @context defines any of its keys",
         ));
     }
-    match undefined.iter().find(|(_, object)| described.contains(object)) {
-        Some((key, _)) => Err(Error::unusable(format!(
-            "the key `{key:.100}` has data below it, but is not in the context. Define it, if only as null"
-        ))),
-        None => Ok(()),
+    if undefined.is_empty() {
+        return Ok(());
+    }
+    let mut document = serde_json::from_slice(text).map_err(Error::unusable)?;
+    remove_objects(&mut document, &undefined);
+    if lenient.for_slice(&document.to_string()).map_while(Result::ok).filter(is_defined).count() == kept {
+        return Ok(());
+    }
+    let keys = Vec::from_iter(undefined.iter().take(5).map(|key| format!("`{key:.100}`"))).join(" or ");
+    Err(Error::unusable(format!(
+        "the key {keys} has data below it, but is not in the context. Define it, if only as null"
+    )))
+}
+
+/// Takes out the entries that have one of these `keys` and any object in their value.
+fn remove_objects(value: &mut Value, keys: &BTreeSet<String>) {
+    fn has_object(value: &Value) -> bool {
+        value.is_object() || value.as_array().is_some_and(|items| items.iter().any(has_object))
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|item| remove_objects(item, keys)),
+        Value::Object(entries) => {
+            entries.retain(|key, value| !(keys.contains(key) && has_object(value)));
+            entries
+                .iter_mut()
+                .filter(|(key, _)| *key != "@context")
+                .for_each(|(_, it)| remove_objects(it, keys));
+        }
+        _ => {}
     }
 }
 

@@ -6,9 +6,9 @@
 //! - It does not make a graph of every value of a `@graph` container.
 //! - It makes a double of a number of 21 digits, which should be an integer.
 //! - It makes no list of a `@set` where a list is due.
-//! - Where a property's container is `@list`, it flattens the arrays of an explicit `@list`, and makes a list of a null `@value`.
+//! - It flattens the arrays of an explicit `@list`. Where a property's container is `@list`, it makes a list of a null `@value`.
 //! - It gives no default language to the strings of a term whose `@type` is `@none`, and makes no list for one whose `@type` is `@json`.
-//! - In an `@index` map it flattens the arrays of a `@list`.
+//! - Where a property's container is a map, it takes the objects of an array for maps. In an `@id` map it drops an IRI that is a string.
 //! - An integer beyond 64 bits reaches it as a double, and so perhaps rounded.
 //!
 //! Scopes are not followed, so a few documents are refused that would have been read well.
@@ -54,13 +54,14 @@ pub fn check(document: &Value) -> Result<(), Error> {
     if let Some(term) = features.of_json_lists.intersection(&features.keys).min() {
         return refuse(format!("the @type @json with a @list container (`{term:.100}`) is not read"));
     }
-    let of_lists = features
-        .keys
-        .iter()
-        .filter(|it| features.of_lists.contains(*it) || features.indexed.contains(*it))
-        .min();
-    if let Some(term) = of_lists.filter(|_| features.of_arrays.iter().any(|key| is_keyword(key, "@list"))) {
-        return refuse(format!("an array in a @list (`{term:.100}`) is not read. Make it a @list too"));
+    if features.of_arrays.iter().any(|key| is_keyword(key, "@list")) {
+        return refuse("an array in a @list is not read. Make it a @list too".into());
+    }
+    if let Some(term) = features.of_maps.intersection(&features.with_objects_in_array).min() {
+        return refuse(format!("an array of objects in place of a map (`{term:.100}`) is not read"));
+    }
+    if let Some(term) = features.of_id_maps.intersection(&features.with_strings_in_object).min() {
+        return refuse(format!("a string in an @id map (`{term:.100}`) is not read"));
     }
     let nulls = features.nulls.iter().filter(|(_, inner)| is_keyword(inner, "@value"));
     if let Some(term) = nulls.map(|(outer, _)| outer).filter(|term| features.of_lists.contains(*term)).min() {
@@ -124,6 +125,12 @@ struct Features<'a> {
     indexed: HashSet<&'a str>,
     of_graphs: HashSet<&'a str>,
     of_lists: HashSet<&'a str>,
+    /// The terms whose container is any map, and an `@id` map.
+    of_maps: HashSet<&'a str>,
+    of_id_maps: HashSet<&'a str>,
+    /// Outside contexts: the keys that have an object in an array, and those that have a string in an object.
+    with_objects_in_array: HashSet<&'a str>,
+    with_strings_in_object: HashSet<&'a str>,
     /// Each term that stands for a keyword, with that keyword.
     aliases: HashSet<(&'a str, &'a str)>,
     /// Outside contexts: each key, with each key of an object below it.
@@ -139,6 +146,19 @@ struct Features<'a> {
 }
 
 impl<'a> Features<'a> {
+    fn note_container(&mut self, term: &'a str, container: &str, definition: &Value) {
+        let sets: &mut [&mut HashSet<_>] = match container {
+            "@index" => &mut [&mut self.of_maps, &mut self.indexed],
+            "@id" => &mut [&mut self.of_maps, &mut self.of_id_maps],
+            "@type" | "@language" => &mut [&mut self.of_maps],
+            "@graph" => &mut [&mut self.of_graphs],
+            "@list" if definition["@type"] == "@json" => &mut [&mut self.of_json_lists],
+            "@list" => &mut [&mut self.of_lists],
+            _ => &mut [],
+        };
+        sets.iter_mut().for_each(|set| _ = set.insert(term));
+    }
+
     /// The recursion is as deep as the document, which `serde_json` limits.
     fn visit(&mut self, key: &'a str, value: &'a Value, is_in_context: bool) {
         if !is_in_context {
@@ -163,12 +183,18 @@ impl<'a> Features<'a> {
                 if !is_in_context && items.iter().any(Value::is_array) {
                     self.of_arrays.insert(key);
                 }
+                if !is_in_context && items.iter().any(Value::is_object) {
+                    self.with_objects_in_array.insert(key);
+                }
                 items.iter().for_each(|item| self.visit(key, item, is_in_context));
             }
             Value::Object(entries) => {
                 let containers = one_or_many(&value["@container"]);
                 if !is_in_context {
                     self.maps.insert(key);
+                    if entries.values().flat_map(one_or_many).any(Value::is_string) {
+                        self.with_strings_in_object.insert(key);
+                    }
                     self.nested.extend(entries.keys().map(|inner| (key, inner.as_str())));
                     let nulls = entries.iter().filter(|(_, value)| value.is_null());
                     self.nulls.extend(nulls.map(|(inner, _)| (key, inner.as_str())));
@@ -178,15 +204,8 @@ impl<'a> Features<'a> {
                         self.redefined.insert(key);
                     }
                 }
-                if is_in_context && containers.iter().any(|it| it == "@index") {
-                    self.indexed.insert(key);
-                }
-                if is_in_context && containers.iter().any(|it| it == "@graph") {
-                    self.of_graphs.insert(key);
-                }
-                if is_in_context && containers.iter().any(|it| it == "@list") {
-                    self.of_lists.insert(key);
-                    self.of_json_lists.extend((value["@type"] == "@json").then_some(key));
+                for container in containers.iter().filter(|_| is_in_context).filter_map(Value::as_str) {
+                    self.note_container(key, container, value);
                 }
                 if is_in_context && value["@type"] == "@none" {
                     self.untyped.insert(key);

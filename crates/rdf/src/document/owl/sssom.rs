@@ -38,11 +38,18 @@ impl Sssom {
         let (mut text, mut prefixes) = (read_whole(LineFeeds::new(text))?, Prefixes::default());
         // The library miscounts lines that end in CR LF.
         text.retain(|character| character != '\r');
-        let metadata = text.split_inclusive('\n').take_while(|line| line.starts_with('#'));
-        let (bytes, metadata_lines) = metadata.fold((0, 0), |sum, line| (sum.0 + line.len(), sum.1 + 1));
-        declare(&mut prefixes, &text[..bytes]).map_err(|fault| fault.at(Position::default()))?;
+        // A spreadsheet pads each line with tabs, and puts one with a comma or a quote in quotes.
+        let is_metadata =
+            |line: &&str| line.starts_with('#') || line.starts_with("\"#") || line.trim().is_empty();
+        let lines = Vec::from_iter(text.split_inclusive('\n').take_while(is_metadata));
+        let (bytes, metadata_lines) =
+            (lines.iter().map(|line| line.len()).sum::<usize>(), lines.len() as u64);
+        let metadata = Vec::from_iter(
+            lines.iter().filter_map(|line| Some(line.split_once('#')?.1.trim_end().trim_end_matches('"'))),
+        );
+        declare(&mut prefixes, &metadata).map_err(|fault| fault.at(Position::default()))?;
         let are_literals = TYPES.map(|name| {
-            let mut pairs = text[..bytes].lines().filter_map(|line| line[1..].split_once(':'));
+            let mut pairs = metadata.iter().filter_map(|line| line.split_once(':'));
             pairs.any(|(key, value)| key.trim() == name && is_literal(value))
         });
         text.drain(..bytes);
@@ -51,9 +58,13 @@ impl Sssom {
         let header = rows.headers().map_err(Error::unusable)?;
         let position = Position { lines_before: metadata_lines, bytes_before_in_line: 0 };
         check_quotes(header).map_err(|fault| fault.at(position))?;
-        let (fields, column) = (header.len(), |name| header.iter().position(|it| it.trim() == name));
+        // Were `Predicate Modifier` passed over as another column, its denials would be read as mappings.
+        let names = Vec::from_iter(header.iter().map(|it| it.trim().to_lowercase().replace([' ', '-'], "_")));
+        let (fields, column) = (header.len(), |name| names.iter().position(|it| it == name));
         let [Some(predicate), Some(subject), Some(object)] = COLUMNS.map(column) else {
-            return Err(Error::unusable("it is no SSSOM table, with subject_id, predicate_id and object_id"));
+            return Err(Error::unusable(
+                "it is no SSSOM table, whose first row after the # lines has subject_id, predicate_id and object_id, with tabs between",
+            ));
         };
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
         let types = [0, 1].map(|side| (column(TYPES[side]), are_literals[side]));
@@ -70,11 +81,11 @@ impl Sssom {
     }
 }
 
-/// The `metadata` is YAML behind `#`. Only its `curie_map` is read, with one prefix on each line.
-fn declare(prefixes: &mut Prefixes, metadata: &str) -> Result<(), Fault> {
+/// The lines of the `metadata` are YAML. Only its `curie_map` is read, with one prefix on each line.
+fn declare(prefixes: &mut Prefixes, metadata: &[&str]) -> Result<(), Fault> {
     BUILT_IN_PREFIXES.iter().for_each(|(name, namespace)| prefixes.declare(name, namespace));
     let indent = |line: &str| line.len() - line.trim_start().len();
-    let mut lines = metadata.lines().map(|line| &line[1..]).filter(|line| !line.trim().is_empty());
+    let mut lines = metadata.iter().filter(|line| !line.is_empty());
     let Some(heading) = lines.find(|line| line.trim() == "curie_map:") else { return Ok(()) };
     for line in lines.take_while(|line| indent(line) > indent(heading)) {
         let pair = line
@@ -103,6 +114,9 @@ impl Reader for Sssom {
     fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         if !self.rows.read_record(&mut self.row).map_err(fault)? {
             return Ok(None);
+        }
+        if self.row.iter().all(|field| field.trim().is_empty()) {
+            return Ok(Some(Vec::new()));
         }
         check_quotes(&self.row)?;
         if self.row.len() != self.fields {
