@@ -166,6 +166,13 @@ SUITE = {
         updates=True,
         ending=Trial.conclude_updates,
     ),
+    "counters": Scenario(
+        5,
+        [processes.kill, processes.pause, processes.storm, partitions.partition, disks.old_disk],
+        load=False,
+        beginning=Trial.begin_counting,
+        ending=Trial.conclude_counting,
+    ),
     "graph-store": Scenario(
         5,
         [processes.kill, processes.storm, partitions.partition, purges.away_and_old],
@@ -269,4 +276,6 @@ PLANTED = {
     "resume-without-suspects": ("crash-amid-suspects", {"exact"}),
     "keep-negated-facts": ("negations", {"exact"}),
     "swapped-batches": ("opposite-batches", {"exact"}),
+    "stale-where": ("counters", {"exact"}),
+    "unforeseen-inference": ("counters", {"exact"}),
 }

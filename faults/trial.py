@@ -5,12 +5,12 @@ import signal
 import time
 from contextlib import contextmanager, suppress
 
-from . import data
+from . import data, updates
 from .client import Client
 from .cluster import Cluster
 from .history import History
 from .progress import Progress, Unmet
-from .workload import Workload
+from .workload import COUNTING_CLIENTS, Workload
 
 # Seconds for which a cluster is seen to wait for an operator.
 NO_TIMER_WITHIN = 16
@@ -46,6 +46,26 @@ class Trial:
         copies = [len(paths) for paths in self.cluster.copies().values()]
         self.require("saved", "an acknowledged batch is on three disks", min(copies, default=0) >= 3, copies=copies)
         self.progress.publish(everyone, version)
+
+    def begin_counting(self):
+        self.begin()
+        self.progress.demand(
+            "the counters' axiom is published",
+            self.others(),
+            lambda node: self.client.update(node, "axiom", updates.COUNTER_AXIOM, True, None)["status"] == 200,
+        )
+        self.workload.tally()
+
+    def conclude_counting(self):
+        """No client may starve: each must get ten more updates through, while all the others go on."""
+        first = len(self.history.events)
+
+        def none_starves(_):
+            done = {it["batch"] for it in self.history.events[first:] if it["kind"] == "update" and it["status"] == 200}
+            return all(sum(it.startswith(f"count-{client}-") for it in done) >= 10 for client in range(COUNTING_CLIENTS))
+
+        self.progress.demand("every client's updates of the counters get through", [None], none_starves)
+        self.conclude()
 
     def conclude(self):
         self.workload.stop()

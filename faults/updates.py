@@ -23,6 +23,10 @@ TRIPLES = (
     .decode()
     .splitlines()
 )
+COUNTER_GRAPH, VALUE, READING, SAME_AS = map(term, (":counters", ":value", ":reading", "owl:sameAs"))
+COUNTERS = [term(f":counter-{number}") for number in range(6)]
+# A counter is read only through this axiom, so an update reads what another's batch implies, and not what it says.
+COUNTER_AXIOM = [["insert", COUNTER_GRAPH, f"{VALUE} {term('rdfs:subPropertyOf')} {READING} ."]]
 
 
 def draw(rng):
@@ -42,8 +46,27 @@ def draw_write(rng):
 
 
 def reversal(rng):
-    """Turns a graph's links round. Its WHERE sees all earlier batches only if it is sent with If-Match."""
+    """Turns a graph's links round."""
     return [["reverse", rng.choice(GRAPHS), None]]
+
+
+def draw_count(rng):
+    """Sets a counter to one more than the highest reading of itself or another, or now and then links or parts two counters."""
+    target, other = rng.choices(COUNTERS, [5, 2, 1, 1, 1, 1], k=2)
+    if rng.random() < 0.1:
+        link = rng.choice([0, 1, 4])
+        verb = rng.choice(["insert", "delete", "delete"])
+        return [[verb, COUNTER_GRAPH, f"{COUNTERS[link]} {SAME_AS} {COUNTERS[link + 1]} ."]]
+    return [["count", COUNTER_GRAPH, [target, rng.choice([target, other])]]]
+
+
+def count(lines, target, source):
+    """The counters' graph after such an update."""
+    triples, clique = [line.split()[:3] for line in lines], {source}
+    for _ in COUNTERS:
+        clique |= {end for s, p, o in triples if p == SAME_AS and {s, o} & clique for end in (s, o)}
+    highest = max((int(o.strip('"')) for s, p, o in triples if p == VALUE and s in clique), default=0)
+    return {line for line in lines if not line.startswith(f"{target} {VALUE} ")} | {f'{target} {VALUE} "{highest + 1}" .'}
 
 
 def sparql(operations):
@@ -51,6 +74,11 @@ def sparql(operations):
         def within(pattern):
             return f"{{ GRAPH {graph} {{ {pattern} }} }}" if graph else f"{{ {pattern} }}"
 
+        if verb == "count":
+            old, new = (within(f"{line[0]} {VALUE} {variable}") for variable in ("?old", "?new"))
+            number = "<http://www.w3.org/2001/XMLSchema#integer>(?read)"
+            highest = f"SELECT (STR(COALESCE(MAX({number}), 0) + 1) AS ?new) {{ {line[1]} {READING} ?read }}"
+            return f"DELETE {old} INSERT {new} WHERE {{ {{ {highest} }} OPTIONAL {old} }}"
         if verb == "reverse":
             links = within(f"?s {NEXT} ?o")
             return f"DELETE {links} INSERT {within(f'?o {NEXT} ?s')} WHERE {links}"
@@ -75,6 +103,8 @@ def graphs_after(contents):
                 held.discard(line)
         elif verb == "clear":
             graphs[graph].clear()
+        elif verb == "count":
+            graphs[graph] = count(graphs[graph], *line)
         else:
             triples = [line.split()[:3] for line in graphs[graph]]
             graphs[graph] = {f"{o} {p} {s} ." if p == NEXT else f"{s} {p} {o} ." for s, p, o in triples}
@@ -99,5 +129,5 @@ def effect(contents, closure):
     )
     gone, operations = {line for _, line in before - after}, json.loads(contents[-1])
     named, inserted = ({line for verb, _, line in operations if verb == wanted} for wanted in ("delete", "insert"))
-    inserted |= {line for _, line in after} if operations[0][0] == "reverse" else set()
+    inserted |= {line for _, line in after} if operations[0][0] in ("reverse", "count") else set()
     return len(after - before), len(before - after), len((gone - inserted) & closure), len((gone | named) & closure)

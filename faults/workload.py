@@ -12,6 +12,7 @@ from .heavy_queries import HEAVY_QUERIES
 from .queries import QUERIES
 
 FORMS = ("expanded", "canonical")
+COUNTING_CLIENTS = 8
 
 # The role that each request needs. Those beyond "read" are sent only with too weak a token, and would be noticed in the
 # versions if they had an effect all the same.
@@ -84,6 +85,13 @@ class Workload:
         for client, pause in [(self.update, 0.6)] * 3 + [(self.follow, 0.2), (self.audit, 0.2)]:
             self._repeat(client, pause)
 
+    def tally(self):
+        """Adds clients that read counters and write them back, with no condition, and the same readers of versions."""
+        for number in range(COUNTING_CLIENTS):
+            self._repeat(lambda rng, number=number: self.count(rng, number), 0.4)
+        for client in (self.follow, self.audit):
+            self._repeat(client, 0.2)
+
     def store(self):
         """Adds clients of the Graph Store Protocol, one that withdraws their writes, and the same readers of changes."""
         readers = [(self.read_graph, 0.2), (self.follow, 0.2), (self.audit, 0.2)]
@@ -148,13 +156,20 @@ class Workload:
         batch, operations, if_match = f"update-{next(self._numbers)}", updates.draw(rng), None
         if rng.random() < 0.25 and (seen := self.client.version(rng.choice(self.nodes)))["status"] == 200:
             operations, if_match = updates.reversal(rng), seen["body"]["version"]
+        self._update(rng, batch, operations, if_match)
+        self.client.query(rng.choice(self.nodes), "reached")
+
+    def count(self, rng, client):
+        self._update(rng, f"count-{client}-{next(self._numbers)}", updates.draw_count(rng), None)
+        self.client.graph(rng.choice(self.nodes), updates.COUNTER_GRAPH)
+
+    def _update(self, rng, batch, operations, if_match):
         wait, answers_wanted = rng.random() < 0.7, rng.choice([1, 1, 2])
         while answers_wanted and not self._stopping.is_set():
             if self.client.update(rng.choice(self.nodes), batch, operations, wait, if_match)["status"] in (None, 503):
                 self._stopping.wait(0.3)
             else:
                 answers_wanted -= 1
-        self.client.query(rng.choice(self.nodes), "reached")
 
     def write_graph(self, rng):
         """Retries under the same id, and then reads the graph. A write that is known to be published may be withdrawn."""

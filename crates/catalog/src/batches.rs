@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
-use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules};
+use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId};
 
 /// A retry that comes after so many other updates is not told what its batch did.
 const EFFECTS_KEPT: usize = 10_000;
@@ -52,6 +52,18 @@ pub struct Upload {
     pub if_match: Option<u64>,
     /// It is refused if a batch has been saved after the one with this sequence number.
     pub if_after: Option<u64>,
+    /// It is refused unless the catalog is still at this position.
+    pub if_at: Option<Position>,
+}
+
+/// A place in the order of changes. Two catalogs at one position have the same batches, withdrawals and rules for their next version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    version: u64,
+    sequence: u64,
+    /// How many are waiting for the next version.
+    withdrawals: usize,
+    rules: RulesId,
 }
 
 impl Upload {
@@ -177,13 +189,23 @@ impl Catalog {
             || self.main.has_old_labels
     }
 
+    /// Where the next change would come.
+    pub fn position(&self) -> Position {
+        Position {
+            version: self.latest().version,
+            sequence: self.last_sequence,
+            withdrawals: self.pending_batches().filter(|(_, batch)| batch.withdrawn.is_some()).count(),
+            rules: RulesId::of(&self.main.rules),
+        }
+    }
+
     /// Whether changes to the next version are being refused.
     fn is_sealed(&self) -> bool {
         self.attempt().is_some_and(|attempt| attempt.sealed)
     }
 
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
-        let &Upload { content_hash, ref chunks, ref source, if_match, if_after } = upload;
+        let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at } = upload;
         if let Some(before) = self.batches.get(id).cloned() {
             if before.content_hash != content_hash {
                 return Err(Refusal::Conflict(id.to_owned()));
@@ -191,7 +213,9 @@ impl Catalog {
             self.close(job);
             return Ok(before.saved(false));
         }
-        if if_after.is_some_and(|sequence| self.last_sequence > sequence) {
+        if if_after.is_some_and(|sequence| self.last_sequence > sequence)
+            || if_at.is_some_and(|it| it != self.position())
+        {
             return Err(Refusal::Changed(self.latest().version));
         }
         let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
@@ -293,7 +317,8 @@ impl Catalog {
             && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
     }
 
-    fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
+    /// Refuses unless the version `since`, if one is given, [has all changes](Self::has_all_changes).
+    pub fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
         since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
     }
 

@@ -34,6 +34,8 @@ pub enum Purpose {
     Restore(Vec<Arc<History>>),
     /// Making the chunks of a client's batch, on any nodes. It never fills a record that a restore awaits.
     Upload,
+    /// Asking new writes to wait, so that an update that they keep overtaking can be saved. The catalog does not enforce it.
+    Reservation,
 }
 
 impl Catalog {

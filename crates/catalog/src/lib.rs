@@ -48,7 +48,7 @@ use simulation::planted;
 #[cfg(not(test))]
 use tessera_failpoints::planted;
 
-pub use batches::{Batch, Chunk, NewChunk, Upload};
+pub use batches::{Batch, Chunk, NewChunk, Position, Upload};
 pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
 pub use changes::ChangeOfRules;

@@ -19,6 +19,7 @@ mod metrics;
 mod output;
 mod parameters;
 mod problem;
+mod reservation;
 mod role;
 mod runs;
 mod server;
@@ -97,6 +98,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
             unread::UnreadAnswers::new(node.config.memory().answers()),
             unread::make_room,
         ))
+        .layer(middleware::map_request_with_state(node.clone(), reservation::give_way))
         .layer(middleware::map_request(parameters::check_head))
         .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);

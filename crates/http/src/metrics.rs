@@ -113,6 +113,11 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         ("received_bytes_total", "Bytes of batches received.", counters.received_bytes.get()),
         ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
         ("query_tasks_total", "Tasks of heavy queries done on this node.", counters.query_tasks.get()),
+        (
+            "update_evaluations_total",
+            "Evaluations of updates on this node, repeated ones included.",
+            counters.update_evaluations.get(),
+        ),
         ("query_spilled_bytes", "What queries have on this node's disk.", reads.queries.spilled_bytes()),
         ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
         ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),

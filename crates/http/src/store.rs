@@ -11,7 +11,8 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::BatchKind;
+use tessera_api::{Batch, BatchKind};
+use tessera_catalog::{Catalog, Position};
 use tessera_ingest::Condition;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
@@ -20,7 +21,7 @@ use tessera_read::Reads;
 use crate::batches::{check_length, save_body};
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
-use crate::write::{WriteRequest, publish_waiting};
+use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{Problem, sparql};
 
 #[derive(Deserialize)]
@@ -82,19 +83,13 @@ pub(crate) async fn write(
         has_quads && head.method == Method::POST && target.graph.is_none() && target.default.is_none();
     let graph = if is_dataset { None } else { graph_named(target.graph, target.default)? };
     let write = WriteRequest::new(&head, target.wait.unwrap_or(true))?;
-    // A version that cannot be read must not keep a batch from being saved.
-    let existed = async || reads.versions.open(None).await?.has_graph(graph.clone()).await;
-    let must_create = head.headers.contains_key(IF_NONE_MATCH);
-    let creates = head.method != Method::DELETE
-        && !is_dataset
-        && (must_create || existed().await.is_ok_and(|existed| !existed));
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
     match header(&head, IF_NONE_MATCH) {
         "" => {}
         "*" if new.condition.is_none() && !is_dataset => {
-            let reads = reads.clone();
-            let test = move || version_without(node.clone(), reads.clone(), graph.clone()).boxed();
+            let (node, reads, graph) = (node.clone(), reads.clone(), graph.clone());
+            let test = move || position_without(node.clone(), reads.clone(), graph.clone()).boxed();
             new.condition = Some(Condition::Passes(Box::new(test)));
         }
         _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
@@ -106,21 +101,53 @@ pub(crate) async fn write(
             save_body(&write.uploads, new, &head.headers, body).await?
         }
     };
-    let status = if creates && batch.triples > 0 { StatusCode::CREATED } else { StatusCode::OK };
-    write.respond(&reads, batch, status).await
+    // A version that cannot be read must not hide that the batch has been saved.
+    let creates = batch.triples > 0
+        && !is_dataset
+        && (head.headers.contains_key(IF_NONE_MATCH)
+            || existed_before(&node.consensus.local(), &reads, graph, &batch)
+                .await
+                .is_ok_and(|existed| !existed));
+    write.respond(&reads, batch, if creates { StatusCode::CREATED } else { StatusCode::OK }).await
 }
 
-/// The latest version, unless `graph` holds something in it. Changes that are only saved are published first.
-async fn version_without(node: Arc<Node>, reads: Arc<Reads>, graph: Option<String>) -> Result<u64, Error> {
-    if !publish_waiting(&node).await? {
-        return Err(Error::unavailable(
-            "whether the graph exists depends on batches that no run has published",
-        ));
+/// Whether `graph` held anything just before `batch`. Of the earlier batches of its own version, only those that name the graph count.
+async fn existed_before(
+    catalog: &Catalog,
+    reads: &Reads,
+    graph: Option<String>,
+    batch: &Batch,
+) -> Result<bool, Error> {
+    let alongside = match catalog.version(batch.version) {
+        Some(record) => Vec::from_iter(record.batches.iter().flat_map(|id| catalog.batch(id))),
+        None => Vec::from_iter(catalog.pending_batches().map(|(_, it)| it)),
+    };
+    let decides = |it: &&tessera_catalog::Batch| match it.source.kind {
+        BatchKind::Replace => true,
+        BatchKind::Add => it.triples() > 0 && graph.is_some(),
+        BatchKind::Patch => false,
+    };
+    let earlier = alongside.into_iter().filter(|it| it.sequence < batch.sequence && it.withdrawn.is_none());
+    match earlier.filter(|it| it.source.graph == graph).filter(decides).max_by_key(|it| it.sequence) {
+        Some(last) => Ok(last.triples() > 0),
+        None => reads.versions.open_in(catalog, Some(batch.version - 1))?.has_graph(graph).await,
     }
-    let reader = reads.versions.open(None).await?;
-    let version = reader.version;
-    match reader.has_graph(graph).await? {
-        true => Err(Error::Unmet(format!("the graph exists in version {version}"))),
-        false => Ok(version),
+}
+
+/// A position at which `graph` holds nothing. Changes that are only saved are published first.
+async fn position_without(
+    node: Arc<Node>,
+    reads: Arc<Reads>,
+    graph: Option<String>,
+) -> Result<Position, Error> {
+    for _ in 0..TRIES_MAX {
+        publish_waiting(&node).await?;
+        let catalog = node.catalog().await?;
+        if !catalog.has_news() {
+            let reader = reads.versions.open_in(&catalog, None)?;
+            let exists = Error::Unmet(format!("the graph exists in version {}", reader.version));
+            return if reader.has_graph(graph).await? { Err(exists) } else { Ok(catalog.position()) };
+        }
     }
+    Err(Error::unavailable("other changes keep coming before the condition can be tested"))
 }

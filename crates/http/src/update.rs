@@ -1,34 +1,51 @@
 //! SPARQL Update.
 //!
-//! Invariant: an update that reads is saved only at a place in the order where it would have read the same.
+//! Invariant: an update that reads is saved only at a place in the order where it would have read the same. It is evaluated on
+//! the latest version, and saved if no change that this version lacks can reach what it has read. So updates of different things share a run.
+//!
+//! Otherwise it has been *overtaken*: it joins its node's queue, has those changes published, and is evaluated again. If it keeps being
+//! overtaken at the head of that queue, it makes a [reservation](crate::reservation).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::Refusal;
+use tessera_catalog::{Purpose, Refusal};
+use tessera_consensus::OpenJob;
+use tessera_failpoints::planted;
 use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node};
+use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
 use tessera_rdf::Scope;
 use tessera_read::{Principal, Reads, UpdateRequest, VersionReader};
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use crate::parameters::Parameters;
+use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::sparql::BASE_IRI;
-use crate::write::{WriteRequest, publish_waiting};
+use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{Caller, Problem};
 
-/// How often an update is evaluated before the client is asked to come back.
-const TRIES_MAX: usize = 100;
+/// How often an update is overtaken before it makes a reservation.
+const TRIES_UNRESERVED: usize = 4;
+/// A reservation is given up while a run takes longer than this.
+const RESERVED_RUN_TIME_MAX: Duration = Duration::from_secs(5);
+/// How often a change that does not matter may come between the test and the saving, before that counts as being overtaken.
+const TESTS_MAX: usize = 10;
+const SAVING_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// What the updates on one node share.
+/// What the updates on one node share. Both locks only spare work, so nobody waits for one for long.
 #[derive(Default)]
 pub(crate) struct Updates {
-    /// Those that read go one at a time, in the order in which they came.
+    /// Those that have been overtaken try one at a time, in the order in which they came.
     queue: Mutex<()>,
+    /// Held from an update's test to its saving, which would void the others' tests.
+    saving: Arc<Mutex<()>>,
 }
 
 /// One request.
@@ -60,10 +77,11 @@ pub(crate) async fn update(
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let sender = Caller::of(head).principal();
     let update = Update { node, reads, updates, write: &write, sender, request, outline };
-    let batch = if update.outline.reads {
+    let batch = if let Some(read) = &update.outline.reads {
         drop(reader);
-        update.save_once().await?
+        update.save_once(read).await?
     } else {
+        wait_for_earlier(node, None).await;
         update.save(reader, update.batch()).await?
     };
     write.respond(reads, batch, StatusCode::OK).await
@@ -82,16 +100,22 @@ impl Update<'_> {
             return Ok(uploads.save_chunks(new, std::iter::empty()).await?.1);
         }
         let (_stop, scope) = (reader.stop_on_drop(), Scope::of_batch(&new.id));
+        self.node.counters.update_evaluations.add(1);
         let changes = self.reads.queries.changes(reader, self.request.clone(), self.sender.clone(), scope);
         Ok(uploads.save_chunks(new, changes.await?).await?.1)
     }
 
     /// Saves an update that reads, unless an earlier try has.
-    async fn save_once(&self) -> Result<Batch, Error> {
+    async fn save_once(&self, read: &Footprint) -> Result<Batch, Error> {
         if let Some(batch) = self.first_outcome().await? {
             return Ok(batch);
         }
-        match self.save_in_order().await {
+        let mut reservation = None;
+        let saved = self.save_in_order(read, &mut reservation).await;
+        if let Some(job) = reservation {
+            job.close().await;
+        }
+        match saved {
             // The first try may have been under way all this while.
             Err(error) => self.first_outcome().await?.ok_or(error),
             saved => saved,
@@ -108,23 +132,72 @@ impl Update<'_> {
         Ok(Some(self.write.uploads.acknowledge_again(&catalog, id).await?))
     }
 
-    async fn save_in_order(&self) -> Result<Batch, Error> {
-        let is_conditional = self.write.if_match.is_some();
-        let _first = if is_conditional { None } else { Some(self.updates.queue.lock().await) };
-        for _ in 0..TRIES_MAX {
-            if !is_conditional && !publish_waiting(self.node).await? {
-                return Err(Error::unavailable(
-                    "what the update reads depends on changes that no run has published",
-                ));
+    async fn save_in_order(
+        &self,
+        read: &Footprint,
+        reservation: &mut Option<OpenJob>,
+    ) -> Result<Batch, Error> {
+        let mut _place = None;
+        for tries in 0..TRIES_MAX {
+            if tries == 1 {
+                _place = timeout(WAIT_MAX, self.updates.queue.lock()).await.ok();
+            } else if tries > TRIES_UNRESERVED && reservation.is_none() {
+                *reservation = Some(self.node.consensus.open(Purpose::Reservation).await?);
             }
-            let (reader, mut new) = (Arc::new(self.reads.versions.open(None).await?), self.batch());
-            new.request = Some(self.request.digest());
-            new.condition.get_or_insert(Condition::Unchanged(reader.version));
-            match self.save(reader, new).await {
-                Err(Error::Refused(Refusal::Changed(_))) if !is_conditional => {}
-                outcome => return outcome,
+            wait_for_earlier(self.node, reservation.as_ref().map(OpenJob::id)).await;
+            let catalog = self.node.catalog().await?;
+            catalog.check_unchanged(self.write.if_match)?;
+            let reader = Arc::new(self.reads.versions.open_in(&catalog, None)?);
+            if !self.reads.queries.may_have_changed(&catalog, reader.version, read).await {
+                let mut new = self.batch();
+                new.request = Some(self.request.digest());
+                new.condition = Some(self.unchanged(reader.version, read));
+                // The test needs the version too, so it stays held.
+                match self.save(reader.clone(), new).await {
+                    Err(Error::Refused(Refusal::Changed(_))) => {}
+                    outcome => return outcome,
+                }
+            } else if tries > 0 {
+                drop(reader);
+                self.publish_waiting(reservation).await?;
             }
         }
         Err(Error::unavailable("what the update reads keeps changing before it can be saved"))
+    }
+
+    async fn publish_waiting(&self, reservation: &mut Option<OpenJob>) -> Result<(), Error> {
+        if let Ok(published) = timeout(RESERVED_RUN_TIME_MAX, publish_waiting(self.node)).await {
+            return published;
+        }
+        *reservation = None;
+        publish_waiting(self.node).await
+    }
+
+    /// The condition that what was `read` in `version` is still so.
+    fn unchanged(&self, version: u64, read: &Footprint) -> Condition {
+        let (node, queries) = (self.write.uploads.node.clone(), self.reads.queries.clone());
+        // The lock is kept for as long as the condition.
+        let (saving, held_and_tests) = (self.updates.saving.clone(), Mutex::new((None, 0)));
+        let (shared, if_match) =
+            (Arc::new((node, queries, read.clone(), saving, held_and_tests)), self.write.if_match);
+        Condition::Passes(Box::new(move || {
+            let shared = shared.clone();
+            Box::pin(async move {
+                let (node, queries, read, saving, held_and_tests) = &*shared;
+                let (held, tests) = &mut *held_and_tests.lock().await;
+                if *tests == 0 {
+                    *held = timeout(SAVING_WAIT_MAX, saving.clone().lock_owned()).await.ok();
+                }
+                *tests += 1;
+                let catalog = node.consensus.local();
+                catalog.check_unchanged(if_match)?;
+                let has_changed =
+                    *tests > TESTS_MAX || queries.may_have_changed(&catalog, version, read).await;
+                if has_changed && !planted("stale-where") {
+                    return Err(Refusal::Changed(version).into());
+                }
+                Ok(catalog.position())
+            })
+        }))
     }
 }

@@ -22,6 +22,9 @@ use crate::{Caller, Problem, Role};
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
+/// How often other changes may overtake a write that depends on the data, before its client is asked to come back.
+pub(crate) const TRIES_MAX: usize = 20;
+
 /// A request that writes.
 pub(crate) struct WriteRequest {
     pub uploads: Arc<Uploads>,
@@ -84,11 +87,15 @@ impl WriteRequest {
     }
 }
 
-/// Has a run publish the changes that are only saved, if there are any, and says whether that succeeded.
-pub(crate) async fn publish_waiting(node: &Node) -> Result<bool, Error> {
+/// Has a run publish the changes that are only saved, if there are any.
+pub(crate) async fn publish_waiting(node: &Node) -> Result<(), Error> {
     let catalog = node.catalog().await?;
-    let latest = catalog.latest().version;
-    Ok(!catalog.has_news() || publish(node, latest + 1).await.map_err(Error::unavailable)?)
+    if catalog.has_news() && !publish(node, catalog.latest().version + 1).await.map_err(Error::unavailable)? {
+        return Err(Error::unavailable(
+            "the request depends on earlier changes, whose run has failed or was cancelled",
+        ));
+    }
+    Ok(())
 }
 
 /// Has a run publish `version` unless one has, and says whether that succeeded.

@@ -31,6 +31,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
+use tessera_catalog::Position;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
@@ -76,8 +77,8 @@ pub struct NewBatch {
 pub enum Condition {
     /// No batch or withdrawal is on record that this version lacks.
     Unchanged(u64),
-    /// A test of the data, which gives the version that passed it. It is made again if that has changed by the saving.
-    Passes(Box<dyn Fn() -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>),
+    /// A test of the data, which gives the position at which it passed. It is made again if that has changed by the saving.
+    Passes(Box<dyn Fn() -> BoxFuture<'static, Result<Position, Error>> + Send + Sync>),
     /// No batch after this sequence fails the test.
     Since(u64, LaterTest),
 }

@@ -205,7 +205,7 @@ impl Uploads {
             if self.node.consensus.local().batches.contains_key(&batch.id) {
                 return self.repeat(&batch.id, batch.upload.content_hash).await;
             }
-            batch.upload.if_match = Some(passed?);
+            batch.upload.if_at = Some(passed?);
             match self.save(batch, None, is_patient).await {
                 Err(Error::Refused(Refusal::Changed(_))) => {}
                 outcome => return outcome,
@@ -400,7 +400,8 @@ impl Uploads {
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {
         // With a condition, a later batch is the caller's business.
-        let (has_condition, mut tries) = (after.is_some() || batch.upload.if_match.is_some(), 0);
+        let (has_condition, mut tries) =
+            (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
             let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
             match self.propose(batch, after.into_iter().chain(known).min(), is_patient).await {

@@ -4,11 +4,12 @@
 //! partition [`answer`]s each from that partition alone, in bounded time, and remembers nothing of it. So any copy
 //! can take over at any moment, and a reader cancels its work just by asking no more.
 //!
-//! Each module uses only those before it: `request`, `owner`, `cluster`, `shards`, `closure`, `diff`, `report`, `sparql`.
+//! Each module uses only those before it: `request`, `owner`, `cluster`, `shards`, `closure`, `diff`, `influence`, `report`, `sparql`.
 
 mod closure;
 mod cluster;
 mod diff;
+mod influence;
 mod owner;
 mod report;
 mod request;
@@ -21,6 +22,7 @@ pub use closure::{
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;
 pub use error::Error;
+pub use influence::{Footprint, Influence};
 pub use owner::{AliasCounts, answer};
 pub use report::shortened;
 pub use request::pattern::{Pattern, View};

@@ -5,7 +5,7 @@ use tessera_testkit::cluster::{Answer, Cluster, request, retried, wait_until};
 
 use crate::{BINARY, rows};
 
-const PREFIXES: &str = "PREFIX : <e:> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> \
+pub const PREFIXES: &str = "PREFIX : <e:> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> \
     PREFIX owl: <http://www.w3.org/2002/07/owl#> ";
 const COUNT: &str =
     "DELETE { ?c <e:is> ?n } INSERT { ?c <e:is> ?next } WHERE { ?c <e:is> ?n BIND(?n + 1 AS ?next) }";

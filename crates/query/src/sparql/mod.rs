@@ -12,6 +12,7 @@ mod compile;
 mod dataset;
 mod describe;
 mod evaluate;
+mod footprint;
 mod parse;
 mod plan;
 mod results;

@@ -25,7 +25,7 @@ use super::evaluate::Evaluator;
 use super::parse::{UpdateStatement, parse_update};
 use super::plan::QueryForm;
 use crate::error::Result;
-use crate::{Closure, Error, View};
+use crate::{Closure, Error, Footprint, View};
 
 const CHUNK_BYTES: usize = 4 << 20;
 
@@ -56,8 +56,8 @@ pub struct Outline {
     pub kind: BatchKind,
     /// The IRI of the graph that it empties, if it is a replacement.
     pub graph: Option<String>,
-    /// Whether its changes depend on the version.
-    pub reads: bool,
+    /// What its changes depend on, if they depend on the version.
+    pub reads: Option<Footprint>,
 }
 
 impl Update<'_> {
@@ -78,6 +78,11 @@ impl Update<'_> {
             _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
             _ => (BatchKind::Patch, None),
         };
+        // Only the first statement may read.
+        let reads = reads.then(|| match &statements[0].operations[..] {
+            [Operation::DeleteInsert { pattern, .. }] => Footprint::of(pattern),
+            _ => Footprint::everything(),
+        });
         Ok(Outline { kind, graph, reads })
     }
 

@@ -10,6 +10,7 @@ mod first_questions;
 mod fixture;
 mod hostile;
 mod ignored;
+mod influence;
 mod paging;
 mod planning;
 mod random;

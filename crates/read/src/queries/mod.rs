@@ -2,6 +2,7 @@
 
 mod answer;
 mod dispatch;
+mod interference;
 mod leases;
 mod negotiate;
 mod running;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::interference::Influences;
 use super::leases::Leases;
 use super::running::Running;
 use super::service::Services;
@@ -12,6 +13,7 @@ pub struct Queries {
     pub(crate) versions: Arc<Versions>,
     pub(crate) leases: Arc<Leases>,
     pub(super) services: Services,
+    pub(super) influences: Influences,
     /// Those that are being evaluated.
     pub running: Arc<Running>,
 }
@@ -23,6 +25,7 @@ impl Queries {
             versions: versions.clone(),
             leases: Leases::start(node),
             services,
+            influences: Influences::default(),
             running: Running::start(node),
         }
     }

@@ -1,0 +1,95 @@
+//! Tells whether an update that has read a version would read the same after all the changes that are on record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessera_catalog::{Batch, Catalog};
+use tessera_failpoints::planted;
+use tessera_node::Error;
+use tessera_query::{Footprint, Influence};
+use tessera_rules::RuleSet;
+use tokio::sync::Mutex;
+
+use super::shared::Queries;
+use crate::batches::with_chunk;
+
+/// More than these are taken to change anything, since a run would be quicker than going through them.
+const LATER_TRIPLES_MAX: u64 = 2_000;
+const LATER_BATCHES_MAX: usize = 1_000;
+const VERSIONS_KEPT: usize = 3;
+
+/// For the last few versions, what the batches after each can do to it, and the sequence of the last that has been noted.
+#[derive(Default)]
+pub(super) struct Influences(Mutex<BTreeMap<u64, (Influence, u64)>>);
+
+impl Queries {
+    /// Whether the changes in `catalog` that `version` lacks may reach what an update has read. If it cannot tell, they may.
+    pub async fn may_have_changed(&self, catalog: &Catalog, version: u64, read: &Footprint) -> bool {
+        match batches_after(catalog, version) {
+            None => true,
+            Some(later) if later.is_empty() => false,
+            Some(later) => self.may_reach(catalog, version, &later, read).await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot tell whether later batches affect an update");
+                true
+            }),
+        }
+    }
+
+    async fn may_reach(
+        &self,
+        catalog: &Catalog,
+        version: u64,
+        later: &[&Batch],
+        read: &Footprint,
+    ) -> Result<bool, Error> {
+        let open = || self.versions.open_in(catalog, Some(version)).map(|reader| reader.without_hold());
+        let mut influences = self.influences.0.lock().await;
+        let (mut influence, mut noted) = match influences.remove(&version) {
+            Some(known) => known,
+            None => {
+                let files = catalog.rules_of(&catalog.main.versions[&version]).clone();
+                let new = open()?.run(move |closure| {
+                    let files = if planted("unforeseen-inference") { &[][..] } else { &files };
+                    Ok(RuleSet::parse(files).map(|rules| Influence::new(closure, &rules)))
+                });
+                (new.await?.map_err(Error::internal)??, 0)
+            }
+        };
+        for batch in later.iter().skip_while(move |batch| batch.sequence <= noted) {
+            for chunk in &batch.chunks {
+                let chunk = with_chunk(&self.versions.node, chunk.file, |chunk| chunk).await?;
+                influence =
+                    open()?.run(move |closure| influence.note(closure, &chunk).map(|()| influence)).await?;
+            }
+            noted = batch.sequence;
+        }
+        let read = read.clone();
+        let reach = open()?.run(move |closure| Ok((influence.may_reach(closure, &read)?, influence)));
+        let (may_reach, influence) = reach.await?;
+        influences.insert(version, (influence, noted));
+        if influences.len() > VERSIONS_KEPT {
+            influences.pop_first();
+        }
+        Ok(may_reach)
+    }
+}
+
+/// The batches that `version` lacks, in order. `None` if they are too large, or if anything else has changed.
+fn batches_after(catalog: &Catalog, version: u64) -> Option<Vec<&Batch>> {
+    let (read, records) = (catalog.version(version)?, catalog.main.versions.range(version + 1..));
+    let mut later =
+        Vec::from_iter(catalog.pending_batches().map(|(_, batch)| batch).take(LATER_BATCHES_MAX + 1));
+    for (_, record) in records {
+        (record.withdrawn.is_empty() && record.rules == read.rules).then_some(())?;
+        later.extend(
+            record.batches.iter().map(|id| Arc::as_ref(&catalog.batches[id])).take(LATER_BATCHES_MAX + 1),
+        );
+        (later.len() <= LATER_BATCHES_MAX).then_some(())?;
+    }
+    later.sort_by_key(|batch| batch.sequence);
+    let is_small = later.len() <= LATER_BATCHES_MAX
+        && later.iter().map(|it| it.triples()).sum::<u64>() <= LATER_TRIPLES_MAX;
+    let are_as_sent = later.iter().all(|batch| batch.withdrawn.is_none() && batch.purged.is_none());
+    let has_its_rules = catalog.main.rules == *catalog.rules_of(read) && !catalog.is_restoring();
+    (is_small && are_as_sent && has_its_rules).then_some(later)
+}
