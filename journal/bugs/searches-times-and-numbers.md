@@ -8,7 +8,7 @@ It took the 1,000 closest labels, so `?x a :Donor ; search "cell"` found nothing
 - *Stream them:* chosen. A search is a source of rows that hold keys, in pages, and the join with the triple pattern does the rest. That deleted all that searches knew of graphs. A search for
   `'word'` among 160 labels of 2 MiB used to run out of memory, and now reads no text on the node that was asked.
 
-`tessera search` and the console need the cut, or each keystroke would join a million labels. They now ask for it with a fifth argument, so nothing is cut that the query did not ask to cut.
+`tessera search` and the console need the cut, or each keystroke would join a million labels. A search for `a` in GO, ChEBI and NCBI taxa, sorted and with `LIMIT 20`, took 0.5 s of CPU with the cut and 10 s without. They now ask for it with a fifth argument, so nothing is cut that the query did not ask to cut.
 A search within a `GRAPH ?g` that runs once for each graph now reads the labels once for each.
 
 ## A time without a zone had no order
