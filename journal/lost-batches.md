@@ -32,6 +32,9 @@ Those hashes are of the rows *as sent*, and two things are saved otherwise:
   rebuild. So the catalog notes that, counts it as a waiting change, and builds the next version from the batches. If a later patch or update names
   any stored blank node, the resend is refused, since a label does not say which release it came from. That refuses too much, and a backup still works.
 
+`tessera ingest` first refills, and then judges as usual whether a file is to be applied anew. With the closure lost too, that judging waited for a rebuild, which
+waited for the next command's batch. I found that only on a directory of 0.3 with all its files deleted. The command now ends after refilling while other batches are lost.
+
 ## Giving up
 A withdrawal had always let the run go on. But backups hold withdrawn batches, so they failed until a purge, and a batch from before a purge could
 not be withdrawn at all. Now the withdrawal of a lost batch drops its chunks from the record, and is allowed after a purge. Marking it as purged

@@ -109,7 +109,10 @@ async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
         is_published(catalog) || catalog.main.run.as_ref().is_none_or(|it| it.id != run)
     };
     while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
-        node.catalog().await?;
+        // It waits for an operator.
+        if node.catalog().await?.lost_input().is_some() {
+            break;
+        }
     }
     Ok(is_published(&node.consensus.local()))
 }

@@ -118,11 +118,13 @@ fn the_same_ingest_refills_each_kind_of_batch() {
     }
     let commands: [&[&str]; 2] =
         [&["ingest", "facts.ttl", "fix.rdfp"], &["ingest", "release.ttl", "--graph", "x:g", "--replace"]];
-    commands.iter().rev().for_each(|command| assert_says(tried(&cluster, command), true, ""));
+    commands.iter().for_each(|command| assert_says(tried(&cluster, command), true, ""));
     let before = rebuilt(&cluster);
-    lose(&cluster, chunks(&cluster), 3);
+    // The closure too, which cannot be rebuilt before the last command.
+    lose(&cluster, cluster.files(0), 3);
     commands
         .iter()
+        .rev()
         .for_each(|command| assert_says(tried(&cluster, command), true, "refilled the lost batch"));
     assert_eq!(cluster.status(0)["batches"], 3);
 
@@ -196,6 +198,8 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     let (pending, withdrawn) = (save("pending"), save("withdrawn"));
     cluster.tessera(&["withdraw", "withdrawn"]);
     lose(&cluster, [purged, pending, withdrawn].concat(), 3);
+    let update = cluster.send(0, "POST", "/sparql", "application/sparql-update", "INSERT DATA {}");
+    assert_eq!(update.status, 202, "it does not wait for an operator");
     for id in ["purged", "pending", "withdrawn"] {
         cluster.tessera(&["withdraw", id]);
     }

@@ -5,27 +5,40 @@ use tessera_client::Saved;
 use super::{Ingest, Upload};
 
 impl Ingest {
-    /// Says whether that was all to do, as it is for a file with an `--id`.
+    /// Says whether that was all to do. So it is for a file with an `--id`, and if all files are saved while other batches are
+    /// still lost: judging whether to apply them anew could wait for those.
     pub(super) fn refill_lost(&self) -> anyhow::Result<bool> {
-        let mut is_done = false;
-        if self.client.status()?.lost_batches.is_some() {
-            for upload in &self.uploads {
-                for id in self.possible_ids(upload)? {
-                    match self.client.batch(&id) {
-                        Ok(None) => break,
-                        Err(error) if error.status() == Some(410) => {
-                            let saved = self.refill(upload, &id)?;
-                            if upload.id.is_some() && self.uploads.len() == 1 {
-                                is_done = true;
-                                self.report(upload, &saved)?;
-                            }
-                        }
-                        found => drop(found?),
-                    }
-                }
-            }
+        if self.client.status()?.lost_batches.is_none() {
+            return Ok(false);
         }
-        Ok(is_done)
+        let (mut has_refilled, mut on_record) = (false, Vec::new());
+        for upload in &self.uploads {
+            let mut last = None;
+            for id in self.possible_ids(upload)? {
+                last = Some(match self.client.batch(&id) {
+                    Ok(None) => break,
+                    Ok(Some(batch)) => Saved { batch, already: true },
+                    Err(error) if error.status() == Some(410) => {
+                        has_refilled = true;
+                        self.refill(upload, &id)?
+                    }
+                    Err(error) => return Err(error.into()),
+                });
+            }
+            on_record.extend(last);
+        }
+        if !has_refilled || on_record.len() < self.uploads.len() {
+            return Ok(false);
+        }
+        if self.args.id.is_none() || self.uploads.len() > 1 {
+            if self.client.status()?.lost_batches.is_none() {
+                return Ok(false);
+            }
+            self.progress
+                .line("other batches are still lost, so no file is applied anew; see `tessera status`");
+        }
+        self.uploads.iter().zip(&on_record).try_for_each(|(upload, saved)| self.report(upload, saved))?;
+        Ok(true)
     }
 
     /// The acknowledgement of a file's batch `id`, which is sent again if it turns out to be lost.
