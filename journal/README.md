@@ -53,6 +53,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Parsing: from text to chunks](parsing.md)
 - [Reading the files that curators have](syntaxes.md)
 - [Bases, junk and imports](bases-and-junk.md)
+- [A broken download destroys no data](broken-downloads.md)
+- [Which blank nodes a replacement keeps](keeping-blank-nodes.md)
 - [Tests on values in rules](value-tests.md)
 - [Contradictions among literals](datatypes.md)
 - [OWL 2 RL: lists as rules](owl-rl.md)
@@ -70,11 +72,13 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 
 ## The cluster
 - [The catalog as a state machine](catalog.md)
+- [A catalog that can grow](catalog-format.md)
 - [Rejoining, when any restart may be a rollback](rejoining.md)
 - [A node on the wrong disk](wrong-disks.md)
 - [History files: when the catalog rots, is lost, or goes back in time](history-files.md)
 - [Taking batches in](ingestion.md)
 - [Copies, repair and collection](copies-and-collection.md)
+- [A batch that is on no disk](lost-batches.md)
 - [Which machines share a partition](copysets.md)
 - [Syncing small segments together](bundles.md)
 - [Checksums from the memory that made the bytes](checksums.md)
@@ -87,6 +91,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Purge](purge.md)
 - [Dividing a node's memory](memory.md)
 - [Slow links, silent cuts and restless withdrawals](slow-links.md)
+- [A busy node is not a broken one](busy-nodes.md)
 - [How many nodes](many-nodes.md)
 - [What operators asked for](operators.md)
 - [A million updates](long-histories.md)
@@ -99,6 +104,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Expressions: one direct evaluator for queries and rules](expressions.md)
 - [SERVICE, and the list of running queries](federation.md)
 - [Named graphs in queries, and updates](graphs-in-queries.md)
+- [Serializable updates, and how they share a run](serializable-updates.md)
+- [One order of rows](order-of-rows.md)
 - [Changes that succeeded, and did not do what was asked](misleading-changes.md)
 - [A read holds its version](holding-versions.md)
 - [Queries under load: hedging, admission, and first figures](query-load.md)
