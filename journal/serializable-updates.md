@@ -34,27 +34,28 @@ a *reservation*, a job for which new writes wait. The first design had the catal
 the node's turns for uploads, which the reserving update needs. Waiting before a write begins needs no enforcing, since the condition keeps the answers right.
 
 ## Numbers
-Three nodes, the development build, 50 clients without pause, `owl-horst` with a domain and a superclass on the counter's predicate. One run of each.
-No request failed.
+Three nodes, the development build, 50 clients without pause, `owl-horst` with a domain and a superclass on the counter's predicate. No request failed.
+The bound has two runs: before the version was held (see below), and after, on a machine that was then far busier. The others have one.
 
 | workload | | sum of the counters | runs per update | evaluations per update | versions that an update waited: median, most |
 |---|---|---|---|---|---|
 | each its own counter, 500 updates | 0.3 | 500 | 0.02 | 1 | 1, 1 |
 | | turns | 500 | 1.00 | not counted | 37, 88 |
-| | bound | 500 | OWN |
+| | bound | 500 | 0.10; 0.20 | 1.12; 1.06 | 3, 25; 2, 87 |
 | all one counter, 150 | 0.3 | **3** | 0.02 | 1 | 1, 1 |
 | | turns | 150 | 1.00 | not counted | 42, 69 |
-| | bound | 150 | ONE |
+| | bound | 150 | 1.00; 1.00 | 2.31; 2.24 | 47, 59; 46, 63 |
 | ten share one, 300 | 0.3 | **246** | 0.02 | 1 | 1, 1 |
 | | turns | 300 | 1.00 | not counted | 37, 89 |
-| | bound | 300 | SKEW |
+| | bound | 300 | 0.22; 0.30 | 1.33; 1.18 | 2, 21; 2, 81 |
 
 Updates that read are still saved one at a time, since each is tested against the one before. That is why fewer share a run than in 0.3.
 Saving a node's tested updates in one command would lift that.
 
 ## Wrong guesses
 - The first build evaluated 1.12 times per update on separate counters. I blamed the race for the catalog's position. The log showed that all
-  55 repeats had lost their *version*: it was released after the evaluation, and dropped while the update queued to be saved.
+  55 repeats had lost their *version*: it was released after the evaluation, and dropped while the update queued to be saved. Holding it left 1.06. Those I again put down to the race, of which
+  ten losses in a row count as being overtaken, but I have not confirmed that.
 - `GRAPH ?g { … }` was taken to depend only on the triples inside. Random queries found `GRAPH ?g { GRAPH ?h { … } }`, which changes whenever a graph appears.
 - `using-graph-uri` on an update without a `WHERE` was refused, as a parameter that is not obeyed. But a client may send one dataset with all its
   requests, as the harness of the W3C's suite does, and the protocol gives it no meaning there. It is accepted.

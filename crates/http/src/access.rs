@@ -9,7 +9,7 @@ use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, AsHeaderName, HOST, ORIGIN, USER_AGENT, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::Next;
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
@@ -99,10 +99,12 @@ fn password(basic_credentials: &str) -> Option<String> {
 }
 
 /// Some clients send a password only when asked. A browser is not asked, since its dialog would cover the console's own.
+/// Only one scheme is offered, since Jena sends no password where `Bearer` is.
 fn challenge(problem: Problem, headers: &HeaderMap) -> Response {
     let is_browser = text(headers, USER_AGENT).starts_with("Mozilla/");
-    let schemes = [r#"Basic realm="tessera""#, "Bearer"].into_iter().skip(is_browser.into());
-    (AppendHeaders(schemes.map(|scheme| (WWW_AUTHENTICATE, scheme))), problem).into_response()
+    let has_bearer = text(headers, AUTHORIZATION).to_ascii_lowercase().starts_with("bearer ");
+    let scheme = if is_browser || has_bearer { "Bearer" } else { r#"Basic realm="tessera""# };
+    ([(WWW_AUTHENTICATE, scheme)], problem).into_response()
 }
 
 /// Lets pages of the named origins read answers, and answers their preflight requests, which carry no token.

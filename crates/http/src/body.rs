@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::Extensions;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::Problem;
+use crate::{Caller, Problem, Role};
 
 /// For the TLS handshake, for a request's head, and between requests.
 pub(crate) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -32,7 +33,9 @@ pub(crate) const STALL_TIME_MAX: Duration = Duration::from_secs(120);
 const TIME_PER_BYTE: Duration = Duration::from_millis(1);
 
 /// The longest query, as a form that escapes every byte.
-const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64;
+pub(crate) const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64 + 1024;
+/// The longest body of an update. Clients such as RDF4J send a whole transaction as one.
+const UPDATE_BYTES_MAX: u64 = 4 * QUERY_BYTES_MAX;
 /// These never wait for room, so long ones cannot hold them up.
 const SHORT_QUERY_BYTES: u64 = 16 << 10;
 
@@ -92,7 +95,14 @@ impl Drop for Paced {
 
 /// Room for the bodies of queries, in KiB. Uploads have their own, and only administrators send other bodies.
 pub(crate) fn room_for_queries(bytes: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new((bytes.max(4 * QUERY_BYTES_MAX) >> 10) as usize))
+    Arc::new(Semaphore::new((bytes.max(UPDATE_BYTES_MAX) >> 10) as usize))
+}
+
+/// How long a body at `/sparql` may be. Only a writer who says its length may have so much room that others have to wait.
+pub(crate) fn bytes_max(extensions: &Extensions, body: &Body) -> u64 {
+    let may_write = extensions.get::<Arc<Caller>>().is_some_and(|caller| caller.role >= Role::Write);
+    let length = body.size_hint().exact().filter(|length| may_write && *length <= UPDATE_BYTES_MAX);
+    length.unwrap_or(0).max(QUERY_BYTES_MAX)
 }
 
 /// Leaves a long query unread until there is room for it.
@@ -101,7 +111,12 @@ pub(crate) async fn make_room(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(QUERY_BYTES_MAX);
+    let bytes = request
+        .body()
+        .size_hint()
+        .upper()
+        .unwrap_or(u64::MAX)
+        .min(bytes_max(request.extensions(), request.body()));
     if request.uri().path() != "/sparql" || bytes <= SHORT_QUERY_BYTES {
         return Ok(next.run(request).await);
     }

@@ -9,9 +9,10 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use tessera_api::{BATCH_HEADER, TURN_HEADER};
 use tessera_query::View;
-use tessera_query::sparql::{Dataset, PlanDetail, QUERY_BYTES_MAX};
+use tessera_query::sparql::{Dataset, PlanDetail};
 use tessera_rdf::DEFAULT_GRAPH_NAMES;
 
+use crate::body::{QUERY_BYTES_MAX, bytes_max};
 use crate::{Caller, Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -154,10 +155,13 @@ impl Parameters {
         if head.method != Method::POST {
             return in_url.map(|()| parameters);
         }
-        // Percent-encoding takes up to three bytes for one.
-        let too_long =
-            |error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("cannot read the query: {error}"));
-        let body = axum::body::to_bytes(body, 3 * QUERY_BYTES_MAX + 1024).await.map_err(too_long)?;
+        let too_long = |why: String| {
+            let limits = "The limit is 1 MiB for a query, and 12 MiB for an update: send more to /store";
+            Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("{why}. {limits}"))
+        };
+        let limit = bytes_max(&head.extensions, &body) as usize;
+        let body = axum::body::to_bytes(body, limit).await;
+        let body = body.map_err(|error| too_long(format!("cannot read the body: {error}")))?;
         let content_type = header(head, CONTENT_TYPE).to_ascii_lowercase().replace([' ', '"'], "");
         if is_form(head) {
             Caller::of(head).note_parameters(&body);
@@ -173,6 +177,9 @@ impl Parameters {
                     application/x-www-form-urlencoded, in UTF-8";
                 return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
             }
+        }
+        if parameters.update.is_none() && body.len() as u64 > QUERY_BYTES_MAX {
+            return Err(too_long("the query is too long".into()));
         }
         Ok(parameters)
     }

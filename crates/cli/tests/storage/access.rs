@@ -164,7 +164,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
         let headers = send("GET", "/status", "wrong", ("user-agent", agent), "").headers;
         Vec::from_iter(headers.get_all("www-authenticate").iter().map(|it| it.to_str().unwrap().to_owned()))
     };
-    assert_eq!(challenges("curl"), [r#"Basic realm="tessera""#, "Bearer"]);
+    assert_eq!(challenges("curl"), [r#"Basic realm="tessera""#]);
     assert_eq!(challenges("Mozilla/5.0"), ["Bearer"]);
     assert_eq!(send("PUT", "/batches/a", "wrong", tool, "").status, 401);
     assert_eq!(send("POST", "/sparql", &read, tool, "query=ASK {}").status, 200);

@@ -70,3 +70,23 @@ fn jena_works() {
     check([reader]);
     check_writer(writer);
 }
+
+#[test]
+fn jena_loads_a_dataset_and_rdf4j_a_large_transaction_with_a_password() {
+    let Some(jars) = jena() else { return };
+    if !jars.join("rdf4j-repository-sparql-5.2.2.jar").exists()
+        && std::env::var_os("TESSERA_REQUIRE_SHARED").is_none()
+    {
+        return eprintln!("skipped: {} lacks the jars of RDF4J that pom.xml names", jars.display());
+    }
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    let secret = cluster.directory().join("secret");
+    std::fs::write(&secret, "a secret that is long enough to be accepted by a node").unwrap();
+    let secret = secret.to_str().unwrap();
+    cluster.start_node(0, &[("TESSERA_SECRET_FILE", secret)]);
+    let token = cluster.tessera(&["token", "--secret-file", secret, "--role", "admin"]);
+    cluster.tessera(&["init", "--nodes", "1", "--token", token.trim()]);
+    let mut java = Command::new("java");
+    java.arg("-cp").arg(jars.join("*")).arg(format!("{FOLDER}/WithPasswords.java"));
+    assert_prints(java.args([&cluster.url(0, "/"), token.trim()]), &["1", "2", "20000"]);
+}

@@ -1,4 +1,4 @@
-<!-- Only names the Jena release whose jars .ci/run fetches for WithJena.java. -->
+<!-- Only names the releases of Jena and RDF4J whose jars .ci/run fetches for the Java clients. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>tessera</groupId>
@@ -9,6 +9,11 @@
       <groupId>org.apache.jena</groupId>
       <artifactId>jena-rdfconnection</artifactId>
       <version>5.6.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.rdf4j</groupId>
+      <artifactId>rdf4j-repository-sparql</artifactId>
+      <version>5.2.2</version>
     </dependency>
   </dependencies>
 </project>

@@ -87,7 +87,6 @@ pub(super) struct UpdateStatement {
 /// The parser does not say where one operation ends, and takes declarations only before the first. So it is given one
 /// at a time, after the declarations so far.
 pub(super) fn parse_update(update: &str, base_iri: Option<&str>) -> Result<Vec<UpdateStatement>> {
-    check_length(update)?;
     let update = &*unescape(update);
     let (tokens, mut depth) =
         (Vec::from_iter(tokens(update).filter(|it| it.kind != TokenKind::Comment)), 0_isize);
