@@ -17,9 +17,10 @@ use crate::{
 pub enum Command {
     /// Creates the cluster, at version 0. The nodes are numbered in this order, from 0.
     Create { nodes: Vec<Profile>, rules: Rules },
-    /// A leader has begun its term, which ends the attempt of the one before.
+    /// A leader has begun its term, and goes on with the attempt of the one before. From now on only its own
+    /// [term](Self::term) is accepted.
     Elected { term: u64 },
-    /// A new group of voters has taken over. It skips so many job ids, drawn at random, so that no file is named like one
+    /// A new group of voters has taken over, which ends the attempt. It skips so many job ids, drawn at random, so that no file is named like one
     /// from a part of the history that was lost.
     Recovered { jobs_skipped: u64 },
     /// The node at `address` knows of these events. If the catalog lacks any, it waits for a `Restore`.
@@ -126,29 +127,46 @@ pub enum Command {
     StartAttempt { term: u64, run: u64, placement: Placement, afresh: bool, at_ms: u64 },
     /// At the fixpoint of changeset `changeset - 1`: is there a changeset `changeset`? Everyone who asks gets the same
     /// [`Outcome::Changeset`]. The log of batches is sealed with the last changeset, or when there is none.
-    NextChangeset { attempt: JobId, changeset: u32 },
+    NextChangeset { term: u64, attempt: JobId, changeset: u32 },
     /// Records the state after a round.
-    Checkpoint { attempt: JobId, checkpoint: Checkpoint },
+    Checkpoint { term: u64, attempt: JobId, checkpoint: Checkpoint },
     /// A changeset has taken a triple from its last graph. Ends the attempt, and has the next one build from nothing.
-    TurnToRebuild { attempt: JobId },
+    TurnToRebuild { term: u64, attempt: JobId },
     /// Lets deletions, withdrawals and changes of rules set the run back again, if this guard is still on it.
     LiftGuard { guard: Guard },
-    /// Ends an attempt, lifting its seal. If it has ended already, only adds to its report.
-    EndAttempt { attempt: JobId, last_round: u32, reason: String },
+    /// Ends an attempt, lifting its seal.
+    EndAttempt { term: u64, attempt: JobId, reason: String },
+    /// Adds to the report of an attempt, open or not, that it got as far as this round.
+    NoteRound { attempt: JobId, round: u32 },
     /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
     /// `details` is JSON for the run's report.
-    Publish { attempt: JobId, triples: u64, details: String, at_ms: u64 },
+    Publish { term: u64, attempt: JobId, triples: u64, details: String, at_ms: u64 },
     /// Adds to a run's report what it changed, as JSON.
     NoteChanges { run: u64, changes: String, contradictions: BTreeMap<String, u64> },
     /// Gives up a run that retrying cannot help.
-    FailRun { run: u64, reason: String, at_ms: u64 },
+    FailRun { term: u64, run: u64, reason: String, at_ms: u64 },
     /// Ends a run at any stage, unless it has published. One that has ended otherwise stays as it is.
     CancelRun { run: u64, at_ms: u64 },
     /// Ends the run of this attempt, which is about to fill the disks.
-    StopRunaway { attempt: JobId, reason: String, at_ms: u64 },
+    StopRunaway { term: u64, attempt: JobId, reason: String, at_ms: u64 },
 }
 
 impl Command {
+    /// The term of the coordinator that sends it, if it decides anything about an attempt. It is refused in any other term.
+    pub fn term(&self) -> Option<u64> {
+        match *self {
+            Self::StartAttempt { term, .. }
+            | Self::NextChangeset { term, .. }
+            | Self::Checkpoint { term, .. }
+            | Self::TurnToRebuild { term, .. }
+            | Self::EndAttempt { term, .. }
+            | Self::Publish { term, .. }
+            | Self::FailRun { term, .. }
+            | Self::StopRunaway { term, .. } => Some(term),
+            _ => None,
+        }
+    }
+
     /// Whether it brings changes or text for a report, which may quote terms.
     pub fn may_quote_terms(&self) -> bool {
         matches!(

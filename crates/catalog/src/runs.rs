@@ -1,7 +1,7 @@
 //! Runs, their attempts and their changesets.
 //!
 //! Invariants: at most one attempt is open, and only it can record anything. It ends as soon as one of its
-//! nodes restarts or falls silent, or its leader is replaced. The run's checkpoint follows the current
+//! nodes restarts or falls silent. A new leader takes it over, and only that one is heeded. The run's checkpoint follows the current
 //! rules, so any attempt may go on from it. Its first changeset takes back the withdrawn batches.
 
 use std::sync::Arc;
@@ -86,7 +86,6 @@ impl Catalog {
             if planted("superseded-publication") && self.attempt().is_some() {
                 self.record_version(0, "", 0);
             }
-            self.end_attempt("the coordinator changed");
         }
     }
 
@@ -112,16 +111,12 @@ impl Catalog {
 
     pub(crate) fn start_attempt(
         &mut self,
-        term: u64,
         run: u64,
         placement: &Placement,
         afresh: bool,
         at_ms: u64,
     ) -> Result<JobId, Refusal> {
         self.check_run(run)?;
-        if term != self.term {
-            return Err(Refusal::Superseded);
-        }
         self.check_remains()?;
         self.end_attempt("a new attempt was started");
         let participants = Vec::from_iter(placement.nodes());
@@ -164,11 +159,10 @@ impl Catalog {
         Ok(self.open_attempt(id)?.changesets.len() > changeset)
     }
 
-    pub(crate) fn give_up(&mut self, id: JobId, last_round: u32, reason: &str) {
-        self.note_round(id, last_round);
-        if self.open_attempt(id).is_ok() {
-            self.end_attempt(reason);
-        }
+    pub(crate) fn give_up(&mut self, id: JobId, reason: &str) -> Result<(), Refusal> {
+        self.open_attempt(id)?;
+        self.end_attempt(reason);
+        Ok(())
     }
 
     pub(crate) fn fail_run(&mut self, run: u64, reason: &str, at_ms: u64) -> Result<(), Refusal> {

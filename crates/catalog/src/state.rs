@@ -98,6 +98,7 @@ impl Catalog {
             C::Create { nodes, rules } => self.create(nodes, rules)?,
             C::Elected { term } => self.elected(*term),
             _ if !self.is_created() => return Err(Refusal::NotCreated),
+            _ if command.term().is_some_and(|term| term != self.term) => return Err(Refusal::Superseded),
             C::SaveBatch { .. }
             | C::RefillBatch { .. }
             | C::Withdraw { .. }
@@ -109,6 +110,8 @@ impl Catalog {
                 self.check_serving()?
             }
             C::Recovered { jobs_skipped } => {
+                // A history that was lost may have had the same terms.
+                self.end_attempt("the voters were restarted");
                 self.forget_spared();
                 self.skip_jobs(*jobs_skipped)?
             }
@@ -161,25 +164,26 @@ impl Catalog {
             }
             C::StartRun { .. } if self.awaits_any() => return Err(Refusal::Restoring),
             C::StartRun { rebuild, at_ms } => return Ok(Outcome::Run(self.start_run(*rebuild, *at_ms))),
-            C::StartAttempt { term, run, placement, afresh, at_ms } => {
-                return self.start_attempt(*term, *run, placement, *afresh, *at_ms).map(Outcome::Job);
+            C::StartAttempt { run, placement, afresh, at_ms, .. } => {
+                return self.start_attempt(*run, placement, *afresh, *at_ms).map(Outcome::Job);
             }
-            C::NextChangeset { attempt, changeset } => {
+            C::NextChangeset { attempt, changeset, .. } => {
                 return self.next_changeset(*attempt, *changeset).map(Outcome::Changeset);
             }
-            C::Checkpoint { attempt, checkpoint } => self.checkpoint(*attempt, checkpoint)?,
-            C::TurnToRebuild { attempt } => self.turn_to_rebuild(*attempt)?,
+            C::Checkpoint { attempt, checkpoint, .. } => self.checkpoint(*attempt, checkpoint)?,
+            C::TurnToRebuild { attempt, .. } => self.turn_to_rebuild(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),
-            C::EndAttempt { attempt, last_round, reason } => self.give_up(*attempt, *last_round, reason),
-            C::Publish { attempt, triples, details, at_ms } => {
+            C::EndAttempt { attempt, reason, .. } => self.give_up(*attempt, reason)?,
+            C::NoteRound { attempt, round } => self.note_round(*attempt, *round),
+            C::Publish { attempt, triples, details, at_ms, .. } => {
                 return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
             }
             C::NoteChanges { run, changes, contradictions } => {
                 self.note_changes(*run, changes, contradictions)?
             }
             C::CancelRun { run, at_ms } => self.cancel_run(*run, *at_ms)?,
-            C::StopRunaway { attempt, reason, at_ms } => self.stop_runaway(*attempt, reason, *at_ms)?,
-            C::FailRun { run, reason, at_ms } => self.fail_run(*run, reason, *at_ms)?,
+            C::StopRunaway { attempt, reason, at_ms, .. } => self.stop_runaway(*attempt, reason, *at_ms)?,
+            C::FailRun { run, reason, at_ms, .. } => self.fail_run(*run, reason, *at_ms)?,
         }
         Ok(Outcome::Done)
     }

@@ -149,7 +149,7 @@ fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
     for (machines, nodes_each, workers) in SHAPES {
         let mut catalog = cluster(machines, nodes_each, workers);
         let attempt = catalog.attempt().unwrap().id;
-        catalog.apply(&Command::EndAttempt { attempt, last_round: 0, reason: String::new() }).unwrap();
+        catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
         catalog.apply(&Command::Drain { node: NodeId(0), draining: true }).unwrap();
         let usable = catalog.usable_nodes();
         for troubled in [BTreeSet::from([*usable.last().unwrap()]), BTreeSet::new()] {
@@ -175,7 +175,7 @@ fn most<K: Ord>(keys: impl Iterator<Item = K>) -> usize {
 /// Ends the attempt, and lets the coordinator move partitions as it would between runs.
 fn settle(catalog: &mut Catalog) {
     let attempt = catalog.attempt().unwrap().id;
-    catalog.apply(&Command::EndAttempt { attempt, last_round: 0, reason: String::new() }).unwrap();
+    catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
     if let Some(command) = policy::rebalance(catalog, &BTreeSet::new()) {
         catalog.apply(&command).unwrap();
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::Command::{self, *};
-use tessera_catalog::coordinator::{Coordinator, Observation, Step, WaitForHolders};
+use tessera_catalog::coordinator::{Coordinator, DiskUse, Observation, Saved, Step, WaitForHolders};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
     NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Upload, Version,
@@ -55,7 +55,7 @@ fn checkpoint_of(attempt: JobId, fixpoint: bool, holders: &[u32]) -> Command {
     let changes = vec![Change { partition: 0, keep: 0, segments: vec![label(attempt.0)], holders }];
     let checkpoint =
         tessera_catalog::Checkpoint { changesets_taken: 1, fixpoint, changes, ..Default::default() };
-    Checkpoint { attempt, checkpoint }
+    Checkpoint { term: 0, attempt, checkpoint }
 }
 
 /// Batch `a` is saved, jobs 1 and 2 are open, and an attempt has just started.
@@ -71,8 +71,12 @@ fn running() -> Catalog {
     catalog
 }
 
+fn end_attempt() -> Command {
+    EndAttempt { term: 0, attempt: ATTEMPT, reason: "a node was slow".into() }
+}
+
 fn publish() -> Command {
-    Publish { attempt: ATTEMPT, triples: 9, details: String::new(), at_ms: 0 }
+    Publish { term: 0, attempt: ATTEMPT, triples: 9, details: String::new(), at_ms: 0 }
 }
 
 #[test]
@@ -80,7 +84,9 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     use Refusal::*;
     let done = || checkpoint(true, &[0, 1]);
     let save_b = || save(1, "b", &[0, 1, 2]);
-    let seal = || NextChangeset { attempt: ATTEMPT, changeset: 1 };
+    let seal = || NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 };
+    let fail = || FailRun { term: 0, run: 1, reason: String::new(), at_ms: 0 };
+    let stop = || StopRunaway { term: 0, attempt: ATTEMPT, reason: String::new(), at_ms: 0 };
     let withdraw = || Withdraw { batch: "a".into(), if_match: None };
     let set_rules =
         || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]), at_ms: 0 };
@@ -103,6 +109,17 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
         ("a checkpoint with one copy", vec![checkpoint(true, &[0])], ShortOfCopies(file(3))),
         ("a checkpoint after a restart", vec![restart(1), done()], Superseded),
         ("publishing after an election", vec![done(), Elected { term: 1 }, publish()], Superseded),
+        ("a checkpoint after an election", vec![Elected { term: 1 }, done()], Superseded),
+        ("sealing after an election", vec![Elected { term: 1 }, seal()], Superseded),
+        ("ending an attempt after an election", vec![Elected { term: 1 }, end_attempt()], Superseded),
+        (
+            "a rebuild after an election",
+            vec![Elected { term: 1 }, TurnToRebuild { term: 0, attempt: ATTEMPT }],
+            Superseded,
+        ),
+        ("failing after an election", vec![Elected { term: 1 }, fail()], Superseded),
+        ("stopping after an election", vec![Elected { term: 1 }, stop()], Superseded),
+        ("publishing after a recovery", vec![done(), Recovered { jobs_skipped: 1 }, publish()], Superseded),
         ("publishing after a successor", vec![done(), start_attempt(0), publish()], Superseded),
         ("publishing after a withdrawal", vec![done(), withdraw(), publish()], Superseded),
         ("publishing after new rules", vec![done(), set_rules(), publish()], Superseded),
@@ -144,7 +161,7 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
     let mut catalog = running();
     for (command, outcome) in [
         (checkpoint(true, &[0, 1]), Outcome::Done),
-        (NextChangeset { attempt: ATTEMPT, changeset: 1 }, Outcome::Changeset(false)),
+        (NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }, Outcome::Changeset(false)),
         (save(0, "a", &[]), saved(false, 1)),
         (publish(), Outcome::Version(1)),
         (save(1, "b", &[0, 1, 3]), saved(true, 2)),
@@ -333,7 +350,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
 #[test]
 fn the_coordinator_lifts_a_guard_later_after_each_setback() {
     let (mut catalog, now) = (running(), Instant::now());
-    let mut coordinator = Coordinator::new(0, None, &catalog, now);
+    let mut coordinator = Coordinator::new(0, None, now);
     for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
         let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
         catalog.apply(&SetRules { rules: Arc::new(rules), at_ms: 0 }).unwrap();
@@ -364,7 +381,7 @@ fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
         for command in [saved, Join { profile: third }, ready, silence(0), silence(1)] {
             catalog.apply(&command).unwrap();
         }
-        let mut coordinator = Coordinator::new(0, None, &catalog, now);
+        let mut coordinator = Coordinator::new(0, None, now);
         let starts_afresh = |seconds: &u64| {
             let now = now + Duration::from_secs(*seconds);
             coordinator.answering([2, 3, 4].map(NodeId).into());
@@ -393,7 +410,7 @@ fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
             wait.look(&catalog, now);
             if seconds.is_multiple_of(lasts) {
                 catalog.apply(&Elected { term: seconds + 1 }).unwrap();
-                coordinator = Some(Coordinator::new(seconds + 1, None, &catalog, now).after(wait));
+                coordinator = Some(Coordinator::new(seconds + 1, None, now).after(wait));
             }
             let coordinator = coordinator.as_mut().unwrap();
             coordinator.answering([2, 3, 4].map(NodeId).into());
@@ -402,6 +419,85 @@ fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
             matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
         };
         assert_eq!((0..1000).find(starts_afresh), Some(expected), "{lasts}");
+    }
+}
+
+#[test]
+fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
+    // (the checkpoint was recorded before the election, how the second member's input was shared out)
+    for (is_recorded, sharing) in [(true, 7), (false, 7), (false, 8)] {
+        let (mut catalog, now) = (running(), Instant::now());
+        let Checkpoint { checkpoint: whole, .. } = checkpoint(true, &[0, 1]) else { unreachable!() };
+        let recorded = is_recorded.then(|| checkpoint(true, &[0, 1]));
+        let seal = NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 };
+        for command in recorded.into_iter().chain([seal, Elected { term: 1 }]) {
+            catalog.apply(&command).unwrap();
+        }
+        let mut coordinator = Coordinator::new(1, None, now);
+        let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
+        for (member, sharing, changes) in [(0, 7, whole.changes), (1, sharing, Vec::new())] {
+            assert!(matches!(coordinator.next(&catalog, &observed), Step::Wait(_)));
+            coordinator.tracker().unwrap().saved(Saved {
+                member: NodeId(member),
+                round: 0,
+                changesets_taken: 1,
+                sharing: Some(sharing),
+                fixpoint: true,
+                header: Default::default(),
+                changes,
+                bundle: None,
+                lines: 5,
+            });
+        }
+        while let Step::Propose(command) = coordinator.next(&catalog, &observed) {
+            catalog.apply(&command).unwrap();
+        }
+        let expected = if sharing == 7 { (1, 10) } else { (0, 0) };
+        assert_eq!((catalog.latest().version, catalog.latest().triples), expected);
+        assert!(catalog.attempt().is_none());
+    }
+}
+
+#[test]
+fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken() {
+    // (case, from and until which second it is slow, the second of an election, GiB of room elsewhere, when the attempt is ended)
+    let cases = [
+        ("little to lose", 5..1000, 0, 100, Some(5)),
+        ("a spell after long loading", 600..660, 0, 100, None),
+        ("slow for good", 600..9000, 0, 100, Some(1188)),
+        ("it hands over the lead", 600..9000, 600, 100, Some(1190)),
+        ("no room for its part", 5..1000, 0, 1, None),
+    ];
+    for (case, slow, elected_at, room, expected) in cases {
+        let (mut catalog, start) = (running(), Instant::now());
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2), NodeId(0)]] };
+        catalog.apply(&StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+        let mut coordinator = Coordinator::new(0, None, start);
+        let observe = |second: u64, is_slow: bool| Observation {
+            now: start + Duration::from_secs(second),
+            at_ms: second * 1000,
+            slow: is_slow.then_some(NodeId(1)).into_iter().collect(),
+            straggler: None,
+        };
+        let ended = (elected_at..2000).find_map(|second| {
+            let step = coordinator.next(&catalog, &observe(second, slow.contains(&second)));
+            let disk = DiskUse { run_bytes: 3 << 30, room_bytes: room << 30 };
+            (0..3).for_each(|member| coordinator.tracker().unwrap().measured(NodeId(member), disk));
+            if let Step::Propose(command) = step { Some((second, command)) } else { None }
+        });
+        assert_eq!(ended.as_ref().map(|(second, _)| *second), expected, "{case}");
+
+        // Once idle, it seems well again.
+        let Some((second, end)) = ended else { continue };
+        catalog.apply(&end).unwrap();
+        let next = (second + 1..second + 9).find_map(|second| {
+            coordinator.answering([0, 1, 2].map(NodeId).into());
+            match coordinator.next(&catalog, &observe(second, false)) {
+                Step::Propose(StartAttempt { placement, .. }) => Some(placement.nodes()),
+                _ => None,
+            }
+        });
+        assert_eq!(next, Some([0, 2].map(NodeId).into()), "{case}");
     }
 }
 
@@ -418,11 +514,11 @@ fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
         (afresh, "no node that was up"),
     ] {
         let mut catalog = running();
-        for command in [checkpoint(false, &[0, 1]), Elected { term: 1 }, command] {
+        for command in [checkpoint(false, &[0, 1]), end_attempt(), Elected { term: 1 }, command] {
             catalog.apply(&command).unwrap();
         }
         let reason = catalog.reports[&1].attempts[0].ended_by.as_ref().unwrap();
-        assert!(reason.starts_with("the coordinator changed") && reason.contains(words), "{reason}");
+        assert!(reason.starts_with("a node was slow") && reason.contains(words), "{reason}");
     }
 }
 
@@ -476,7 +572,7 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]; partitions] };
         let attempt =
             |run, afresh| StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 };
-        let publish = Publish { attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 };
+        let publish = Publish { term: 0, attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 };
         let version = [attempt(1, true), checkpoint_of(JobId(4), true, &[0, 1]), publish];
         // The second change sets the run back.
         for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false), set_rules("b")]) {
@@ -493,14 +589,14 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
     let patch = save_with(1, "b", |upload| upload.source.kind = tessera_api::BatchKind::Patch);
     for (rounds, is_guarded) in [(vec![], false), (vec![checkpoint(true, &[0, 1])], true)] {
         let mut catalog = running();
-        for command in rounds.iter().chain(&[TurnToRebuild { attempt: ATTEMPT }, start_attempt(0)]) {
+        for command in rounds.iter().chain(&[TurnToRebuild { term: 0, attempt: ATTEMPT }, start_attempt(0)]) {
             catalog.apply(command).unwrap();
         }
         assert_eq!(
             catalog.attempt().unwrap().changesets,
             [Changeset { batches: vec!["a".into()], forgotten: vec![] }]
         );
-        assert_eq!(catalog.apply(&TurnToRebuild { attempt: ATTEMPT }), Err(Refusal::Superseded));
+        assert_eq!(catalog.apply(&TurnToRebuild { term: 0, attempt: ATTEMPT }), Err(Refusal::Superseded));
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
         assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());
     }
@@ -518,7 +614,7 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
         catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
         let attempt = catalog.attempt().unwrap().id;
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-        catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     }
     assert!(catalog.main.versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
     // Version 0 has no rules.
@@ -556,7 +652,7 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }).unwrap();
     let attempt = catalog.attempt().unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
-    catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     assert!(catalog.main.closures.keys().eq(&[1, 2]));
     assert_eq!(catalog.under_replicated(), 1, "the chunk counts, but not the segment of the earlier version");
 
@@ -575,7 +671,7 @@ fn publish_another(catalog: &mut Catalog) {
     catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
     let attempt = catalog.attempt().unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-    catalog.apply(&Publish { attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
 }
 
 #[test]
@@ -618,7 +714,7 @@ fn with_large_steps() -> Catalog {
 fn a_run_is_no_runaway_while_large_steps_take_its_room() {
     let (mut catalog, start) = (with_large_steps(), Instant::now());
     let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
-    let mut coordinator = Coordinator::new(0, None, &catalog, start);
+    let mut coordinator = Coordinator::new(0, None, start);
     let (mut proposed, at) = (Vec::new(), |seconds| start + Duration::from_secs(seconds));
     for now in (0..60).map(at) {
         if catalog.main.run.is_some() && catalog.attempt().is_none() {
@@ -626,7 +722,7 @@ fn a_run_is_no_runaway_while_large_steps_take_its_room() {
             catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
         }
         if let Some(tracker) = coordinator.tracker() {
-            let full = tessera_catalog::coordinator::DiskUse { run_bytes: 1 << 30, room_bytes: 0 };
+            let full = DiskUse { run_bytes: 1 << 30, room_bytes: 0 };
             [0, 1].into_iter().for_each(|member| tracker.measured(NodeId(member), full));
         }
         let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };

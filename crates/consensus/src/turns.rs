@@ -123,6 +123,7 @@ impl Ordering {
             // These state what stays true, or can only cost time.
             C::Erased { .. }
             | C::Spared { .. }
+            | C::NoteRound { .. }
             | C::NoteEffect { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }

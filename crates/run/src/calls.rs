@@ -25,6 +25,8 @@ const CAUSES_MAX: usize = 3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedRound {
     pub attempt: JobId,
+    /// Only the coordinator of this term takes it.
+    pub term: u64,
     pub saved: Saved,
     pub costs: Costs,
 }
@@ -59,6 +61,23 @@ pub struct Costs {
     pub peak_memory_bytes: u64,
 }
 
+impl Costs {
+    /// Takes in all that the member's earlier rounds cost, except the counts that their checkpoints have recorded.
+    pub fn add_earlier(&mut self, earlier: Self) {
+        self.statistics.phases.add(earlier.statistics.phases);
+        self.busy_seconds.iter_mut().zip(earlier.busy_seconds).for_each(|(sum, more)| *sum += more);
+        self.work.iter_mut().zip(earlier.work).for_each(|(sum, more)| *sum += more);
+        for (home, seconds) in earlier.save_seconds {
+            match self.save_seconds.iter_mut().find(|(known, _)| *known == home) {
+                Some((_, sum)) => *sum += seconds,
+                None => self.save_seconds.push((home, seconds)),
+            }
+        }
+        self.held_seconds += earlier.held_seconds;
+        self.written_bytes += earlier.written_bytes;
+    }
+}
+
 impl Call for SavedRound {
     const NAME: &'static str = "run.saved";
     type Reply = Option<()>;
@@ -81,6 +100,8 @@ impl Call for NextShare {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Failed {
     pub attempt: JobId,
+    /// Only the coordinator of this term takes it.
+    pub term: u64,
     pub member: NodeId,
     pub fault: Fault,
 }

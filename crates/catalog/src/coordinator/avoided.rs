@@ -24,6 +24,9 @@ pub struct AvoidedNodes {
     /// One crash may be chance, and the node has its partitions at hand. A second makes it `broken`.
     crashed: BTreeMap<NodeId, Instant>,
     slow: BTreeMap<NodeId, Instant>,
+    /// The run in progress, and the slow nodes for which one of its attempts was ended. Such a node may seem well once it is idle, and
+    /// would cost the next attempt too.
+    slow_in_run: (Option<u64>, BTreeSet<NodeId>),
     /// The first of each pair could not reach the second.
     cuts: BTreeMap<(NodeId, NodeId), Instant>,
 }
@@ -61,6 +64,19 @@ impl AvoidedNodes {
             && self.slow.insert(node, now + SLOWNESS_REMEMBERED).is_none()
     }
 
+    /// Keeps this one of `members` out until the run has ended, unless too many are.
+    pub fn add_slow_in_run(&mut self, node: NodeId, members: usize) {
+        if self.slow_in_run.1.len() < members.div_ceil(MEMBERS_PER_SLOW_ONE) {
+            self.slow_in_run.1.insert(node);
+        }
+    }
+
+    pub fn note_run(&mut self, run: Option<u64>) {
+        if self.slow_in_run.0 != run {
+            self.slow_in_run = (run, BTreeSet::new());
+        }
+    }
+
     /// Every node that is under a suspicion.
     pub fn all(&mut self, now: Instant) -> BTreeSet<NodeId> {
         self.expire(now);
@@ -84,7 +100,7 @@ impl AvoidedNodes {
         };
         self.broken.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
         while self.ends_of_cuts(&chosen).into_iter().any(|node| leave_out(&mut chosen, node)) {}
-        self.slow.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
+        self.slow.keys().chain(&self.slow_in_run.1).for_each(|node| _ = leave_out(&mut chosen, *node));
         chosen
     }
 

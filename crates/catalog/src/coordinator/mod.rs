@@ -2,8 +2,9 @@
 //! until the run is published. A node drives this with its sockets and its clock, and the simulation with its own.
 //!
 //! Each [`Step`] follows from the catalog as it is, so a proposal whose outcome is unknown needs no care: it is
-//! simply made again if it is still due. A new leader knows only how long the run has waited for the holders of its
-//! checkpoint. It loses what the last one had learnt about troubled nodes, and how long a run has been guarded.
+//! simply made again if it is still due. A new leader takes over the open attempt, whose members report to it anew. It also knows how long
+//! the run has waited for the holders of its checkpoint.
+//! It loses what the last one had learnt about troubled nodes, and how long a run has been guarded.
 
 mod avoided;
 mod reports;
@@ -12,6 +13,7 @@ mod shares;
 mod step;
 mod tracker;
 mod wait;
+mod weighing;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -23,7 +25,7 @@ use self::step::LOOK_EVERY;
 pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
 pub use self::wait::WaitForHolders;
-use crate::{Catalog, Command, Guard, Health, JobId, NodeId, Run, RunState, policy};
+use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunState, policy};
 
 /// How long to wait for the only holders of a segment, as while a whole cluster starts, before
 /// recomputing the closure without them.
@@ -55,8 +57,6 @@ const GUARD_TIME: Duration = Duration::from_secs(600);
 pub struct Coordinator {
     term: u64,
     run_every: Option<Duration>,
-    /// An attempt that was open already. Its reports went to another, so it can only be replaced.
-    inherited: Option<JobId>,
     avoided: AvoidedNodes,
     answering: Option<BTreeSet<NodeId>>,
     idle_since: Instant,
@@ -83,12 +83,11 @@ struct RetryState {
 }
 
 impl Coordinator {
-    /// `catalog` must be of `term`. With `run_every`, a run starts that long after the last if there is news.
-    pub fn new(term: u64, run_every: Option<Duration>, catalog: &Catalog, now: Instant) -> Self {
+    /// With `run_every`, a run starts that long after the last if there is news.
+    pub fn new(term: u64, run_every: Option<Duration>, now: Instant) -> Self {
         Self {
             term,
             run_every,
-            inherited: catalog.attempt().map(|attempt| attempt.id),
             avoided: AvoidedNodes::default(),
             answering: None,
             idle_since: now,
@@ -107,6 +106,11 @@ impl Coordinator {
         Self { wait, ..self }
     }
 
+    /// The term in which it leads.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     /// The attempt being tracked, which takes its members' reports.
     pub fn tracker(&mut self) -> Option<&mut AttemptTracker> {
         self.tracker.as_mut()
@@ -119,7 +123,7 @@ impl Coordinator {
 
     /// What to do now. `catalog` may lag, but must never be older than the one before.
     pub fn next(&mut self, catalog: &Catalog, observed: &Observation) -> Step {
-        self.follow(catalog, observed.now);
+        self.follow(catalog, observed);
         if let Some(guard) = self.expired_guard(catalog, observed.now) {
             return Step::Propose(Command::LiftGuard { guard });
         }
@@ -132,9 +136,10 @@ impl Coordinator {
         }
         let (command, pause) = match (&catalog.main.run, answering) {
             (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
-            (Some(run), _) if let Some(reason) = self.tries.failure.take() => {
-                (Some(Command::FailRun { run: run.id, reason, at_ms: observed.at_ms }), PAUSES.0)
-            }
+            (Some(run), _) if let Some(reason) = self.tries.failure.take() => (
+                Some(Command::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }),
+                PAUSES.0,
+            ),
             (Some(_), _) if catalog.check_remains().is_err() => (None, LOOK_EVERY / 5),
             (Some(_), None) => return Step::PingNodes,
             (Some(run), Some(answering)) => {
@@ -146,7 +151,8 @@ impl Coordinator {
     }
 
     /// Takes note of the attempts and runs that have ended or begun.
-    fn follow(&mut self, catalog: &Catalog, now: Instant) {
+    fn follow(&mut self, catalog: &Catalog, &Observation { now, at_ms, .. }: &Observation) {
+        self.avoided.note_run(catalog.main.run.as_ref().map(|run| run.id));
         let ended = self.tracker.take_if(|tracker| catalog.is_closed(tracker.attempt()));
         let progress = catalog.main.run.as_ref().map(|run| (run.id, run.round));
         if self.tracker.is_some() {
@@ -157,8 +163,8 @@ impl Coordinator {
         } else if let Some(ended) = ended {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
-        if catalog.term == self.term && catalog.attempt().is_some_and(|it| Some(it.id) != self.inherited) {
-            self.tracker = Some(AttemptTracker::new(catalog));
+        if catalog.term == self.term && catalog.attempt().is_some() {
+            self.tracker = Some(AttemptTracker::new(catalog, now, at_ms));
         }
     }
 

@@ -13,6 +13,9 @@ pub struct Saved {
     pub round: u32,
     /// How many of the attempt's changesets it includes.
     pub changesets_taken: u32,
+    /// Tells apart the ways to share out the last of those. Two leaders may each have given some members their shares, and
+    /// done it differently, so that a chunk was loaded twice or never.
+    pub sharing: Option<u64>,
     /// Whether nothing is left to derive from those changesets.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
@@ -43,6 +46,8 @@ pub enum Share {
         batches: Vec<(u32, u64)>,
         /// The sequence numbers of the batches whose changes are to be forgotten first.
         forgotten: Vec<u64>,
+        /// For [`Saved::sharing`].
+        sharing: u64,
     },
     /// The attempt has had its last changeset.
     Finished,

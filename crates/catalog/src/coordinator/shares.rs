@@ -23,6 +23,12 @@ pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> C
     deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect()))
 }
 
+/// A hash of who has got which.
+pub fn fingerprint(shares: &ChunkShares) -> u64 {
+    let dealt = shares.iter().flat_map(|(member, share)| share.iter().flat_map(|(at, _)| [member.0, *at]));
+    xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(dealt.flat_map(u32::to_le_bytes)))
+}
+
 /// The largest chunks go first, each to the least loaded of its holders unless that would put the holder
 /// over its due, and otherwise to the least loaded of all.
 fn deal<C>(

@@ -1,7 +1,8 @@
 //! Takes one attempt from its start to publication, or to its end.
 //!
 //! Invariant: a round becomes a checkpoint only when every member has saved it and all rounds before it,
-//! and all agree on its header. Reports may come twice, and in any order.
+//! and all agree on its header and on how its input was shared out. Reports may come twice, and in any order. An earlier leader may have
+//! begun the attempt. Its members then repeat their reports, from that of the last checkpoint on.
 //!
 //! There is no limit on how long a round may take. An attempt ends only when the catalog ends it, a member
 //! says that it cannot go on, the others would be quicker without one of them, or it is about to fill the disks.
@@ -11,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use super::avoided::AvoidedNodes;
 use super::runaway::DiskUse;
-use super::shares::{ChunkShares, share_out};
+use super::shares::{ChunkShares, fingerprint, share_out};
 use super::step::LOOK_EVERY;
+use super::weighing::{UnsavedWork, others_have_room};
 use super::{Fault, Observation, Saved, Share, Step, runaway};
 use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, planted};
 
@@ -27,14 +29,13 @@ const FREEING_TIME: Duration = Duration::from_secs(5);
 
 /// The coordinator's side of one attempt.
 pub struct AttemptTracker {
+    term: u64,
     attempt: JobId,
     members: Vec<NodeId>,
-    /// The reports on the rounds that the catalog has not been seen to record.
+    /// The reports on the round of the last checkpoint that the catalog has been seen to record, and on those after it.
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
-    /// The lines of the canonical form, if the last checkpoint is a fixpoint.
-    lines: u64,
-    /// A changeset is shared out once, so every chunk goes to exactly one member. With it, where each batch starts, and its sequence number.
-    changesets: BTreeMap<u32, (ChunkShares, Vec<(u32, u64)>)>,
+    changesets: BTreeMap<u32, SharedOut>,
+    unsaved: UnsavedWork,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
     /// Whether large steps took room on the disks when it began.
@@ -45,6 +46,14 @@ pub struct AttemptTracker {
     ending: Option<Ending>,
 }
 
+/// A leader shares a changeset out once, so every chunk goes to exactly one member.
+struct SharedOut {
+    shares: ChunkShares,
+    fingerprint: u64,
+    /// Where each batch starts, and its sequence number.
+    starts: Vec<(u32, u64)>,
+}
+
 struct Ending {
     reason: String,
     /// Whether time or other nodes may mend it, as they would not mend a bug or a lack of memory.
@@ -52,13 +61,14 @@ struct Ending {
 }
 
 impl AttemptTracker {
-    pub(super) fn new(catalog: &Catalog) -> Self {
+    pub(super) fn new(catalog: &Catalog, now: Instant, at_ms: u64) -> Self {
         let attempt = catalog.attempt().expect("an attempt is open");
         Self {
+            term: catalog.term,
             attempt: attempt.id,
             members: attempt.participants.clone(),
             waiting: BTreeMap::new(),
-            lines: 0,
+            unsaved: UnsavedWork::new(catalog, now, at_ms),
             changesets: BTreeMap::new(),
             faults: Vec::new(),
             disks: BTreeMap::new(),
@@ -73,6 +83,11 @@ impl AttemptTracker {
     /// The attempt. Only reports about it may be passed on.
     pub fn attempt(&self) -> JobId {
         self.attempt
+    }
+
+    /// The term of its coordinator.
+    pub fn term(&self) -> u64 {
+        self.term
     }
 
     /// A member has saved a round.
@@ -102,19 +117,25 @@ impl AttemptTracker {
         let Some(Changeset { batches, forgotten }) = attempt.changesets.get(changeset as usize) else {
             return attempt.sealed.then_some(Share::Finished);
         };
-        if planted("shared-out-anew") {
-            self.changesets.clear();
-        }
         let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
         let start = |id: &String| {
             let end = next + catalog.chunks_to_load(id).len() as u32;
             (std::mem::replace(&mut next, end), sequence(id))
         };
-        let share = || (share_out(catalog, &self.members, batches), batches.iter().map(start).collect());
-        let (shares, starts) = self.changesets.entry(changeset).or_insert_with(share);
+        let share = || {
+            let shares = share_out(catalog, &self.members, batches);
+            SharedOut {
+                fingerprint: fingerprint(&shares),
+                shares,
+                starts: batches.iter().map(start).collect(),
+            }
+        };
+        let SharedOut { shares, fingerprint, starts } =
+            self.changesets.entry(changeset).or_insert_with(share);
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
             batches: starts.clone(),
+            sharing: if planted("shares-not-compared") { 0 } else { *fingerprint },
             forgotten: forgotten.iter().map(sequence).collect(),
         })
     }
@@ -139,7 +160,7 @@ impl AttemptTracker {
             },
         };
         let reason = self.ending.insert(ending).reason.clone();
-        Step::Propose(Command::EndAttempt { attempt: self.attempt, last_round: 0, reason })
+        Step::Propose(Command::EndAttempt { term: self.term, attempt: self.attempt, reason })
     }
 
     fn go_on(
@@ -149,39 +170,43 @@ impl AttemptTracker {
         answering: Option<BTreeSet<NodeId>>,
         avoided: &mut AvoidedNodes,
     ) -> Result<Step, Ending> {
-        let (attempt, open) = (self.attempt, catalog.attempt().expect("the attempt is open"));
+        let (term, attempt, open) =
+            (self.term, self.attempt, catalog.attempt().expect("the attempt is open"));
+        let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
+        self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
-            return Ok(Step::Propose(Command::TurnToRebuild { attempt }));
+            return Ok(Step::Propose(Command::TurnToRebuild { term, attempt }));
         }
         if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
             let run = catalog.main.run.as_ref().expect("an attempt has a run").id;
-            return Ok(Step::Propose(Command::FailRun { run, reason, at_ms: observed.at_ms }));
+            return Ok(Step::Propose(Command::FailRun { term, run, reason, at_ms: observed.at_ms }));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
-            return Ok(Step::Propose(Command::Checkpoint { attempt, checkpoint }));
+            return Ok(Step::Propose(Command::Checkpoint { term, attempt, checkpoint }));
         }
         let closure = catalog.checkpointed();
         let is_finished =
             open.sealed && open.changesets_taken as usize == open.changesets.len() && closure.fixpoint;
         // The catalog refuses the publication if the copies are still not there.
         if is_finished
+            && let Some(triples) = self.checkpointed_lines(catalog)
             && (catalog.partition_short_of_copies(closure).is_none()
                 || catalog.is_unreachable(closure)
                 || observed.now - *self.finished_since.get_or_insert(observed.now) >= COPIES_TIME_MAX)
         {
-            let (triples, details) = (self.lines, String::new());
-            return Ok(Step::Propose(Command::Publish { attempt, triples, details, at_ms: observed.at_ms }));
+            let (details, at_ms) = (String::new(), observed.at_ms);
+            return Ok(Step::Propose(Command::Publish { term, attempt, triples, details, at_ms }));
         }
         if !is_finished && let Some(reason) = self.runaway(catalog) {
             if self.had_old_steps {
                 return self.make_room(catalog, observed.now);
             }
-            return Ok(Step::Propose(Command::StopRunaway { attempt, reason, at_ms: observed.at_ms }));
+            return Ok(Step::Propose(Command::StopRunaway { term, attempt, reason, at_ms: observed.at_ms }));
         }
         if !self.faults.is_empty() {
             return self.find_cause(catalog, observed.now, answering, avoided);
         }
-        if !is_finished && let Some(slow) = self.slow_member(catalog, observed, avoided) {
+        if !is_finished && let Some(slow) = self.member_to_leave_out(catalog, slow, observed, avoided) {
             return Err(Ending { reason: format!("{} is too slow", catalog.name(slow)), is_explained: true });
         }
         Ok(Step::Wait(observed.now + LOOK_EVERY))
@@ -190,19 +215,22 @@ impl AttemptTracker {
     /// The checkpoint after the catalog's last, if all have saved its round. Its statistics are the driver's to add.
     fn checkpoint(&mut self, catalog: &Catalog, open: &Attempt) -> Result<Option<Checkpoint>, Ending> {
         let round = catalog.next_round();
-        self.waiting = self.waiting.split_off(&round);
+        self.waiting = self.waiting.split_off(&round.saturating_sub(1));
         let needed = self.members.len() - usize::from(planted("checkpoint-without-a-member"));
         let Some(reports) = self.waiting.get(&round).filter(|reports| reports.len() >= needed) else {
             return Ok(None);
         };
         let first = reports.values().next().expect("an attempt has members");
+        if reports.values().any(|report| report.sharing != first.sharing) {
+            let reason = "the leader changed while the input was being shared out".to_owned();
+            return Err(Ending { reason, is_explained: true });
+        }
         if reports.values().any(|report| !report.agrees_with(first)) {
             return Err(Ending {
                 reason: format!("the members disagree about round {round}"),
                 is_explained: false,
             });
         }
-        self.lines = reports.values().map(|report| report.lines).sum();
         Ok(Some(Checkpoint {
             number: open.checkpoints,
             round,
@@ -213,6 +241,12 @@ impl AttemptTracker {
             bundles: reports.values().filter_map(|report| report.bundle.clone()).collect(),
             ..Checkpoint::default()
         }))
+    }
+
+    /// The lines of the canonical form, if the last checkpoint is a fixpoint. `None` until all members have reported its round to this leader.
+    fn checkpointed_lines(&self, catalog: &Catalog) -> Option<u64> {
+        let reports = self.waiting.get(&catalog.main.run.as_ref()?.round?)?;
+        (reports.len() == self.members.len()).then(|| reports.values().map(|report| report.lines).sum())
     }
 
     /// Why the run has to be stopped, if it does. What is growing is for the driver to add.
@@ -238,22 +272,27 @@ impl AttemptTracker {
         Err(Ending { reason: "it needed the room of old changes".to_owned(), is_explained: true })
     }
 
-    /// A member that holds the others up, if they can do without it.
-    fn slow_member(
+    /// The `slow` member or a straggler, if the others can do without it and are better off so.
+    fn member_to_leave_out(
         &self,
         catalog: &Catalog,
+        slow: Option<NodeId>,
         observed: &Observation,
         avoided: &mut AvoidedNodes,
     ) -> Option<NodeId> {
-        let can_go = |leaves: &dyn Fn(&NodeId) -> bool| {
-            catalog.machines_up(self.members.iter().copied().filter(|it| !leaves(it)))
-                >= catalog.copies.segment
+        let can_go = |node: NodeId, leaves: &dyn Fn(&NodeId) -> bool| {
+            let staying = self.members.iter().copied().filter(|it| !leaves(it));
+            catalog.machines_up(staying) >= catalog.copies.segment
+                && others_have_room(catalog, &self.disks, node)
         };
-        let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
-        slow.filter(|_| can_go(&|member| observed.slow.contains(member))).or_else(|| {
-            let straggler = observed.straggler.filter(|straggler| can_go(&|member| member == straggler))?;
-            avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
-        })
+        let slow = slow.filter(|_| self.unsaved.is_outweighed());
+        if let Some(slow) = slow.filter(|slow| can_go(*slow, &|member| observed.slow.contains(member))) {
+            avoided.add_slow_in_run(slow, self.members.len());
+            return Some(slow);
+        }
+        // A straggler has cost more than the rounds that would be lost, or it would not be called one.
+        let straggler = observed.straggler.filter(|it| can_go(*it, &|member| member == it))?;
+        avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
     }
 
     /// Ends the attempt with the most telling of the members' faults, once that is known.

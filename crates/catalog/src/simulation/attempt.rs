@@ -1,9 +1,9 @@
 //! The members of an attempt. Reasoning is a toy: each round, every partition derives from each new
 //! fact one that is a step deeper, until the depth runs out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::leader::{ask, share};
+use super::leader::{ask, share, tell};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
 use crate::coordinator::{DiskUse, Fault, Saved, Share};
@@ -27,6 +27,7 @@ pub async fn take_part(world: World) {
                 bundled: Vec::new(),
                 round: start.next_round(),
                 changesets_taken: 0,
+                sharings: BTreeMap::new(),
                 files_made: 0,
                 forgotten: Vec::new(),
                 start,
@@ -46,6 +47,7 @@ struct Members {
     bundled: Vec<Fact>,
     round: u32,
     changesets_taken: u32,
+    sharings: BTreeMap<NodeId, u64>,
     files_made: u64,
     /// The batches whose facts the next round takes out.
     forgotten: Vec<String>,
@@ -54,7 +56,8 @@ struct Members {
 impl Members {
     async fn reason(mut self) {
         if let Err(fault) = self.run().await {
-            ask(&self.world, self.id, |tracker, _| tracker.failed(self.members[0], fault)).await;
+            tell(&self.world, self.id, |_| true, |tracker| tracker.failed(self.members[0], fault.clone()))
+                .await;
         }
     }
 
@@ -133,11 +136,12 @@ impl Members {
     }
 
     /// The chunks in all the members' shares, for which each asks in its own time, and the batches to forget.
-    async fn next_changeset(&self) -> Option<(Vec<FileId>, Vec<u64>)> {
+    async fn next_changeset(&mut self) -> Option<(Vec<FileId>, Vec<u64>)> {
         let (mut chunks, mut to_forget) = (Vec::new(), Vec::new());
         for member in &self.members {
             match share(&self.world, self.id, *member, self.changesets_taken).await? {
-                Share::Chunks { chunks: share, forgotten, .. } => {
+                Share::Chunks { chunks: share, forgotten, sharing, .. } => {
+                    self.sharings.insert(*member, sharing);
                     chunks.extend(share.into_iter().map(|(_, file)| file));
                     to_forget = forgotten;
                 }
@@ -166,6 +170,7 @@ impl Members {
                 member,
                 round: self.round,
                 changesets_taken: self.changesets_taken,
+                sharing: self.sharings.get(&member).copied(),
                 fixpoint: new.is_empty(),
                 header: Patch::between(&[], b"header"),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
@@ -219,12 +224,12 @@ async fn save(world: World, attempt: JobId, saved: Saved, bundle_homes: Vec<Node
     let files = segments.chain(saved.bundle.iter().map(|it| (&bundle_homes, it.label.id)));
     let mut copies = files.flat_map(|(homes, id)| homes.iter().map(move |home| (*home, id)));
     if let Some((home, _)) = copies.find(|(home, id)| !world.put(*home, *id)) {
-        ask(&world, attempt, |tracker, _| tracker.failed(saved.member, Fault::Unreachable(home))).await;
+        tell(&world, attempt, |_| true, |tracker| tracker.failed(saved.member, Fault::Unreachable(home)))
+            .await;
         return;
     }
-    while ask(&world, attempt, |tracker, _| tracker.saved(saved.clone())).await.is_some() && world.one_in(8) {
-        world.idle(20).await;
-    }
+    let is_needed = |catalog: &Catalog| catalog.next_round() <= saved.round + 1;
+    tell(&world, attempt, is_needed, |tracker| tracker.saved(saved.clone())).await;
 }
 
 pub fn touches(batch: &str, partition: usize) -> bool {

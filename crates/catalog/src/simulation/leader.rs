@@ -14,7 +14,7 @@ pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 /// Its copy of the catalog lags, so it learns late that it has been replaced.
 pub async fn coordinate(world: World, term: u64) {
     world.apply(Command::Elected { term }).unwrap();
-    let coordinator = Coordinator::new(term, Some(Duration::ZERO), &world.catalog(), world.now());
+    let coordinator = Coordinator::new(term, Some(Duration::ZERO), world.now());
     let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
     if world.catalog().term == term {
         world.state().coordinator = Some(handle.clone());
@@ -76,13 +76,39 @@ pub async fn ask<T>(
     }
 }
 
+/// Tells the coordinator something, now and then twice, and each later one too for as long as it `is_needed`.
+pub async fn tell(
+    world: &World,
+    attempt: JobId,
+    is_needed: impl Fn(&Catalog) -> bool,
+    report: impl Fn(&mut AttemptTracker),
+) {
+    let call = |tracker: &mut AttemptTracker, _: &Catalog| {
+        report(tracker);
+        tracker.term()
+    };
+    while let Some(term) = ask(world, attempt, call).await {
+        if world.one_in(8) {
+            world.idle(20).await;
+            continue;
+        }
+        while world.state().catalog.term == term {
+            give_way().await;
+            let catalog = &world.state().catalog;
+            if catalog.is_closed(attempt) || !is_needed(catalog) {
+                return;
+            }
+        }
+    }
+}
+
 pub async fn share(world: &World, attempt: JobId, member: NodeId, changeset: u32) -> Option<Share> {
     loop {
-        if let Some(share) =
-            ask(world, attempt, |tracker, view| tracker.share(view, member, changeset)).await?
+        match ask(world, attempt, |tracker, view| (tracker.term(), tracker.share(view, member, changeset)))
+            .await?
         {
-            return Some(share);
-        }
-        world.propose(Command::NextChangeset { attempt, changeset }).await;
+            (_, Some(share)) => return Some(share),
+            (term, None) => world.propose(Command::NextChangeset { term, attempt, changeset }).await,
+        };
     }
 }

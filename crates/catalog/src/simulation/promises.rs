@@ -18,6 +18,8 @@ pub fn check_command(
 ) -> Result<(), Broken> {
     let now = &state.catalog;
     ensure(!matches!(result, Err(Refusal::Invalid(_))), "sense", || format!("{command:?}: {result:?}"))?;
+    let is_superseded = command.term().is_some_and(|term| term != before.term);
+    ensure(!is_superseded || result.is_err(), "superseded", || format!("{command:?} was accepted"))?;
     check_ends(before, now, command, result.is_ok())?;
     if result.is_err() || !before.is_created() {
         return Ok(());

@@ -196,15 +196,15 @@ impl World {
     pub fn apply(&self, mut command: Command) -> Result<Outcome, Refusal> {
         let mut state = self.state();
         if planted("superseded-checkpoint")
-            && let (Command::Checkpoint { attempt, checkpoint }, Some(open)) =
+            && let (Command::Checkpoint { attempt, checkpoint, .. }, Some(open)) =
                 (&mut command, state.catalog.attempt())
             && checkpoint.changes.is_empty()
         {
             (*attempt, checkpoint.number, checkpoint.changesets_taken) =
                 (open.id, open.checkpoints, open.changesets.len() as u32);
-            let (attempt, checkpoint) = (*attempt, checkpoint.clone());
-            state.catalog.apply(&Command::Checkpoint { attempt, checkpoint })?;
-            command = Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 };
+            let (term, attempt, checkpoint) = (state.catalog.term, *attempt, checkpoint.clone());
+            state.catalog.apply(&Command::Checkpoint { term, attempt, checkpoint })?;
+            command = Command::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 };
         }
         // It would be admitted as a new node that never answers, for which there is no computer here.
         if let Command::Join { profile } = &command

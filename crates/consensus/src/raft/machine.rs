@@ -1,13 +1,11 @@
 //! openraft's state machine: a [`Replica`], published together with its latest entries for the followers.
 
 use std::io;
-use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
-use tessera_catalog::Command;
 use tokio::sync::watch;
 
 use super::log::Log;
@@ -37,10 +35,8 @@ pub fn snapshot(replica: Replica) -> SnapshotOf<Types, Replica> {
     SnapshotOf::<Types, _> { meta, snapshot: replica }
 }
 
-/// The entry's command, if that may quote terms.
-fn quoting(entry: &Entry) -> Option<Arc<Command>> {
-    let EntryPayload::Normal(proposal) = &entry.payload else { return None };
-    proposal.command.may_quote_terms().then(|| proposal.command.clone())
+fn may_quote_terms(entry: &Entry) -> bool {
+    matches!(&entry.payload, EntryPayload::Normal(proposal) if proposal.command.may_quote_terms())
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {
@@ -68,16 +64,12 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut applied = self.applied.borrow().clone();
-            let (before, quoting) = (applied.replica.catalog.clone(), quoting(&entry));
+            let (before, quotes_terms) = (applied.replica.catalog.clone(), may_quote_terms(&entry));
             let verdict = applied.apply(entry);
             // Earlier entries may quote what a purge erases, and so may a report that comes too late. A snapshot takes
             // their place before anyone hears of the purge, so that no new instance is sent them either.
             let now = &applied.replica.catalog;
-            let is_late = quoting.is_some_and(|command| match *command {
-                // It is never refused.
-                Command::EndAttempt { attempt, .. } => attempt < now.last_purge.next_job,
-                _ => now.revision == before.revision && now.last_purge.version > 0,
-            });
+            let is_late = quotes_terms && now.revision == before.revision && now.last_purge.version > 0;
             if now.last_purge != before.last_purge || is_late {
                 // Waiting for the write would let the leader's disk hold up every read and change in the cluster.
                 // A node waits for it before it says that it has erased, and the next write tells of a failure.
@@ -108,10 +100,13 @@ impl RaftStateMachine<Types> for Machine {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use openraft::StorageError;
     use openraft::storage::RaftLogStorageExt;
     use openraft::testing::log::{StoreBuilder, Suite};
     use tempfile::TempDir;
+    use tessera_catalog::Command;
     use tessera_catalog::{Batch, JobId};
 
     use super::*;
@@ -154,8 +149,7 @@ mod tests {
     async fn a_report_that_comes_after_a_purge_does_not_stay_in_the_file() {
         let commands = [
             Command::NoteChanges { run: 1, changes: "a donor".into(), contradictions: [].into() },
-            // The catalog accepts this one, for its round.
-            Command::EndAttempt { attempt: JobId(7), last_round: 3, reason: "a donor".into() },
+            Command::EndAttempt { term: 0, attempt: JobId(7), reason: "a donor".into() },
         ];
         for command in commands {
             let (_dir, mut log, _) = Builder.build().await.unwrap();

@@ -296,9 +296,9 @@ impl Cluster {
         let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };
         let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, ..Checkpoint::default() };
         for command in [
-            Command::NextChangeset { attempt, changeset: 0 },
-            Command::Checkpoint { attempt, checkpoint },
-            Command::Publish { attempt, triples: 0, details: String::new(), at_ms: 0 },
+            Command::NextChangeset { term, attempt, changeset: 0 },
+            Command::Checkpoint { term, attempt, checkpoint },
+            Command::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 },
         ] {
             node.propose(command).await.unwrap();
         }

@@ -79,6 +79,16 @@ pub struct Phases {
 }
 
 impl Phases {
+    /// Takes in those of another round.
+    pub fn add(&mut self, Self { prepare, load, join, insert, equality, upkeep }: Self) {
+        self.prepare += prepare;
+        self.load += load;
+        self.join += join;
+        self.insert += insert;
+        self.equality += equality;
+        self.upkeep += upkeep;
+    }
+
     /// Each phase with its name.
     pub fn named(self) -> [(&'static str, f64); 6] {
         let Self { prepare, load, join, insert, equality, upkeep } = self;

@@ -33,16 +33,19 @@ pub struct CoordinatorHandle {
 impl CoordinatorHandle {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
         let handle = Arc::new(Self::default());
-        handle.answer(node, async |handle, _, SavedRound { attempt, saved, costs }| {
+        handle.answer(node, async |handle, _, SavedRound { attempt, term, saved, costs }| {
             let report = handle.with(attempt, |tracker, statistics| {
-                statistics.add(saved.round, saved.member, costs);
-                tracker.saved(saved);
+                (tracker.term() == term).then(|| {
+                    statistics.add(saved.round, saved.member, costs);
+                    tracker.saved(saved);
+                })
             });
-            report.await.inspect(|()| handle.news.notify_one())
+            report.await?.inspect(|()| handle.news.notify_one())
         });
-        handle.answer(node, async |handle, _, Failed { attempt, member, fault }| {
-            let report = handle.with(attempt, |tracker, _| tracker.failed(member, fault));
-            report.await.inspect(|()| handle.news.notify_one())
+        handle.answer(node, async |handle, _, Failed { attempt, term, member, fault }| {
+            let report = handle
+                .with(attempt, |tracker, _| (tracker.term() == term).then(|| tracker.failed(member, fault)));
+            report.await?.inspect(|()| handle.news.notify_one())
         });
         handle.answer(node, async |handle, _, Growth { attempt, member, disk, derived, names }| {
             let report = handle.with(attempt, |tracker, statistics| {
@@ -57,6 +60,10 @@ impl CoordinatorHandle {
             handle.with(attempt, |_, statistics| statistics.details(&node.consensus.local())).await
         });
         handle
+    }
+
+    pub fn term(&self) -> Option<u64> {
+        self.current.lock().as_ref().map(|(coordinator, _)| coordinator.term())
     }
 
     pub fn set(&self, coordinator: Option<Coordinator>) {
@@ -140,7 +147,8 @@ impl CoordinatorHandle {
         }
         let _turn = self.asking.lock().await;
         if share().await?.is_none() {
-            node.consensus.propose(Command::NextChangeset { attempt, changeset }).await.ok()?;
+            let term = self.term()?;
+            node.consensus.propose(Command::NextChangeset { term, attempt, changeset }).await.ok()?;
         }
         share().await?
     }

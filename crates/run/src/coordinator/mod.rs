@@ -35,20 +35,27 @@ pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
             let term = tokio::select! {
                 term = async { leadership.wait_for(Option::is_some).await.ok().and_then(|term| *term) } => term,
                 () = follow_wait(&node, &mut wait) => None,
+                () = retire_when_superseded(&node, &handle) => None,
             };
             let Some(term) = term else { return };
-            let catalog = node.consensus.local();
-            handle.set(Some(
-                Coordinator::new(term, node.config.run_every, &catalog, Instant::now()).after(wait),
-            ));
+            // The lead may have lapsed and come back within one term. The members do not repeat their reports then.
+            if handle.term() != Some(term) {
+                handle.set(Some(Coordinator::new(term, node.config.run_every, Instant::now()).after(wait)));
+            }
             tokio::select! {
                 () = coordinate(&node, &handle) => {}
                 () = follow_wait(&node, &mut wait) => {}
                 () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
             }
-            handle.set(None);
         }
     }
+}
+
+/// Never returns.
+async fn retire_when_superseded(node: &Node, handle: &CoordinatorHandle) {
+    _ = node.consensus.watch().wait_for(|catalog| Some(catalog.term) != handle.term()).await;
+    handle.set(None);
+    std::future::pending().await
 }
 
 /// Never returns.

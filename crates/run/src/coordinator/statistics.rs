@@ -1,7 +1,7 @@
 //! Gathers what rounds cost the members of an attempt, for the run's report and to tell how quick each is.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Phase};
 use tessera_catalog::policy::{Effort, median};
@@ -24,6 +24,9 @@ pub struct AttemptStatistics {
     pub names: Names,
     pub efforts: BTreeMap<NodeId, Effort>,
     started: Instant,
+    /// If an earlier leader has recorded checkpoints of the attempt: the last round of those, and how many members will report it
+    /// with their costs so far.
+    inherited: Option<(u32, usize)>,
     /// The names of the rules, as the engine numbers them.
     rules: Vec<String>,
     waiting: BTreeMap<u32, BTreeMap<NodeId, Costs>>,
@@ -41,7 +44,9 @@ pub struct AttemptStatistics {
 impl AttemptStatistics {
     pub fn new(catalog: &Catalog) -> Self {
         let rules = RuleSet::parse(&catalog.main.rules).unwrap_or_default();
+        let inherited = catalog.attempt().filter(|attempt| attempt.checkpoints > 0);
         Self {
+            inherited: inherited.map(|attempt| (catalog.next_round() - 1, attempt.participants.len())),
             straggler: None,
             derived: BTreeMap::new(),
             names: Names::new(),
@@ -59,7 +64,14 @@ impl AttemptStatistics {
     }
 
     pub fn add(&mut self, round: u32, member: NodeId, costs: Costs) {
-        self.waiting.entry(round).or_default().insert(member, costs);
+        let reports = self.waiting.entry(round).or_default();
+        reports.insert(member, costs);
+        if self.inherited.take_if(|inherited| *inherited == (round, reports.len())).is_some() {
+            let reports = std::mem::take(reports);
+            self.last = Some((round, self.account(&reports)));
+            let spent = Duration::from_secs_f64(self.spent_seconds());
+            self.started = self.started.checked_sub(spent).unwrap_or(self.started);
+        }
     }
 
     /// Gives a checkpoint the statistics of its round.
@@ -99,8 +111,7 @@ impl AttemptStatistics {
 
     /// The parts of the run's report that the catalog does not keep, as JSON.
     pub fn details(&self, catalog: &Catalog) -> String {
-        let spent: f64 = self.phase_seconds.iter().map(|(_, seconds)| seconds).sum();
-        let rest = (self.started.elapsed().as_secs_f64() - spent).max(0.0);
+        let rest = (self.started.elapsed().as_secs_f64() - self.spent_seconds()).max(0.0);
         let phases = self.phase_seconds.iter().copied().chain([("finish", rest)]);
         let load =
             Vec::from_iter(self.work.iter().map(|(node, work)| Load { node: node.0, work: work.clone() }));
@@ -136,12 +147,16 @@ impl AttemptStatistics {
                 .iter()
                 .for_each(|(home, seconds)| saves.entry(*home).or_default().push(*seconds));
         }
+        let work = |costs: &Costs| median(costs.work.iter().map(|work| *work as f64));
+        let typical_work = median(reports.values().map(work));
         for (member, costs) in reports {
+            // What it was given beyond the others would slow down whoever took its place.
+            let own_fault = if work(costs) > typical_work { typical_work / work(costs) } else { 1.0 };
             // The median, since one slow sender makes every home look slow to itself.
             let saving = median(saves.remove(member).unwrap_or_default());
             // The median, since a slow machine slows all of its workers, and skewed data mostly one.
             *self.member_seconds.entry(*member).or_default() +=
-                median(costs.busy_seconds.iter().copied()).max(saving);
+                (own_fault * median(costs.busy_seconds.iter().copied())).max(saving);
         }
         let part = 1.0 / reports.len() as f64;
         for costs in reports.values() {
@@ -153,6 +168,10 @@ impl AttemptStatistics {
         }
         statistics.seconds = reports.values().map(|costs| costs.statistics.seconds * part).sum();
         statistics
+    }
+
+    fn spent_seconds(&self) -> f64 {
+        self.phase_seconds.iter().map(|(_, seconds)| seconds).sum()
     }
 
     fn spend(&mut self, phase: &'static str, seconds: f64) {
@@ -191,4 +210,16 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         statistics.fill_in(&mut Checkpoint::default());
         assert_eq!(statistics.straggler, is_straggler.then_some(NodeId(2)), "{case}");
     }
+}
+
+#[test]
+fn a_member_that_was_given_more_work_is_no_straggler() {
+    let mut statistics = AttemptStatistics::new(&Catalog::default());
+    for (member, seconds) in [(0, 10), (1, 10), (2, 80)] {
+        let costs =
+            Costs { busy_seconds: vec![seconds as f64], work: vec![seconds << 20], ..Costs::default() };
+        statistics.add(0, NodeId(member), costs);
+    }
+    statistics.fill_in(&mut Checkpoint::default());
+    assert_eq!(statistics.straggler, None);
 }

@@ -7,6 +7,7 @@
 mod growth;
 mod links;
 mod process;
+mod reporting;
 mod saving;
 mod spec;
 mod standby;
@@ -14,24 +15,20 @@ mod supply;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
 use tessera_failpoints::failpoint;
 use tessera_node::Node;
-use tessera_peer::{Addressee, Call};
+use tessera_peer::Addressee;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
 
 use self::process::Process;
-use super::calls::{Failed, Fault};
+use super::attempt_ended;
+use super::calls::Fault;
 use super::pipe::{Event, Measurement, Order};
-use super::{attempt_ended, call_coordinator};
-
-const CALL_TIME_MAX: Duration = Duration::from_secs(3);
-const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// One node in one attempt.
 struct Member {
@@ -44,6 +41,8 @@ struct Member {
     /// To the reasoning process.
     orders: UnboundedSender<Order>,
     pace: Mutex<Pace>,
+    /// For each changeset that it has been given, how that was [shared out](tessera_catalog::coordinator::Saved::sharing).
+    sharings: Mutex<Vec<u64>>,
     /// The latest from the reasoning process.
     measurement: watch::Sender<Option<Measurement>>,
     /// Whether to check all segments before they are used. Where one file was bad more may be, and to
@@ -88,6 +87,7 @@ pub async fn take_part(node: Arc<Node>) {
             placement,
             orders,
             pace,
+            sharings: Mutex::default(),
             measurement,
             is_wary,
         };
@@ -126,6 +126,7 @@ impl Member {
         let (chunks, chunks_wanted) = mpsc::unbounded_channel();
         let (turns, turns_wanted) = mpsc::unbounded_channel();
         let (written, unsaved) = mpsc::unbounded_channel();
+        let (saved, unreported) = mpsc::unbounded_channel();
         let on_event = |event| {
             // A receiver is dropped only together with this closure.
             match event {
@@ -147,23 +148,13 @@ impl Member {
             self.fetch_segments(),
             self.supply_chunks(changesets_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
-            self.save_rounds(&spec, unsaved),
+            self.save_rounds(&spec, unsaved, saved),
+            self.report_rounds(unreported),
             self.follow_checkpoints(),
             self.watch_links(),
             self.keep_reporting_growth(),
         )
         .map(|(never, ..)| never)
-    }
-
-    /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
-    /// hears from others that their links broke.
-    async fn give_up(&self, fault: Fault) -> Infallible {
-        tracing::debug!(attempt = %self.attempt, "{}", fault.describe(self.id, &self.catalog));
-        if matches!(fault, Fault::Full(_)) {
-            self.report_growth().await;
-        }
-        self.ask(&Failed { attempt: self.attempt, member: self.id, fault }).await;
-        std::future::pending().await
     }
 
     fn reach(&self, round: u32) {
@@ -184,18 +175,8 @@ impl Member {
         let mut reports = catalog.reports.values().rev().flat_map(|report| &report.attempts);
         if reports.any(|report| report.id == attempt && report.last_round < last_round) {
             let consensus = self.node.consensus.clone();
-            let command = Command::EndAttempt { attempt, last_round, reason: String::new() };
+            let command = Command::NoteRound { attempt, round: last_round };
             tokio::spawn(async move { consensus.propose(command).await });
-        }
-    }
-
-    /// Calls the coordinator until it answers.
-    async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
-        loop {
-            match call_coordinator(&self.node, call, CALL_TIME_MAX).await {
-                Some(reply) => return reply,
-                None => sleep(CALL_AGAIN_AFTER).await,
-            }
         }
     }
 

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, TryStreamExt, stream};
+use futures::{FutureExt, TryFutureExt, TryStreamExt, stream};
 use tessera_catalog::{Bundle, Catalog, FileId, Label, NodeId};
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::files::{FileError, label_of};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::Member;
-use crate::calls::{Costs, Fault, RoundState, Saved, SavedRound, fault_of_files};
+use crate::calls::{Costs, Fault, RoundState, Saved, fault_of_files};
 use crate::pipe::{AttemptSpec, Order, Written};
 
 /// A disk hangs if syncing a round's segments takes longer than this, plus their size at the pace below.
@@ -44,6 +44,7 @@ impl Member {
         &self,
         spec: &AttemptSpec,
         mut written: UnboundedReceiver<Written>,
+        saved: UnboundedSender<(Saved, Costs)>,
     ) -> Result<(), Fault> {
         let (workers, mut file_names) = (spec.workers, spec.file_names(None));
         let mut rounds = BTreeMap::<u32, Vec<Written>>::new();
@@ -53,10 +54,15 @@ impl Member {
             rounds.entry(round).or_default().push(part);
             std::future::ready(Ok(if rounds[&round].len() == workers { rounds.remove(&round) } else { None }))
         });
-        whole_rounds.try_for_each_concurrent(None, |parts| self.save_round(parts, file_names.next())).await
+        let save = |parts| self.save_round(parts, file_names.next()).map_ok(|report| _ = saved.send(report));
+        whole_rounds.try_for_each_concurrent(None, save).await
     }
 
-    async fn save_round(&self, mut parts: Vec<Written>, bundle_name: FileId) -> Result<(), Fault> {
+    async fn save_round(
+        &self,
+        mut parts: Vec<Written>,
+        bundle_name: FileId,
+    ) -> Result<(Saved, Costs), Fault> {
         parts.sort_by_key(|part| part.worker);
         let bundle = bundle_of(&parts, bundle_name);
         let copies = self.make_durable(&parts, bundle.as_ref()).await?;
@@ -73,10 +79,12 @@ impl Member {
         }
         let RoundState { header, fixpoint, changesets_taken } = state;
         let bundle = bundle.map(|(bundle, _)| bundle);
-        let saved =
-            Saved { member: self.id, round, changesets_taken, fixpoint, header, changes, bundle, lines };
-        self.ask(&SavedRound { attempt: self.attempt, saved, costs }).await;
-        Ok(())
+        let sharing = changesets_taken.checked_sub(1).map(|last| self.sharings.lock()[last as usize]);
+        let member = self.id;
+        Ok((
+            Saved { member, round, changesets_taken, sharing, fixpoint, header, changes, bundle, lines },
+            costs,
+        ))
     }
 
     /// Has every home sync the new segments and the bundle, and returns how long each took. They are sent while this

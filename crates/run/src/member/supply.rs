@@ -73,12 +73,13 @@ impl Member {
         mut chunks_wanted: UnboundedReceiver<()>,
     ) -> Result<(), Fault> {
         while let Some(changeset) = changesets_wanted.recv().await {
-            let Share::Chunks { chunks: ids, batches, forgotten } =
+            let Share::Chunks { chunks: ids, batches, forgotten, sharing } =
                 self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await
             else {
                 self.order(Order::Changeset(None));
                 break;
             };
+            self.sharings.lock().push(sharing);
             self.order(Order::Changeset(Some((Changeset { batches, forgotten }, ids.len()))));
             // Each read is a task, so that it goes on while this one waits for the workers.
             let start = |(position, id)| {

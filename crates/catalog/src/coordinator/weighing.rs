@@ -1,0 +1,72 @@
+//! Weighs going on without a slow member against waiting for it.
+//!
+//! Ending the attempt loses the work that has no checkpoint, and nobody knows for how long the member will stay slow. So the others
+//! wait for as long as that work took. Whichever way it turns out, that costs at most about twice as much as the better choice.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::DiskUse;
+use crate::{Catalog, NodeId};
+
+/// So little is not worth waiting for. Most of it went by while the member's slowness was being noticed.
+const WORK_WORTH_KEEPING_MIN: Duration = Duration::from_secs(10);
+/// A node's partitions go to at most so many others.
+const HEIRS_MAX: usize = 8;
+
+/// How the time since an attempt's last checkpoint but one was spent. The workers run ahead, so the last does not cover all that came before it.
+pub(super) struct UnsavedWork {
+    checkpoints: u32,
+    looked_at: Instant,
+    /// Before the last checkpoint, and since.
+    spans: [Span; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Span {
+    worked: Duration,
+    held_up: Duration,
+}
+
+impl UnsavedWork {
+    /// An earlier leader may have begun the attempt, so this counts all of its time that no recorded round explains.
+    pub fn new(catalog: &Catalog, now: Instant, at_ms: u64) -> Self {
+        let report = &catalog.reports[&catalog.main.run.as_ref().expect("an attempt has a run").id];
+        let attempt = report.attempts.back().expect("every attempt has a report");
+        let saved =
+            report.rounds.iter().filter(|it| it.round >= attempt.from_round).map(|it| it.micros).sum();
+        let age = Duration::from_millis(at_ms.saturating_sub(attempt.started_ms));
+        let so_far = Span { worked: age.saturating_sub(Duration::from_micros(saved)), ..Span::default() };
+        let checkpoints = catalog.attempt().map_or(0, |attempt| attempt.checkpoints);
+        Self { checkpoints, looked_at: now, spans: [Span::default(), so_far] }
+    }
+
+    /// Accounts for the time since the last look.
+    pub fn look(&mut self, checkpoints: u32, is_held_up: bool, now: Instant) {
+        let Span { worked, held_up } = &mut self.spans[1];
+        *if is_held_up { held_up } else { worked } += now - std::mem::replace(&mut self.looked_at, now);
+        if std::mem::replace(&mut self.checkpoints, checkpoints) < checkpoints {
+            self.spans = [self.spans[1], Span::default()];
+        }
+    }
+
+    /// Whether waiting has cost as much as ending the attempt would.
+    pub fn is_outweighed(&self) -> bool {
+        let [before, since] = self.spans;
+        before.worked + since.worked <= before.held_up + since.held_up + WORK_WORTH_KEEPING_MIN
+    }
+}
+
+/// Whether the disk of each of the other members could take twice its share of what `leaving` holds of the run's closure.
+/// If not, the next attempt might fill them, and the run would be stopped for good.
+pub(super) fn others_have_room(
+    catalog: &Catalog,
+    disks: &BTreeMap<NodeId, DiskUse>,
+    leaving: NodeId,
+) -> bool {
+    let segments = catalog.checkpointed().partitions.iter().flatten().map(|id| &catalog.files[id]);
+    let saved_bytes: u64 = segments.filter(|it| it.holders.contains(&leaving)).map(|it| it.bytes).sum();
+    let bytes = saved_bytes.max(disks.get(&leaving).map_or(0, |disk| disk.run_bytes));
+    let heirs = catalog.attempt().map_or(1, |it| it.participants.len() - 1).clamp(1, HEIRS_MAX) as u64;
+    disks.iter().all(|(member, disk)| *member == leaving || disk.room_bytes >= 2 * (bytes / heirs))
+}

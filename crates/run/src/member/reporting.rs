@@ -1,0 +1,100 @@
+//! What a member tells the coordinator, whoever that is.
+//!
+//! An attempt outlasts its leader, but what that leader was told does not. So a member keeps its reports from the last checkpoint on, and
+//! sends them again in each new term. A coordinator takes only those of its own term, so it has heard from every member before it records anything.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tessera_peer::Call;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
+
+use super::Member;
+use crate::call_coordinator;
+use crate::calls::{Costs, Failed, Fault, Saved, SavedRound};
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// By round. The first may have a checkpoint, and then has the costs of all rounds up to it.
+type Reports = BTreeMap<u32, (Saved, Costs)>;
+
+impl Member {
+    pub(super) async fn report_rounds(
+        &self,
+        mut saved: UnboundedReceiver<(Saved, Costs)>,
+    ) -> Result<(), Fault> {
+        let mut reports = Reports::new();
+        loop {
+            let catalog = self.node.consensus.local();
+            let (attempt, term) = (self.attempt, catalog.term);
+            fold_checkpointed(&mut reports, catalog.next_round());
+            drop(catalog);
+            let send = async |(saved, costs)| self.ask(&SavedRound { attempt, term, saved, costs }).await;
+            let report = async {
+                for report in reports.clone().into_values() {
+                    send(report).await;
+                }
+                while let Some(report) = saved.recv().await {
+                    fold_checkpointed(&mut reports, self.node.consensus.local().next_round());
+                    reports.insert(report.0.round, report.clone());
+                    send(report).await;
+                }
+            };
+            tokio::select! {
+                () = report => return Ok(()),
+                () = self.term_after(term) => {}
+            }
+        }
+    }
+
+    /// The process stays until the attempt is over, so that the coordinator hears of the cause before it
+    /// hears from others that their links broke.
+    pub(super) async fn give_up(&self, fault: Fault) -> Infallible {
+        tracing::debug!(attempt = %self.attempt, "{}", fault.describe(self.id, &self.catalog));
+        loop {
+            let term = self.node.consensus.local().term;
+            let report = async {
+                if matches!(fault, Fault::Full(_)) {
+                    self.report_growth().await;
+                }
+                self.ask(&Failed { attempt: self.attempt, term, member: self.id, fault: fault.clone() })
+                    .await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                never = report => return never,
+                () = self.term_after(term) => {}
+            }
+        }
+    }
+
+    /// Calls the coordinator until it answers, and turns to a new one as soon as there is one.
+    pub(super) async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
+        loop {
+            let term = self.node.consensus.local().term;
+            tokio::select! {
+                reply = call_coordinator(&self.node, call, CALL_TIME_MAX) => match reply {
+                    Some(reply) => return reply,
+                    None => sleep(CALL_AGAIN_AFTER).await,
+                },
+                () = self.term_after(term) => {}
+            }
+        }
+    }
+
+    async fn term_after(&self, term: u64) {
+        _ = self.node.consensus.watch().wait_for(|catalog| catalog.term != term).await;
+    }
+}
+
+fn fold_checkpointed(reports: &mut Reports, next_round: u32) {
+    while reports.range(..next_round).nth(1).is_some()
+        && let Some((_, (_, earlier))) = reports.pop_first()
+        && let Some((_, costs)) = reports.values_mut().next()
+    {
+        costs.add_earlier(earlier);
+    }
+}
