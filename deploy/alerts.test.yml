@@ -15,6 +15,7 @@ tests:
       - { series: tessera_unfinished_purge, values: 0x30 1x30 }
       - { series: tessera_run_in_progress, values: 1x60 }
       - { series: tessera_run_round, values: 0+1x30 30x30 }
+      - { series: tessera_run_lost_seconds, values: 0x10 5x19 1200x30 }
       - { series: tessera_version, values: 7x60 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
@@ -31,6 +32,7 @@ tests:
           - { labels: '{alertname="TesseraNewContradictions"}', value: 1 }
           - { labels: '{alertname="TesseraPurgeUnfinished"}', value: 1 }
           - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
+          - { labels: '{alertname="TesseraRunKeepsRestarting"}', value: 1 }
 
   - name: a change waits for 26 hours, in a cluster that has never published or has long been idle
     interval: 1m

@@ -31,6 +31,8 @@ groups:
       - alert: TesseraRunStalled
         expr: max(tessera_run_in_progress) == 1 and max(changes(tessera_run_round[5m]) + changes(tessera_version[5m])) == 0
         for: 15m
+      - alert: TesseraRunKeepsRestarting
+        expr: max(tessera_run_lost_seconds) > 120
       - alert: TesseraVersionOld
         expr: >
           max(tessera_pending_batches + tessera_pending_withdrawals + tessera_pending_rules) > 0

@@ -909,6 +909,15 @@ components:
         round: { type: integer, description: "The latest round, from 0." }
         rounds: { type: array, items: { $ref: "#/components/schemas/Round" } }
         attempts: { type: array, items: { $ref: "#/components/schemas/Attempt" } }
+        restarts:
+          type: object
+          description: Present while the run keeps starting again. Two or more attempts in a row have ended, and it has kept none of their work.
+          required: [attempts, from_round, lost_seconds, last_cause]
+          properties:
+            attempts: { type: integer }
+            from_round: { type: integer }
+            lost_seconds: { type: number }
+            last_cause: { type: string }
         work_max_over_mean: { type: number, description: The busiest worker's work over the mean. }
         load:
           type: array

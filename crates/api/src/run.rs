@@ -1,6 +1,7 @@
 //! The report of a run.
 
 use std::cmp::Reverse;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub struct Run {
     pub rounds: Vec<Round>,
     /// The attempts: one, unless something failed.
     pub attempts: Vec<Attempt>,
+    /// Present while it keeps starting again, and gets no further.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restarts: Option<Restarts>,
     /// The busiest worker's work over the mean.
     pub work_max_over_mean: f64,
     /// The work of each worker of its last attempt.
@@ -66,6 +70,30 @@ pub struct Run {
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+}
+
+/// Two or more attempts in a row have ended, and the run has kept none of their work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restarts {
+    /// How many.
+    pub attempts: u64,
+    /// The round from which the run goes on after them.
+    pub from_round: u64,
+    /// From the start of the first to the start of the latest attempt.
+    pub lost_seconds: f64,
+    /// Why the last of them ended.
+    pub last_cause: String,
+}
+
+impl fmt::Display for Restarts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { attempts, from_round, lost_seconds, last_cause } = self;
+        write!(
+            f,
+            "it keeps starting again from round {from_round}: {attempts} attempts have got nowhere in {lost_seconds:.0} s. \
+             The last ended because {last_cause}"
+        )
+    }
 }
 
 /// Whether a run has ended, and how.

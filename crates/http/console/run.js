@@ -17,6 +17,7 @@ export async function runPage(status, number) {
   return [
     heading(run, status.last_run),
     run.error && failure({ message: run.error }),
+    run.restarts && failure({ message: `It keeps starting again from round ${run.restarts.from_round}. The last attempt ended because ${run.restarts.last_cause}` }),
     figures(run),
     ...contradictions(run.changes),
     columns(

@@ -17,6 +17,7 @@ use tessera_node::counters::Counters;
 use tessera_read::Reads;
 use tokio::time::timeout;
 
+use crate::runs::restarts;
 use crate::status::{describe, ready};
 
 /// A node that has just been cut off must still answer before a scrape times out.
@@ -141,6 +142,7 @@ fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
     let published = catalog.reports.values().rfind(|report| report.has_made_version());
     let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
     let round = catalog.main.run.as_ref().and_then(|run| run.round).unwrap_or(0);
+    let restarts = status.run.and_then(|run| restarts(catalog.reports.get(&run)?));
     vec![
         ("version", "The latest published version.", status.version),
         ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),
@@ -166,6 +168,16 @@ fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
         ),
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
+        (
+            "run_restarts",
+            "Its attempts in a row whose work is being done again, if there are two or more.",
+            restarts.as_ref().map_or(0, |it| it.attempts),
+        ),
+        (
+            "run_lost_seconds",
+            "What those attempts have cost.",
+            restarts.map_or(0, |it| it.lost_seconds as u64),
+        ),
         ("under_replicated_files", "Files that are short of copies.", status.under_replicated),
         (
             "lost_batches",

@@ -122,6 +122,21 @@ fn why_no_changes(catalog: &Catalog, report: &Report) -> Option<String> {
     }
 }
 
+/// The attempts before the latest whose work is being done again, unless the run has ended or has outdone them.
+pub(crate) fn restarts(report: &Report) -> Option<api::Restarts> {
+    let mut attempts = report.attempts.iter().rev();
+    let latest = attempts.next().filter(|_| report.state == RunState::Running)?;
+    let fruitless = Vec::from_iter(attempts.take_while(|attempt| attempt.from_round >= latest.from_round));
+    let [last, .., first] = fruitless[..] else { return None };
+    let reached = fruitless.iter().map(|attempt| attempt.last_round).max();
+    (report.rounds.back().map(|it| it.round) < reached).then(|| api::Restarts {
+        attempts: fruitless.len() as u64,
+        from_round: latest.from_round.into(),
+        lost_seconds: latest.started_ms.saturating_sub(first.started_ms) as f64 / 1e3,
+        last_cause: last.ended_by.clone().unwrap_or_default(),
+    })
+}
+
 /// The catalog's record of a run, with the `details` that the coordinator of its last attempt gathered.
 fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
     let seconds_until = |ms: u64| ms.saturating_sub(report.started_ms) as f64 / 1e3;
@@ -167,6 +182,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             .map_or(round, |it| it.round.into()),
         rounds: rounds.collect(),
         attempts: attempts.collect(),
+        restarts: restarts(report),
         derived_by_rule: api::Derivations::ranked(report.by_rule.iter().map(|(rule, counts)| {
             api::Derivations {
                 rule: rule.clone(),

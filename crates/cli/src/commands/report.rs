@@ -45,7 +45,10 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
     }
     let Run { run, version, seconds, round, .. } = report;
     match report.state {
-        RunState::Running => return print(format!("run {run} is in round {round}, after {seconds:.2} s")),
+        RunState::Running => {
+            let restarts = report.restarts.as_ref().map(|it| format!(", but {it}")).unwrap_or_default();
+            return print(format!("run {run} is in round {round}, after {seconds:.2} s{restarts}"));
+        }
         RunState::Failed => {
             return print(format!("run {run} failed: {}", report.error.as_deref().unwrap_or("?")));
         }

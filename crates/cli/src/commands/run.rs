@@ -78,6 +78,9 @@ pub fn follow(
             let cause = pair[0].ended_by.as_deref().unwrap_or("an unknown cause");
             progress.line(format!("an attempt ended ({cause}); resuming at round {}", pair[1].from_round));
         }
+        if let Some(restarts) = report.restarts.as_ref().filter(|_| report.attempts.len() > attempts_seen) {
+            progress.line(format!("run {run} goes on, but {restarts}"));
+        }
         attempts_seen = attempts_seen.max(report.attempts.len());
         report.rounds.iter().skip(rounds_seen).for_each(&mut on_round);
         rounds_seen = rounds_seen.max(report.rounds.len());

@@ -1,5 +1,7 @@
 //! A node that is busy, or a leader that is replaced, costs a run no work.
 
+use tessera_testkit::cluster::{Signal, wait_until};
+
 use crate::Site;
 use crate::failures::{FAILPOINTS, await_failpoint};
 
@@ -47,4 +49,44 @@ fn a_new_leader_takes_the_attempt_over_wherever_the_last_has_stopped() {
         assert!(report.written_bytes >= report.closure_bytes, "{moment}");
         site.assert_exact(2, 2);
     }
+}
+
+#[test]
+fn a_run_that_keeps_starting_again_says_so_until_it_gets_further() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![(FAILPOINTS, "worker-after-round=crash")]);
+    let run = site.start_run(false);
+    wait_until("the report says so", || site.report(run).restarts.is_some_and(|it| it.attempts > 2));
+    let restarts = site.report(run).restarts.unwrap();
+    assert!(
+        restarts.from_round == 0 && restarts.last_cause.contains("lost its reasoning process"),
+        "{restarts}"
+    );
+    let has_restarts = |site: &Site| !site.get(0, "/metrics").text.contains("\ntessera_run_restarts 0\n");
+    assert!(has_restarts(&site));
+
+    site.restart(|_| vec![(FAILPOINTS, "before-publication=sleep:600000"), ("TOKIO_WORKER_THREADS", "2")]);
+    wait_until("it is about to publish", || site.log(0).contains("failpoint before-publication"));
+    assert!(site.report(run).restarts.is_none() && !has_restarts(&site));
+}
+
+/// The members have no reason to repeat their reports then.
+#[test]
+fn a_leader_that_loses_its_quorum_for_a_moment_goes_on_with_the_run() {
+    let mut site = Site::before_a_night(3);
+    site.restart(|_| vec![(FAILPOINTS, "checkpoint-before-commit=stop@20")]);
+    let run = site.start_run(false);
+    let leader = await_failpoint(&site);
+    let lapses = || site.log(leader).matches("no longer leading").count();
+    let (others, before) = ([(leader + 1) % 3, (leader + 2) % 3], lapses());
+    others.iter().for_each(|node| site.signal(*node, Signal::STOP));
+    site.signal(leader, Signal::CONT);
+    wait_until("its lead has lapsed", || lapses() > before);
+    // If another is elected after all, that one comes to the failpoint too.
+    wait_until("the run has published", || {
+        others.iter().for_each(|node| site.signal(*node, Signal::CONT));
+        site.get(leader, "/versions/2").status == 200
+    });
+    eprintln!("{:?}", site.await_publication(run).attempts);
+    site.assert_exact(2, 2);
 }
