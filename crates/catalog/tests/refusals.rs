@@ -199,12 +199,13 @@ fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
 fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
     let saved = |commands: &[Command]| [&[checkpoint_of(JobId(4), false, &[0, 1])], commands].concat();
     let silence = |node| Silent { holder: holder(node), health: Health::Down };
+    let end = EndAttempt { term: 0, attempt: JobId(4), reason: String::new() };
     let (held, passed) = (Err(Refusal::Guarded), Ok(Outcome::Version(1)));
     for (case, commands, outcome) in [
-        ("the coordinator is replaced", saved(&[Elected { term: 1 }]), &held),
+        ("the coordinator has ended the attempt", saved(std::slice::from_ref(&end)), &held),
         ("a member is lost", saved(&[silence(1)]), &held),
         ("all holders are lost", saved(&[silence(0), silence(1)]), &passed),
-        ("no round was saved", vec![Elected { term: 1 }], &passed),
+        ("no round was saved", vec![end.clone()], &passed),
     ] {
         let mut catalog = running();
         let set_back =

@@ -117,6 +117,9 @@ impl AttemptTracker {
         let Some(Changeset { batches, forgotten }) = attempt.changesets.get(changeset as usize) else {
             return attempt.sealed.then_some(Share::Finished);
         };
+        if planted("shared-out-anew") {
+            self.changesets.clear();
+        }
         let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
         let start = |id: &String| {
             let end = next + catalog.chunks_to_load(id).len() as u32;
@@ -135,7 +138,7 @@ impl AttemptTracker {
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
             batches: starts.clone(),
-            sharing: if planted("shares-not-compared") { 0 } else { *fingerprint },
+            sharing: if planted("shared-out-anew") { 0 } else { *fingerprint },
             forgotten: forgotten.iter().map(sequence).collect(),
         })
     }

@@ -79,7 +79,7 @@ fn planted_bugs_are_caught() {
         ("omitted-batch", "exact"),
         ("resume-without-delta", "exact"),
         ("checkpoint-without-a-member", "exact"),
-        ("shares-not-compared", "exact"),
+        ("shared-out-anew", "exact"),
         ("early-acknowledgement", "copies"),
         ("unchecked-disk", "copies"),
         ("collect-while-open", "copies"),
