@@ -51,3 +51,6 @@ Copies are paced where they did the harm: over 32 MiB of new segments are checke
 for checking and syncing all of it, after which its receiver was "out of reach". That limit now grows with the file.
 
 The local test (`runs/busy.rs`) gives each node's runtime one thread, and blocks it for six seconds. It fails with 0.3.
+
+## The second question for a cluster
+Does the run that never ended now end in one attempt, and what does a pause of the leader cost it? The fault needs eight partners for each node, so this takes the twelve machines of the report.
