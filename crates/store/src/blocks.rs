@@ -13,7 +13,6 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use tessera_disk as disk;
@@ -67,6 +66,11 @@ impl OpenFile {
         Error::Io { path: self.path.clone(), source }
     }
 
+    /// The table of contents passes its checksums, but makes no sense.
+    pub fn misfit(&self) -> Error {
+        self.corrupt("its table of contents does not fit it")
+    }
+
     pub fn corrupt(&self, problem: &'static str) -> Error {
         Error::Corrupt { path: self.path.clone(), problem }
     }
@@ -84,21 +88,24 @@ impl Default for Backing {
     }
 }
 
-/// A list of blocks. Serialising it writes only the table of contents.
-#[derive(Clone, Debug, Default, Serialize)]
+/// A list of blocks.
+#[derive(Clone, Debug, Default)]
 pub struct Blocks {
     /// Where each block ends, and its checksum.
     ends: Table<(u64, u32)>,
-    #[serde(skip)]
     place: Backing,
-    #[serde(skip)]
     cache: OnceLock<Arc<Cache>>,
 }
 
 impl Blocks {
     /// The table of contents alone, for [`Blocks::attach`].
-    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
-        Some(Self { ends: contents.table()?, ..Self::default() })
+    pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
+        let ends: Table<(u64, u32)> = contents.table(|ends| ends.is_sorted_by_key(|(end, _)| *end))?;
+        Some(Self { ends, ..Self::default() })
+    }
+
+    pub(crate) fn ends(&self) -> &Table<(u64, u32)> {
+        &self.ends
     }
 
     /// None yet, with room for `bytes`.
@@ -220,11 +227,6 @@ impl Blocks {
         self.ends.len()
     }
 
-    /// The size of each block.
-    pub(crate) fn sizes(&self) -> impl Iterator<Item = u64> {
-        self.ends.iter().scan(0, |start, (end, _)| Some(end - std::mem::replace(start, end)))
-    }
-
     pub(crate) fn bytes(&self) -> u64 {
         self.ends.last().map_or(0, |(end, _)| end)
     }
@@ -232,11 +234,6 @@ impl Blocks {
     /// How much [`Blocks::spill`] would free.
     pub fn memory_bytes(&self) -> u64 {
         if matches!(self.place, Backing::Memory(_)) { self.bytes() } else { 0 }
-    }
-
-    /// Whether the blocks follow one another, as they do unless the table of contents is forged.
-    pub(crate) fn is_ordered(&self) -> bool {
-        self.ends.iter().is_sorted_by_key(|(end, _)| end)
     }
 
     pub(crate) fn write_to(&self, out: &mut impl Write) -> io::Result<()> {

@@ -14,6 +14,10 @@ use std::{
 /// So many consecutive blocks are counted, read and kept together.
 const EXTENT_BLOCKS: usize = 8;
 
+/// The reads of so many extents are counted in one piece of memory.
+const GROUP_EXTENTS: usize = 64;
+const GROUP_BLOCKS: usize = GROUP_EXTENTS * EXTENT_BLOCKS;
+
 /// An extent is kept once it has been read more often than four passes over its blocks would explain.
 const UNCACHED_READS_MAX: u32 = 4 * EXTENT_BLOCKS as u32;
 
@@ -27,6 +31,12 @@ impl CacheRoom {
         Self(Arc::new(bytes.into()))
     }
 
+    /// So many items, or none if there is no room for them.
+    fn list<T: Default>(&self, count: usize) -> Box<[T]> {
+        let count = if self.take((count * size_of::<T>()) as u64) { count } else { 0 };
+        (0..count).map(|_| T::default()).collect()
+    }
+
     fn take(&self, bytes: u64) -> bool {
         self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).is_ok()
     }
@@ -36,8 +46,11 @@ impl CacheRoom {
 pub(crate) struct Cache {
     room: CacheRoom,
     blocks: usize,
-    extents: Vec<Extent>,
+    /// Each is made when one of its blocks is first read, and is empty if there was no room for it.
+    groups: OnceLock<Box<[Group]>>,
 }
+
+type Group = OnceLock<Box<[Extent]>>;
 
 #[derive(Debug, Default)]
 struct Extent {
@@ -46,11 +59,16 @@ struct Extent {
 }
 
 impl Cache {
-    /// It keeps nothing if there is no room to count the reads.
     pub fn new(blocks: usize, room: CacheRoom) -> Self {
-        let count = blocks.div_ceil(EXTENT_BLOCKS);
-        let count = if room.take((count * size_of::<Extent>()) as u64) { count } else { 0 };
-        Self { room, blocks, extents: (0..count).map(|_| Extent::default()).collect() }
+        Self { room, blocks, groups: OnceLock::new() }
+    }
+
+    /// There is none if there is no room to count its reads.
+    #[inline]
+    fn extent_of(&self, block: usize) -> Option<&Extent> {
+        let groups = self.groups.get_or_init(|| self.room.list(self.blocks.div_ceil(GROUP_BLOCKS)));
+        let extents = || self.room.list(self.blocks.div_ceil(EXTENT_BLOCKS).min(GROUP_EXTENTS));
+        groups.get(block / GROUP_BLOCKS)?.get_or_init(extents).get(block % GROUP_BLOCKS / EXTENT_BLOCKS)
     }
 
     /// The first block of the extent that `block` is in, and the extent's bytes, if it is kept or is now worth keeping.
@@ -61,8 +79,7 @@ impl Cache {
         bytes_of: impl FnOnce(Range<usize>) -> u64,
         read: impl FnOnce(Range<usize>) -> Vec<u8>,
     ) -> Option<(usize, &[u8])> {
-        let (Extent { reads, bytes }, first) =
-            (self.extents.get(block / EXTENT_BLOCKS)?, block - block % EXTENT_BLOCKS);
+        let (Extent { reads, bytes }, first) = (self.extent_of(block)?, block - block % EXTENT_BLOCKS);
         let blocks = first..self.blocks.min(first + EXTENT_BLOCKS);
         let is_due =
             || reads.fetch_add(1, Relaxed) == UNCACHED_READS_MAX && self.room.take(bytes_of(blocks.clone()));

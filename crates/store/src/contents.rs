@@ -1,137 +1,239 @@
-//! Writes and reads a segment's table of contents a piece at a time, since it may be larger than the memory.
+//! The container of a segment: a directory of named sections, and a footer.
+//!
+//! A file is the blocks and the pages of its sections, then the directory, then the footer: the directory's length and
+//! checksum, the format, and a magic word. A section's entry in the directory is a list of fields. A field is a small value, or
+//! the top of a [table](crate::table::stored), which leads to the rest. So opening reads the footer and the directory, and
+//! nothing else, and every other byte is checked against a checksum that leads back to the footer.
+//!
+//! The format can grow in two ways. A part gets a new [coding](Contents::coding), or a segment gets a new section. A reader skips
+//! an optional section that it does not know, and refuses a required one by its name.
 
 use std::{
     io::{self, Write},
-    ops::Range,
     sync::Arc,
 };
 
-use postcard::ser_flavors::Flavor;
-use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::Xxh3;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Table, TableItem,
+    Blocks, Error, Table, TableItem,
     blocks::OpenFile,
-    table::{PAGE_ITEMS, unpack},
+    table::stored::{PageCheck, PageWriter},
 };
 
-const PIECE_BYTES: usize = 64 << 10;
-/// No item of a table takes more in a file, and no other value.
-const ITEM_BYTES_MAX: usize = 64;
+pub(crate) const FORMAT: u32 = 10;
+const MAGIC: [u8; 4] = *b"TSEG";
+const FOOTER_BYTES: usize = 24;
+/// A directory has a few kilobytes. A damaged footer must not make a reader take all the memory.
+const DIRECTORY_BYTES_MAX: u64 = 1 << 20;
 
-/// Writes `contents` to `out`. Returns their length and their checksum.
-pub(crate) fn write(contents: &impl Serialize, seed: u64, out: &mut impl Write) -> io::Result<(u64, u64)> {
-    let writer = Writer { out, piece: Vec::new(), hasher: Xxh3::with_seed(seed), written: Ok(0) };
-    postcard::serialize_with_flavor(contents, writer).map_err(io::Error::other)?
+/// Hands over the fields of a part of a segment, in the order in which a [`SectionWriter`] was given them. `None` means that the
+/// bytes are something else. A failed read unwinds to [`guarded`](crate::guarded).
+pub(crate) trait Contents {
+    /// How the part is coded, if that is no later than `newest`.
+    fn coding(&mut self, newest: u8) -> Option<u8>;
+
+    fn value<T: DeserializeOwned>(&mut self) -> Option<T>;
+
+    /// No item is handed out before it has passed `check`, together with its neighbours.
+    fn table<T: TableItem>(&mut self, check: PageCheck<T>) -> Option<Table<T>>;
+
+    fn blocks(&mut self) -> Option<Blocks>;
 }
 
-struct Writer<W> {
-    out: W,
-    piece: Vec<u8>,
-    hasher: Xxh3,
-    /// Postcard would not pass on what kind of error it was.
-    written: io::Result<u64>,
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Section {
+    name: String,
+    /// Whether a reader that skipped it might give wrong answers.
+    is_required: bool,
+    fields: Vec<u8>,
 }
 
-impl<W: Write> Writer<W> {
-    fn write_piece(&mut self) {
-        self.hasher.update(&self.piece);
-        if let Ok(written) = self.written {
-            self.written = self.out.write_all(&self.piece).map(|()| written + self.piece.len() as u64);
-        }
-        self.piece.clear();
+/// Writes a file, one section after another.
+pub(crate) struct SectionWriter<'a> {
+    out: PageWriter<'a>,
+    sections: Vec<Section>,
+}
+
+impl<'a> SectionWriter<'a> {
+    pub fn new(out: &'a mut dyn Write) -> Self {
+        Self { out: PageWriter { out, offset: 0 }, sections: Vec::new() }
     }
-}
 
-impl<W: Write> Flavor for Writer<W> {
-    type Output = io::Result<(u64, u64)>;
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
+    /// Begins a section that every reader must understand.
+    pub fn required(&mut self, name: &str) -> &mut Self {
+        self.sections.push(Section { name: name.into(), is_required: true, fields: Vec::new() });
+        self
     }
 
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.piece.extend_from_slice(bytes);
-        if self.piece.len() >= PIECE_BYTES {
-            self.write_piece();
-        }
+    /// Begins a section that a reader may skip, and that its merges will then drop.
+    pub fn optional(&mut self, name: &str) -> &mut Self {
+        self.sections.push(Section { name: name.into(), is_required: false, fields: Vec::new() });
+        self
+    }
+
+    pub fn coding(&mut self, coding: u8) {
+        self.value(&coding);
+    }
+
+    pub fn value(&mut self, value: &impl Serialize) {
+        let fields = &mut self.sections.last_mut().expect("a section has begun").fields;
+        *fields = postcard::to_extend(value, std::mem::take(fields)).expect("a vector takes any value");
+    }
+
+    pub fn table<T: TableItem>(&mut self, table: &Table<T>) -> io::Result<()> {
+        let top = table.write_pages(&mut self.out)?;
+        self.value(&top);
         Ok(())
     }
 
-    fn finalize(mut self) -> postcard::Result<Self::Output> {
-        self.write_piece();
-        Ok(self.written.map(|written| (written, self.hasher.digest())))
+    pub fn blocks(&mut self, blocks: &Blocks) -> io::Result<()> {
+        let offset = self.out.offset;
+        blocks.write_to(&mut self.out.out)?;
+        self.out.offset += blocks.bytes();
+        self.value(&offset);
+        self.table(blocks.ends())
+    }
+
+    /// Writes the directory and the footer.
+    pub fn finish(self) -> io::Result<()> {
+        let directory = postcard::to_stdvec(&self.sections).map_err(io::Error::other)?;
+        let (bytes, checksum) = (directory.len() as u64, xxh3_64_with_seed(&directory, FORMAT.into()));
+        let end =
+            [&directory, &bytes.to_le_bytes()[..], &checksum.to_le_bytes(), &FORMAT.to_le_bytes(), &MAGIC];
+        self.out.out.write_all(&end.concat())
     }
 }
 
-/// Reads what [`write()`] wrote, field by field. `None` means that the bytes are something else. A failed read unwinds to
-/// [`guarded`](crate::guarded).
-pub(crate) struct Contents<'a> {
+/// The end of a file, which is alike in all formats.
+pub(crate) struct Footer {
+    pub format: u32,
+    /// Where the directory is. Its checksum has the format as its seed.
+    pub directory: std::ops::Range<u64>,
+    pub checksum: u64,
+}
+
+impl Footer {
+    pub fn read(source: &OpenFile, file_bytes: u64) -> Result<Self, Error> {
+        let before =
+            |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
+        let start = before(file_bytes, FOOTER_BYTES as u64)?;
+        let footer = source.read(start, FOOTER_BYTES)?;
+        let word = |at: usize| u64::from_le_bytes(footer[at..at + 8].try_into().expect("eight bytes"));
+        if !footer.ends_with(&MAGIC) {
+            return Err(source.corrupt("it does not end like a segment"));
+        }
+        Ok(Self { format: word(16) as u32, directory: before(start, word(0))?..start, checksum: word(8) })
+    }
+}
+
+/// The sections of a file that have not been taken yet.
+pub(crate) struct Directory<'a> {
     source: &'a Arc<OpenFile>,
-    unread: Range<u64>,
-    /// The bytes before those, and how many of them have been taken.
-    piece: Vec<u8>,
-    taken: usize,
-    hasher: Xxh3,
+    /// Where the blocks and pages end.
+    end: u64,
+    sections: Vec<Section>,
 }
 
-impl<'a> Contents<'a> {
-    pub fn new(source: &'a Arc<OpenFile>, place: Range<u64>, seed: u64) -> Self {
-        Self { source, unread: place, piece: Vec::new(), taken: 0, hasher: Xxh3::with_seed(seed) }
+impl<'a> Directory<'a> {
+    pub fn read(source: &'a Arc<OpenFile>, footer: &Footer) -> Result<Self, Error> {
+        let (end, bytes) = (footer.directory.start, footer.directory.end - footer.directory.start);
+        let directory = source.read(end, bytes.min(DIRECTORY_BYTES_MAX) as usize)?;
+        if xxh3_64_with_seed(&directory, FORMAT.into()) != footer.checksum {
+            return Err(source.corrupt("its table of contents fails its checksum"));
+        }
+        let sections = postcard::from_bytes(&directory).map_err(|_| source.misfit())?;
+        Ok(Self { source, end, sections })
     }
 
-    pub fn value<T: DeserializeOwned>(&mut self) -> Option<T> {
-        let (value, rest) = postcard::take_from_bytes(self.next_page()).ok()?;
-        let left = rest.len();
-        self.taken = self.piece.len() - left;
+    /// What `read` makes of the section with this `name`, unless there is none, or it is optional and of a later coding.
+    pub fn take<T>(
+        &mut self,
+        name: &str,
+        read: impl FnOnce(&mut SectionReader) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let Some(place) = self.sections.iter().position(|it| it.name == name) else { return Ok(None) };
+        let section = self.sections.remove(place);
+        let mut reader =
+            SectionReader { source: self.source, end: self.end, unread: &section.fields, is_later: false };
+        match read(&mut reader) {
+            Some(part) if reader.unread.is_empty() => Ok(Some(part)),
+            None if reader.is_later => self.skip(section).map(|()| None),
+            _ => Err(self.source.misfit()),
+        }
+    }
+
+    /// Checks that all the sections that were not taken may be skipped.
+    pub fn finish(mut self) -> Result<(), Error> {
+        std::mem::take(&mut self.sections).into_iter().try_for_each(|section| self.skip(section))
+    }
+
+    fn skip(&self, section: Section) -> Result<(), Error> {
+        let refusal = || Error::Section { path: self.source.path.clone(), name: section.name };
+        if section.is_required { Err(refusal()) } else { Ok(()) }
+    }
+}
+
+/// The fields of one section.
+pub(crate) struct SectionReader<'a> {
+    source: &'a Arc<OpenFile>,
+    end: u64,
+    unread: &'a [u8],
+    /// Whether it has met a coding that this release lacks.
+    is_later: bool,
+}
+
+impl Contents for SectionReader<'_> {
+    fn coding(&mut self, newest: u8) -> Option<u8> {
+        let coding = self.value()?;
+        self.is_later = coding > newest;
+        (!self.is_later).then_some(coding)
+    }
+
+    fn value<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let value;
+        (value, self.unread) = postcard::take_from_bytes(self.unread).ok()?;
         Some(value)
     }
 
-    pub fn table<T: TableItem>(&mut self) -> Option<Table<T>> {
-        let (mut left, mut table, mut items) = (self.value::<usize>()?, Table::default(), Vec::new());
-        while left > 0 {
-            items.clear();
-            let bytes = unpack(self.next_page(), left.min(PAGE_ITEMS), &mut items)?;
-            let rest = &self.piece[self.taken..];
-            (left, self.taken) = (left - items.len(), self.taken + bytes);
-            match left {
-                0 => table.extend(items.iter().copied()),
-                _ => table.push_page(
-                    &items,
-                    &rest[..bytes],
-                    self.source,
-                    self.unread.start - rest.len() as u64,
-                ),
-            }
-        }
-        table.shrink_to_fit();
-        Some(table)
+    fn table<T: TableItem>(&mut self, check: PageCheck<T>) -> Option<Table<T>> {
+        Table::stored(self.value()?, self.source, check)
     }
 
-    pub fn is_at_end(&mut self) -> bool {
-        self.next_page().is_empty()
+    fn blocks(&mut self) -> Option<Blocks> {
+        let offset: u64 = self.value()?;
+        let mut blocks = Blocks::listed_in(self)?;
+        blocks.attach(self.source.clone(), offset);
+        (offset.checked_add(blocks.bytes())? <= self.end).then_some(blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Segment;
+
+    fn opened(write: impl FnOnce(&mut SectionWriter)) -> Result<Segment, Error> {
+        let mut bytes = Vec::new();
+        let mut out = SectionWriter::new(&mut bytes);
+        out.required("round").value(&(0_u8, 7_u64, true));
+        write(&mut out);
+        out.finish().unwrap();
+        Segment::from_bytes(&bytes, &std::env::temp_dir())
     }
 
-    /// The checksum of all the bytes, whether they were taken or not.
-    pub fn checksum(mut self) -> u64 {
-        while !self.is_at_end() {
-            self.taken = self.piece.len();
+    #[test]
+    fn what_a_later_release_adds_is_skipped_if_optional_and_else_refused_by_name() {
+        // A new section, and a new coding of an old one.
+        for name in ["filter of triples", "by subject"] {
+            let skipped = opened(|out| {
+                out.optional(name).coding(200);
+                out.table(&Table::from_iter(0..1000)).unwrap();
+            });
+            assert_eq!(skipped.map(|it| (it.generation, it.retracts)).unwrap(), (7, true));
+            let refused = opened(|out| out.required(name).coding(200)).unwrap_err();
+            assert!(matches!(&refused, Error::Section { name: named, .. } if named == name), "{refused}");
         }
-        self.hasher.digest()
-    }
-
-    /// The bytes that come next: enough for a page, or all.
-    fn next_page(&mut self) -> &[u8] {
-        if self.piece.len() - self.taken < PAGE_ITEMS * ITEM_BYTES_MAX && !self.unread.is_empty() {
-            let bytes = (self.unread.end - self.unread.start).min(PIECE_BYTES as u64);
-            let more = self.source.read(self.unread.start, bytes as usize).unwrap_or_else(|it| it.raise());
-            self.hasher.update(&more);
-            self.piece.drain(..std::mem::take(&mut self.taken));
-            self.piece.extend(more);
-            self.unread.start += bytes;
-        }
-        &self.piece[self.taken..]
     }
 }

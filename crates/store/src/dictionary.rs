@@ -8,19 +8,19 @@
 //! before that block, unless that table is empty.
 
 use std::{
+    io,
     ops::Range,
     path::Path,
     sync::{Arc, OnceLock},
 };
 
-use serde::Serialize;
 use tessera_expression::{Value, ValueKey, ValueRange};
 use tessera_rdf::term_hash;
 
 use crate::{
     Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, ReadAhead},
-    contents::Contents,
+    contents::{Contents, SectionWriter},
     id::TERMS_MAX,
     symbols::{Packer, Unpacker},
 };
@@ -31,7 +31,7 @@ const PACKED_BYTES_MIN: usize = 16 << 10;
 const TERMS_READ_AT_ONCE: usize = 1 << 16;
 
 /// Terms with consecutive sequence numbers.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Dictionary {
     sequences: Range<u32>,
     /// The sequence number that each block starts with.
@@ -42,7 +42,6 @@ pub struct Dictionary {
     pub(crate) index: SortedRun,
     /// Release 0.2 did not list [long](Value::Long) numbers by value. If it made the index, these are their entries, which are
     /// found when they are first wanted.
-    #[serde(skip)]
     pub(crate) unlisted: Option<Arc<OnceLock<SortedRun>>>,
 }
 
@@ -64,12 +63,22 @@ impl Span {
 }
 
 impl Dictionary {
-    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+    pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
+        out.coding(0);
+        out.value(&self.sequences);
+        out.table(&self.firsts)?;
+        out.table(&self.tables)?;
+        out.blocks(&self.text)?;
+        self.index.list_in(out)
+    }
+
+    pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
+        contents.coding(0)?;
         Some(Self {
             sequences: contents.value()?,
-            firsts: contents.table()?,
-            tables: contents.table()?,
-            text: Blocks::listed_in(contents)?,
+            firsts: contents.table(<[_]>::is_sorted)?,
+            tables: contents.table(<[_]>::is_sorted)?,
+            text: contents.blocks()?,
             index: SortedRun::listed_in(contents)?,
             unlisted: None,
         })
@@ -168,8 +177,6 @@ impl Dictionary {
             && self.sequences.end <= TERMS_MAX
             && (self.sequences.is_empty()
                 || self.firsts.get(0) == Some(start) && self.tables.get(0) == Some(0))
-            && self.firsts.iter().is_sorted()
-            && self.tables.iter().is_sorted()
             && self.index.is_consistent()
     }
 

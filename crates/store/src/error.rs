@@ -25,6 +25,14 @@ pub enum Error {
         /// Its format version.
         found: u32,
     },
+    /// The file is sound, but a later release has put something in it that cannot be skipped.
+    #[error("{} has a section {name:?} that this release does not understand", path.display())]
+    Section {
+        /// The file.
+        path: PathBuf,
+        /// The section's name.
+        name: String,
+    },
     /// The disk failed or is full. A retry may help.
     #[error("{}: {source}", path.display())]
     Io {

@@ -15,6 +15,7 @@ mod contents;
 mod dictionary;
 mod entry;
 mod error;
+mod format_9;
 mod header;
 mod id;
 mod layout;

@@ -1,8 +1,7 @@
 //! The immutable file that is at once engine state, checkpoint, unit of copying and query index.
 //!
-//! A file is the blocks of its six parts, then a table of contents, then a footer: the table's length and
-//! checksum, the format version, and a magic word. Opening it reads only the table, and keeps of that
-//! what [there is room for](crate::Table).
+//! Each of its parts is a section of the [container](crate::contents), and an empty part has none. Opening a file takes the
+//! same short time whatever its size.
 
 use std::{
     fs::File,
@@ -11,28 +10,35 @@ use std::{
     sync::Arc,
 };
 
-use serde::Serialize;
 use tessera_disk as disk;
 
 use crate::{
     CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SortedRun, SortedRunWriter,
-    Span,
+    Span, Table,
     blocks::{Blocks, OpenFile},
-    contents::{self, Contents},
-    guarded,
+    contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
+    format_9, guarded,
     sorted_run::births,
     with_own_scratch,
 };
 
-const MAGIC: [u8; 4] = *b"TSEG";
-const FORMAT: u32 = 9;
-/// Ends the table of contents, unless release 0.2 made the index of values.
-const LISTS_LONG_NUMBERS: u8 = 1;
-const FOOTER_BYTES: u64 = 24;
+/// The names of the sections.
+const ROUND: &str = "round";
+const BY_SUBJECT: &str = "by subject";
+const BY_OBJECT: &str = "by object";
+const TERMS: &str = "terms";
+const QUADS: &str = "quads";
+const RANGES: &str = "ranges";
+const PREDICATE_SIZES: &str = "predicate sizes";
+/// It has no fields, and says that release 0.2 made the index of values.
+const LONG_NUMBERS_UNLISTED: &str = "long numbers unlisted";
+
+/// With more blocks than this, a run's predicates are counted once, and not by everyone who opens it.
+const UNCOUNTED_BLOCKS_MAX: usize = 16;
 const ITEMS_BETWEEN_PAUSES: usize = 1 << 16;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Segment {
     /// The entries in [`Order::BySubject`].
     pub by_subject: SortedRun,
@@ -126,18 +132,33 @@ impl Segment {
 
     /// Writes the file. Making it durable is the caller's business.
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
-        let write = || {
-            self.parts().iter().try_for_each(|part| part.write_to(out))?;
-            match self.dictionary.unlisted {
-                Some(_) => contents::write(self, FORMAT.into(), out),
-                None => contents::write(&(self, LISTS_LONG_NUMBERS), FORMAT.into(), out),
+        guarded(|| self.list_in(SectionWriter::new(out))).map_err(io::Error::other)?
+    }
+
+    fn list_in(&self, mut out: SectionWriter) -> io::Result<()> {
+        out.required(ROUND).coding(0);
+        out.value(&(self.generation, self.retracts));
+        for (name, run) in
+            [(BY_SUBJECT, &self.by_subject), (BY_OBJECT, &self.by_object), (RANGES, &self.ranges)]
+        {
+            if !run.is_empty() {
+                run.list_in(out.required(name))?;
             }
-        };
-        let (contents_bytes, checksum) = guarded(write).map_err(io::Error::other)??;
-        out.write_all(&contents_bytes.to_le_bytes())?;
-        out.write_all(&checksum.to_le_bytes())?;
-        out.write_all(&FORMAT.to_le_bytes())?;
-        out.write_all(&MAGIC)
+        }
+        if self.by_subject.blocks.len() > UNCOUNTED_BLOCKS_MAX {
+            out.optional(PREDICATE_SIZES).coding(0);
+            out.table(&with_own_scratch(|| Table::from_iter(self.by_subject.predicate_sizes())))?;
+        }
+        if self.dictionary.text.len() > 0 {
+            self.dictionary.list_in(out.required(TERMS))?;
+        }
+        if self.dictionary.unlisted.is_some() {
+            out.required(LONG_NUMBERS_UNLISTED);
+        }
+        if self.quads.bytes() > 0 {
+            self.quads.list_in(out.required(QUADS))?;
+        }
+        out.finish()
     }
 
     /// Opens a file and keeps it open, so the segment stays readable even if the file is removed.
@@ -161,58 +182,32 @@ impl Segment {
     }
 
     fn read(source: &Arc<OpenFile>, file_bytes: u64) -> Result<Self, Error> {
-        let before =
-            |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| source.corrupt("it is cut short"));
-
-        let footer_start = before(file_bytes, FOOTER_BYTES)?;
-        let footer = source.read(footer_start, FOOTER_BYTES as usize)?;
-        let word = |at: usize| u64::from_le_bytes(footer[at..at + 8].try_into().expect("eight bytes"));
-        let (contents_bytes, checksum, format) = (word(0), word(8), word(16) as u32);
-        if !footer.ends_with(&MAGIC) {
-            return Err(source.corrupt("it does not end like a segment"));
-        }
-        let blocks_bytes = before(footer_start, contents_bytes)?;
-        let mut contents = Contents::new(source, blocks_bytes..footer_start, format.into());
-        let (segment, found) =
-            guarded(|| (with_own_scratch(|| Self::listed_in(&mut contents)), contents.checksum()))?;
-        if found != checksum {
-            return Err(source.corrupt("its table of contents fails its checksum"));
-        }
-        if format != FORMAT {
-            return Err(Error::Format { path: source.path.clone(), found: format });
-        }
-
-        let mut segment = guarded(|| segment.filter(|segment| segment.describes(blocks_bytes)))?
-            .ok_or_else(|| source.corrupt("its table of contents does not fit it"))?;
-        let Self { by_subject, by_object, dictionary, quads, ranges, .. } = &mut segment;
-        let mut offset = 0;
-        for part in [
-            &mut by_subject.blocks,
-            &mut by_object.blocks,
-            &mut dictionary.index.blocks,
-            &mut dictionary.text,
-            &mut quads.blocks,
-            &mut ranges.blocks,
-        ] {
-            part.attach(source.clone(), offset);
-            offset += part.bytes();
-        }
-        Ok(segment)
+        let footer = Footer::read(source, file_bytes)?;
+        let segment = match footer.format {
+            FORMAT => Self::listed_in(Directory::read(source, &footer)?)?,
+            _ => format_9::read(source, &footer)?,
+        };
+        if segment.is_consistent() { Ok(segment) } else { Err(source.misfit()) }
     }
 
-    /// Here and in its parts, the fields are read in the order in which they are declared, and so written.
-    fn listed_in(contents: &mut Contents) -> Option<Self> {
+    fn listed_in(mut directory: Directory) -> Result<Self, Error> {
+        let (generation, retracts) =
+            directory.take(ROUND, |it| it.coding(0).and_then(|_| it.value()))?.unwrap_or_default();
         let mut segment = Self {
-            by_subject: SortedRun::listed_in(contents)?,
-            by_object: SortedRun::listed_in(contents)?,
-            dictionary: Dictionary::listed_in(contents)?,
-            quads: QuadRun::listed_in(contents)?,
-            ranges: SortedRun::listed_in(contents)?,
-            generation: contents.value()?,
-            retracts: contents.value()?,
+            by_subject: directory.take(BY_SUBJECT, |it| SortedRun::listed_in(it))?.unwrap_or_default(),
+            by_object: directory.take(BY_OBJECT, |it| SortedRun::listed_in(it))?.unwrap_or_default(),
+            dictionary: directory.take(TERMS, |it| Dictionary::listed_in(it))?.unwrap_or_default(),
+            quads: directory.take(QUADS, |it| QuadRun::listed_in(it))?.unwrap_or_default(),
+            ranges: directory.take(RANGES, |it| SortedRun::listed_in(it))?.unwrap_or_default(),
+            generation,
+            retracts,
         };
-        segment.dictionary.unlisted = contents.is_at_end().then(Arc::default);
-        Some(segment)
+        segment.by_subject.predicate_sizes = directory.take(PREDICATE_SIZES, |it| {
+            it.coding(0)?;
+            it.table(|sizes| sizes.is_sorted())
+        })?;
+        segment.dictionary.unlisted = directory.take(LONG_NUMBERS_UNLISTED, |_| Some(Arc::default()))?;
+        directory.finish().map(|()| segment)
     }
 
     /// Has the segment keep in memory the blocks that are read often, while there is `room`. They are not checked again.
@@ -220,14 +215,11 @@ impl Segment {
         self.parts().iter().for_each(|part| part.cache_in(room));
     }
 
-    /// Reads every block, and so checks it.
+    /// Reads every block and every page, and so checks it.
     pub fn verify(&self) -> Result<(), Error> {
-        guarded(|| {
-            self.parts().iter().for_each(|part| (0..part.len()).for_each(|block| drop(part.get(block))))
-        })
+        guarded(|| self.list_in(SectionWriter::new(&mut io::sink())).expect("a sink takes anything"))
     }
 
-    /// The parts in the order in which they lie in the file.
     fn parts(&self) -> [&Blocks; 6] {
         [
             &self.by_subject.blocks,
@@ -239,10 +231,9 @@ impl Segment {
         ]
     }
 
-    fn describes(&self, blocks_bytes: u64) -> bool {
-        self.parts().iter().all(|part| part.is_ordered() && part.bytes() <= blocks_bytes)
-            && self.bytes() == blocks_bytes
-            && self.by_subject.is_consistent()
+    /// Whether the tables of each part belong together. This reads no page.
+    fn is_consistent(&self) -> bool {
+        self.by_subject.is_consistent()
             && self.by_object.is_consistent()
             && self.dictionary.is_consistent()
             && self.quads.is_consistent()

@@ -32,7 +32,7 @@ fn a_table_agrees_with_a_vector() {
         other.extend([0; 300]);
         assert!(other.iter().eq(model.iter().copied().chain([0; 300])));
         assert_eq!((table.len(), table.last()), (len, model.last().copied()));
-        assert_eq!(postcard::to_stdvec(&table), postcard::to_stdvec(&model));
+        assert!(table.iter().eq(model.iter().copied()));
         for _ in 0..2000 {
             let (start, bound) = (random.usize(..=len), random.usize(..=len + 1));
             let point = model.partition_point(|&it| it < bound);
@@ -106,10 +106,21 @@ fn a_page_that_is_damaged_after_opening_is_reported() {
     let path = folder.path().join("segment");
     let opened = through_file(&segment(0), &path);
     let file = fs::File::options().write(true).open(&path).unwrap();
-    file.write_all_at(&[0xff; 4], opened.bytes() + 10_000).unwrap();
-    for outcome in
-        [guarded(|| _ = opened.by_subject.predicate_sizes().count()), Segment::open(&path).map(drop)]
-    {
-        assert!(matches!(&outcome, Err(Error::Corrupt { path: named, .. }) if *named == path), "{outcome:?}");
+    // The file begins with the pages of the first entries of the blocks by subject.
+    file.write_all_at(&[0xff; 4], 10_000).unwrap();
+    // Opening reads no page, so the damage is met by whoever first needs that one.
+    for segment in [opened, Segment::open(&path).unwrap()].map(Arc::new) {
+        let partition = Partition::new(0, vec![segment.clone()]);
+        let far = triple(PREDICATES - 200, 0);
+        assert_eq!(guarded(|| partition.reader(Order::BySubject).get(far)).unwrap(), Some(far));
+        assert_eq!(guarded(|| segment.by_subject.predicate_sizes().count()).unwrap() as u64, PREDICATES);
+        for outcome in
+            [guarded(|| partition.reader(Order::BySubject).for_each(Span::ALL, drop)), segment.verify()]
+        {
+            assert!(
+                matches!(&outcome, Err(Error::Corrupt { path: named, .. }) if *named == path),
+                "{outcome:?}"
+            );
+        }
     }
 }

@@ -67,6 +67,7 @@ fn work_out(
             files.iter().for_each(|&id| drop(versions.segments.write().remove(id)));
             let (tessera_store::Error::Corrupt { path, .. }
             | tessera_store::Error::Io { path, .. }
+            | tessera_store::Error::Section { path, .. }
             | tessera_store::Error::Format { path, .. }) = &error;
             let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
             failed

@@ -8,13 +8,15 @@
 mod block;
 mod reader;
 
-use std::path::Path;
-
-use serde::Serialize;
+use std::{io, path::Path};
 
 use self::block::BLOCK_QUADS;
 pub use self::reader::QuadReader;
-use crate::{Entry, Error, Id, Table, blocks::Blocks, contents::Contents};
+use crate::{
+    Entry, Error, Id, Table,
+    blocks::Blocks,
+    contents::{Contents, SectionWriter},
+};
 
 /// Says that a triple was added to a graph, or deleted there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,7 +106,7 @@ impl Quad {
 }
 
 /// Quads in rising order, one at most for each triple, graph and time.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct QuadRun {
     /// The first triple of each block.
     firsts: Table<Entry>,
@@ -121,12 +123,21 @@ fn graph_bit(graph: Id) -> u64 {
 }
 
 impl QuadRun {
-    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+    pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
+        out.coding(0);
+        out.table(&self.firsts)?;
+        out.table(&self.graph_bits)?;
+        out.table(&self.latest)?;
+        out.blocks(&self.blocks)
+    }
+
+    pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
+        contents.coding(0)?;
         Some(Self {
-            firsts: contents.table()?,
-            graph_bits: contents.table()?,
-            latest: contents.table()?,
-            blocks: Blocks::listed_in(contents)?,
+            firsts: contents.table(<[_]>::is_sorted)?,
+            graph_bits: contents.table(|_| true)?,
+            latest: contents.table(|_| true)?,
+            blocks: contents.blocks()?,
         })
     }
 
@@ -161,7 +172,6 @@ impl QuadRun {
         self.firsts.len() == self.blocks.len()
             && self.graph_bits.len() == self.blocks.len()
             && self.latest.len() == self.blocks.len()
-            && self.firsts.iter().is_sorted()
     }
 }
 

@@ -39,15 +39,20 @@ pub(super) struct BlockHeader {
 }
 
 impl BlockHeader {
-    /// Whether a block of `bytes` can be unpacked with this header, whatever is in it.
-    pub fn fits(&self, bytes: u64) -> bool {
+    /// Whether a block of the right [length](Self::bytes) can be unpacked with this header, whatever is in it.
+    pub fn is_sound(&self) -> bool {
         let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
-        let list_bytes = (usize::from(self.listed) * usize::from(self.widths[1])).div_ceil(8);
         (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
             && self.value_base <= Id::MAX.bits()
             && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
             && u32::from(self.birth_width) <= u32::BITS
-            && (self.list_start() + list_bytes + PADDING_BYTES) as u64 == bytes
+    }
+
+    #[inline]
+    fn bytes(&self) -> usize {
+        self.list_start()
+            + (usize::from(self.listed) * usize::from(self.widths[1])).div_ceil(8)
+            + PADDING_BYTES
     }
 
     /// The bits of each field of a record.
@@ -155,7 +160,11 @@ impl<'a> Block<'a> {
                 width: header.widths[1].into(),
             }),
         };
-        Self { bytes: run.blocks.get_next(index, ahead), layout, entries: usize::from(header.entries) }
+        let bytes = run.blocks.get_next(index, ahead);
+        if bytes.len() != header.bytes() {
+            run.blocks.refuse("a block does not fit its header");
+        }
+        Self { bytes, layout, entries: usize::from(header.entries) }
     }
 
     #[inline(always)]

@@ -6,9 +6,7 @@ mod cursor;
 mod wanted;
 mod writer;
 
-use std::path::Path;
-
-use serde::Serialize;
+use std::{io, path::Path};
 
 use self::block::{Block, BlockHeader};
 pub use self::{block::gallop, writer::SortedRunWriter};
@@ -19,11 +17,11 @@ pub(crate) use self::{
 use crate::{
     Entry, Error, Id, Table,
     blocks::{Blocks, ReadAhead},
-    contents::Contents,
+    contents::{Contents, SectionWriter},
 };
 
 /// Entries in rising order, one at most for each triple.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct SortedRun {
     /// The first entry of each block, without flags.
     firsts: Table<Entry>,
@@ -33,17 +31,29 @@ pub struct SortedRun {
     /// Whether its blocks end with [`births`].
     has_births: bool,
     pub(crate) blocks: Blocks,
+    /// If the run came from a file that has them.
+    pub(crate) predicate_sizes: Option<Table<(Id, u64)>>,
 }
 
 impl SortedRun {
-    pub(crate) fn listed_in(contents: &mut Contents) -> Option<Self> {
+    pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
+        out.coding(0);
+        out.table(&self.firsts)?;
+        out.table(&self.headers)?;
+        out.value(&(self.entries, self.amendments, self.has_births));
+        out.blocks(&self.blocks)
+    }
+
+    pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
+        contents.coding(0)?;
         Some(Self {
-            firsts: contents.table()?,
-            headers: contents.table()?,
+            firsts: contents.table(|firsts| firsts.is_sorted_by(|a, b| a < b))?,
+            headers: contents.table(|headers| headers.iter().all(BlockHeader::is_sound))?,
             entries: contents.value()?,
             amendments: contents.value()?,
             has_births: contents.value()?,
-            blocks: Blocks::listed_in(contents)?,
+            blocks: contents.blocks()?,
+            predicate_sizes: None,
         })
     }
 
@@ -86,12 +96,14 @@ impl SortedRun {
 
     /// Each predicate and its number of entries, live or not. Reads no block.
     pub fn predicate_sizes(&self) -> impl Iterator<Item = (Id, u64)> {
-        let mut blocks = self.block_sizes(0).peekable();
-        std::iter::from_fn(move || {
+        let stored = self.predicate_sizes.iter().flat_map(Table::iter);
+        let start = if self.predicate_sizes.is_some() { self.firsts.len() } else { 0 };
+        let mut blocks = self.block_sizes(start).peekable();
+        stored.chain(std::iter::from_fn(move || {
             let (predicate, first) = blocks.next()?;
             let others = std::iter::from_fn(|| blocks.next_if(|it| it.0 == predicate));
             Some((predicate, first + others.map(|it| it.1).sum::<u64>()))
-        })
+        }))
     }
 
     /// The predicate and the number of entries of each block from `start` on.
@@ -123,10 +135,7 @@ impl SortedRun {
     }
 
     pub(crate) fn is_consistent(&self) -> bool {
-        self.firsts.len() == self.blocks.len()
-            && self.headers.len() == self.blocks.len()
-            && self.firsts.iter().is_sorted_by(|a, b| a < b)
-            && self.headers.iter().zip(self.blocks.sizes()).all(|(header, bytes)| header.fits(bytes))
+        self.firsts.len() == self.blocks.len() && self.headers.len() == self.blocks.len()
     }
 }
 

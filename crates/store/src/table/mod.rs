@@ -1,17 +1,21 @@
 //! Lists that grow with the data, such as the columns of a table of contents.
 //!
 //! A list is in memory for as long as the process has [room](limit_tables) for it. The rest lies in files, in checksummed
-//! pages: in its segment's file if it came from there, or else in a scratch file. The list of those pages is such a list too.
+//! pages. The list of those pages is such a list too. A list that comes from a segment's file is [read when it is needed](stored).
 
 mod room;
+pub(crate) mod stored;
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned, ser::SerializeSeq};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::room::{CacheKey, Lease};
 pub use self::room::{limit_tables, with_own_scratch};
+use self::{
+    room::{CacheKey, Lease},
+    stored::Stored,
+};
 use crate::{blocks::OpenFile, gallop};
 
 pub(crate) const PAGE_ITEMS: usize = 128;
@@ -21,7 +25,7 @@ pub trait TableItem: Copy + Send + Sync + Serialize + DeserializeOwned + 'static
 
 impl<T: Copy + Send + Sync + Serialize + DeserializeOwned + 'static> TableItem for T {}
 
-/// A list that may be larger than the memory. It is serialised as a `Vec` is.
+/// A list that may be larger than the memory.
 ///
 /// A page that cannot be read unwinds to [`guarded`](crate::guarded). The first and the last item are always at hand.
 #[derive(Clone, Debug)]
@@ -30,6 +34,8 @@ pub struct Table<T> {
     head: Vec<T>,
     lease: Lease,
     rest: Option<Box<Rest<T>>>,
+    /// If it came from a segment's file, this has all the items, and it takes no more.
+    stored: Option<Arc<Stored<T>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -53,7 +59,7 @@ struct Place {
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        Self { head: Vec::new(), lease: Lease::default(), rest: None }
+        Self { head: Vec::new(), lease: Lease::default(), rest: None, stored: None }
     }
 }
 
@@ -61,18 +67,24 @@ impl<T: TableItem> Table<T> {
     /// The number of items.
     #[inline]
     pub fn len(&self) -> usize {
+        if let Some(stored) = &self.stored {
+            return stored.len();
+        }
         self.head.len() + self.rest.as_ref().map_or(0, |rest| rest.paged() + rest.tail.len())
     }
 
     /// Whether there is none.
     pub fn is_empty(&self) -> bool {
-        self.head.is_empty()
+        self.head.is_empty() && self.stored.is_none()
     }
 
     /// The item at `index`, unless that is beyond the end.
     #[inline]
     pub fn get(&self, index: usize) -> Option<T> {
-        self.head.get(index).copied().or_else(|| self.rest.as_ref()?.get(index - self.head.len()))
+        self.head.get(index).copied().or_else(|| match &self.stored {
+            Some(stored) => stored.get(index),
+            None => self.rest.as_ref()?.get(index - self.head.len()),
+        })
     }
 
     /// The item at `index`, which must be there.
@@ -84,13 +96,15 @@ impl<T: TableItem> Table<T> {
     /// The last item.
     #[inline]
     pub fn last(&self) -> Option<T> {
-        self.rest.as_ref().map_or(&self.head, |rest| &rest.tail).last().copied()
+        let last = self.rest.as_ref().map_or(&self.head, |rest| &rest.tail).last().copied();
+        last.or_else(|| Some(self.stored.as_ref()?.last()))
     }
 
     /// The items from `start` on.
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = T> {
         let rest = self.rest.iter().flat_map(move |it| it.iter_from(start.saturating_sub(self.head.len())));
-        self.head.iter().skip(start).copied().chain(rest)
+        let stored = self.stored.iter().flat_map(move |it| it.iter_from(start));
+        self.head.iter().skip(start).copied().chain(rest).chain(stored)
     }
 
     /// All items.
@@ -101,6 +115,9 @@ impl<T: TableItem> Table<T> {
     /// The index of the first item that is not `below`. Those that are must come before all others.
     #[inline]
     pub fn partition_point(&self, below: impl Fn(T) -> bool + Copy) -> usize {
+        if let Some(stored) = &self.stored {
+            return stored.partition_point(below);
+        }
         match self.rest_if_head_is(below) {
             Some(rest) => self.head.len() + rest.partition_point(below),
             None => self.head.partition_point(|&item| below(item)),
@@ -110,6 +127,9 @@ impl<T: TableItem> Table<T> {
     /// The same among the items from `start` on. It is quickest if that item is near.
     #[inline]
     pub fn partition_point_from(&self, start: usize, below: impl Fn(T) -> bool + Copy) -> usize {
+        if let Some(stored) = &self.stored {
+            return stored.partition_point_from(start, below);
+        }
         match self.rest_if_head_is(below) {
             Some(rest) if self.get(start).is_some_and(below) => self.head.len() + rest.partition_point(below),
             Some(_) => start,
@@ -145,6 +165,7 @@ impl<T: TableItem> Table<T> {
     }
 
     fn may_hold_a_page(&mut self) -> bool {
+        assert!(self.stored.is_none(), "a stored table does not grow");
         self.head.is_empty() || self.lease.extend(PAGE_ITEMS * size_of::<T>())
     }
 
@@ -248,13 +269,5 @@ impl<T: TableItem> FromIterator<T> for Table<T> {
         table.extend(items);
         table.shrink_to_fit();
         table
-    }
-}
-
-impl<T: TableItem> Serialize for Table<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut list = serializer.serialize_seq(Some(self.len()))?;
-        self.iter().try_for_each(|item| list.serialize_element(&item))?;
-        list.end()
     }
 }
