@@ -75,7 +75,7 @@ pub enum Request {
     Lower(#[serde(deserialize_with = "deserialize_lower")] Box<Request>),
     /// How many triples some predicates have.
     PredicateCounts(CountedPredicates),
-    /// The matches of some patterns that have one end here, if they are few. The id is [`Prefetch`]'s `aliases_as`.
+    /// The matches of some patterns that have one end here, if they are few. The id is `Prefetch`'s `aliases_as`.
     FewMatches(View, Option<Id>, Vec<Pattern>),
 }
 
