@@ -35,8 +35,18 @@ equal branches would be paired crosswise. A walk from the rarest colour keeps ea
 
 **Cost.** Additions, patches, replacements without blank nodes, and those beyond the memory for them, do none of this. Saving a replacement of 600,000 triples, half of them with blank nodes, takes one node
 1.3 to 1.8 CPU seconds, against 0.5 to 0.7 in 0.3 (release builds, six each, on a busy machine). That is about 3.5 µs more for each triple with a blank node. A profile of a test build is flat, and most of its top is
-reading the version: the terms' text, and two look-ups of each node in other graphs. With 1 GiB, both designs keep 24,000 such triples and not 30,000.
+reading the version: the terms' text, and two look-ups of each node in other graphs.
 If no holder of a partition answers, the read gives up after 30 s, as any heavy read does, and the batch is saved with new nodes.
+
+## Large releases
+The uploads' own room for this is 5 MiB of 1 GiB, and a real ontology needs ten times that or more. More of the uploads' share could deadlock with the parser of the same upload, which may need three quarters of it.
+Holding the chunks on disk would at best double the room. So a replacement now borrows from reasoning, which is idle while a release is loaded, by taking an audit's permit: a quarter of that share, and then another.
+An attempt that begins meanwhile makes do with the rest. If one is under way, the replacement waits 5 s for it, and then goes without.
+
+| the same release twice, on a node of 1 GiB | triples with blank nodes | changed | the node's peak |
+|---|--:|--:|--:|
+| five copies of GO 2013 | 885,035 | 0 | 297 MiB |
+| eight copies | 1,416,056 | all | 330 MiB |
 
 ## What is left
 - Only what other graphs hold *now* counts. Copy a graph, drop the copy, replace the graph, and withdraw the drop: the copy then shares the unchanged structures with the new release. To see that coming would take reading every patch ever saved.

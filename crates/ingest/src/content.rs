@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
-use tessera_node::Error;
+use tessera_node::{Error, Node};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, imports_in};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -41,24 +41,52 @@ pub(crate) struct Held {
     pub room: Reservation,
 }
 
+/// The memory for the blank nodes of all replacements.
+pub(crate) struct BlankMemory {
+    /// In KiB.
+    pub own: Arc<Semaphore>,
+    /// Its reasoning lends more.
+    pub node: Arc<Node>,
+}
+
 /// A part of the memory for blank nodes, which grows, and is given back with its last clone.
 #[derive(Clone)]
 pub(crate) struct Reservation {
-    /// In KiB, and shared by all uploads.
-    memory: Arc<Semaphore>,
-    taken: Arc<Mutex<Vec<OwnedSemaphorePermit>>>,
+    memory: Arc<BlankMemory>,
+    taken: Arc<Mutex<Taken>>,
+}
+
+#[derive(Default)]
+struct Taken {
+    permits: Vec<OwnedSemaphorePermit>,
+    /// What has been borrowed and not used.
+    spare_bytes: u64,
+    was_refused: bool,
 }
 
 impl Reservation {
-    /// Adds so many `bytes`, if they are free.
+    /// Adds so many `bytes`, if they are free or can be borrowed. It may block.
     pub fn take(&self, bytes: usize) -> bool {
-        let room = self.memory.clone().try_acquire_many_owned(bytes.div_ceil(1024) as u32);
-        room.map(|room| self.taken.lock().push(room)).is_ok()
+        let (BlankMemory { own, node }, mut taken) = (&*self.memory, self.taken.lock());
+        if let Ok(permit) = own.clone().try_acquire_many_owned(bytes.div_ceil(1024) as u32) {
+            taken.permits.push(permit);
+            return true;
+        }
+        while taken.spare_bytes < bytes as u64 && !taken.was_refused {
+            match node.loans.borrow(node.memory(), &node.audits) {
+                Some((permit, lent_bytes)) => {
+                    taken.permits.push(permit);
+                    taken.spare_bytes += lent_bytes;
+                }
+                None => taken.was_refused = true,
+            }
+        }
+        taken.spare_bytes.checked_sub(bytes as u64).map(|rest| taken.spare_bytes = rest).is_some()
     }
 }
 
 impl Content {
-    pub fn new(kind: BatchKind, graph: Option<&[u8]>, memory: Arc<Semaphore>) -> Self {
+    pub fn new(kind: BatchKind, graph: Option<&[u8]>, memory: Arc<BlankMemory>) -> Self {
         Self {
             kind,
             graph: graph.map(<[u8]>::to_vec),

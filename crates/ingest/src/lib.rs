@@ -102,7 +102,10 @@ impl Uploads {
         let uploads = Arc::new(Self {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
-            blank_memory: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
+            blank_memory: Arc::new(content::BlankMemory {
+                own: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
+                node: node.clone(),
+            }),
             read_structures,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),

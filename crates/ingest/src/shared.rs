@@ -11,6 +11,7 @@ use tessera_rdf::Budget;
 use tokio::sync::Semaphore;
 
 use crate::ReadStructures;
+use crate::content::BlankMemory;
 use crate::turns::Turns;
 
 /// The uploads to this node.
@@ -18,8 +19,7 @@ pub struct Uploads {
     /// The node that they arrive at.
     pub node: Arc<Node>,
     pub(crate) memory: Budget,
-    /// In KiB, for the blank nodes of replacements.
-    pub(crate) blank_memory: Arc<Semaphore>,
+    pub(crate) blank_memory: Arc<BlankMemory>,
     pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
     /// Pieces between being cut and having their copies.

@@ -1,7 +1,7 @@
 //! Divides `--memory` among all that a node and its reasoning process do, so that the parts add up to it.
 //!
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
-//! what they leave. The catalog and audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
+//! what they leave. The catalog, audits and large replacements borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
 use serde::{Deserialize, Serialize};
 use tessera_peer::Call;

@@ -129,3 +129,14 @@ fn a_replacement_keeps_its_nodes_among_other_writers() {
         (0..5).for_each(|_| assert_eq!(replace(&cluster, "graph=e:g"), [0, 0]));
     });
 }
+
+#[test]
+fn a_release_beyond_the_uploads_room_for_blank_nodes_borrows_more() {
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "1GiB")]);
+    cluster.init();
+    let release = String::from_iter((0..30_000).map(|n| format!("<e:c{n}> <e:p> [ <e:q> <e:d{n}> ] .\n")));
+    send(&cluster, "PUT", "/store?graph=e:g", &release);
+    let written = send(&cluster, "PUT", "/store?graph=e:g", &(release + "[] a <e:New> ."));
+    assert_eq!([&written["added"], &written["deleted"]], [1, 0]);
+}
