@@ -22,4 +22,4 @@ while all the small cases passed. Old contexts are now known by being an IRI or 
 | the tutorial's extract of GO | 82,440 | 87,290 |
 | SIO | 552,589 | 880,568 |
 
-A cluster stores the text of its rules, so it has the mend only after `tessera admin rules`. For the same reason the edition of the reasoning did not go up: the same text gives the same closure.
+A cluster stores the text of its rules, and [renews it](../renewing-built-in-rules.md) before its next run. So the edition of the reasoning did not go up: the same text gives the same closure.

@@ -63,6 +63,8 @@ pub enum Command {
     FreeLargeSteps { before: u64 },
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules, at_ms: u64 },
+    /// Puts this release's built-in `rules` in the place of `old`. Does nothing if those are no longer the rules, or while a run or a restore is under way.
+    RenewRules { old: crate::RulesId, rules: Rules, at_ms: u64 },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
     /// A cluster that has lost history takes from the backup what it lacks, which must be all unless `accept_loss`.
     /// The versions and batches in the job `parts`, which it closes, belong to the history too.

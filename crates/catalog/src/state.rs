@@ -135,6 +135,7 @@ impl Catalog {
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),
+            C::RenewRules { old, rules, at_ms } => self.renew_rules(*old, rules, *at_ms)?,
             C::SetRules { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
             C::FreeReadVersions => self.free_read_versions(),
             C::Restore { .. } => self.restore_backup(command)?,

@@ -108,6 +108,7 @@ impl Ordering {
             | C::NoteKeyedHashes { .. }
             | C::RewriteBatches { .. }
             | C::RefillBatch { .. }
+            | C::RenewRules { .. }
             | C::Fetched { .. }
             | C::Merge { .. }
             | C::StartAttempt { .. }

@@ -1,6 +1,7 @@
 //! Rule files as they are stored and sent: by their text, so that every node reads the same rules.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
 const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
@@ -12,6 +13,24 @@ const CONSISTENCY: (&str, &str) = ("consistency", include_str!("../sets/consiste
 const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../sets/consistency-lists.n3"));
 const DATATYPES: (&str, &str) = ("datatypes", include_str!("../sets/datatypes.n3"));
 const OWL_EL: (&str, &str) = ("owl-el", include_str!("../sets/owl-el.n3"));
+
+/// Each built-in file, with the start of the SHA-256 of every text that it has had. A client may give its own text such a name.
+const TEXTS: [((&str, &str), &[u64]); 10] = [
+    (EQUALITY, &[0x27ba3f50f0ea34cf]),
+    (OWL_HORST, &[0x5a90b2dabbecc246]),
+    (RDFS, &[0x570c5e8207df9883]),
+    (CONSISTENCY_LISTS, &[0xee63195b22842955]),
+    (CONSISTENCY, &[0x9066f88dc6c51a66]),
+    (OWL_EL, &[0x767a692fae0b693c, 0x36ee230be179ba27, 0xbab77d84def5b2a8]),
+    (OWL_RL_LISTS, &[0x043dff02d0fb1bd5, 0x05e89900caf85a24]),
+    (RESTRICTIONS, &[0x56979e43a71c248b]),
+    (OWL_RL, &[0xd92418f0e0145168]),
+    (DATATYPES, &[0x224f3789f1a389f3]),
+];
+
+fn digest(text: &str) -> u64 {
+    u64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("it has 32 bytes"))
+}
 
 /// Rules in Notation3 or, if the name ends in `.srl`, in SPARQL-RL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +68,17 @@ impl RuleFile {
             _ => return None,
         };
         Some(files.iter().copied().map(Self::built_in).collect())
+    }
+
+    /// `files`, with this release's text in the place of each that an earlier release had built in.
+    pub fn renewed(files: &[Self]) -> Vec<Self> {
+        let renew = |file: &Self| match TEXTS.iter().find(|((name, _), _)| *name == file.name) {
+            Some((own, digests)) if own.1 != file.text && digests.contains(&digest(&file.text)) => {
+                Self::built_in(*own)
+            }
+            _ => file.clone(),
+        };
+        files.iter().map(renew).collect()
     }
 
     /// Whether it is in SPARQL-RL, and so belongs to the upper layer.
@@ -96,5 +126,14 @@ impl RuleFile {
 
     fn built_in((name, text): (&str, &str)) -> Self {
         Self { name: name.to_owned(), text: text.to_owned() }
+    }
+}
+
+#[test]
+fn a_later_release_will_know_these_texts() {
+    for file in RuleFile::BUILT_IN_SETS.into_iter().flat_map(RuleFile::built_in_set).flatten() {
+        let (name, digest) = (&file.name, digest(&file.text));
+        let is_listed = TEXTS.iter().any(|((it, _), digests)| it == name && digests.contains(&digest));
+        assert!(is_listed, "add {digest:#018x} to the TEXTS of {name}");
     }
 }

@@ -22,8 +22,9 @@ mod segment_files;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Command, JobId, Outcome};
+use tessera_catalog::{Command, JobId, Outcome, RulesId};
 use tessera_node::{Error, Node, now_ms};
+use tessera_rules::RuleFile;
 
 use self::calls::{attempt_ended, call_coordinator, most_derived};
 pub use self::child::reason_for_parent;
@@ -45,10 +46,21 @@ pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
     if rebuild {
         node.check_room_for_rules_or_rebuild()?;
     }
+    renew_rules(node).await?;
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
         Outcome::Run(run) => Ok(run),
         other => Err(Error::internal(format!("starting a run yielded {other:?}"))),
     }
+}
+
+/// The catalog has the text of its rules, so that each version keeps those that made it. This brings it the mends of built-in sets.
+async fn renew_rules(node: &Node) -> Result<(), Error> {
+    let old = node.consensus.local().main.rules.clone();
+    let rules = Arc::new(RuleFile::renewed(&old));
+    if rules != old {
+        node.propose(Command::RenewRules { old: RulesId::of(&old), rules, at_ms: now_ms() }).await?;
+    }
+    Ok(())
 }
 
 /// The coordinator's statistics of an attempt under way, as JSON.

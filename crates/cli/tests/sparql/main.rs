@@ -11,6 +11,7 @@ mod moves;
 mod parameters;
 mod protocol;
 mod releases;
+mod renewed_rules;
 mod replicas;
 mod results;
 mod running;
