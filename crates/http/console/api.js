@@ -42,11 +42,18 @@ async function withConnection(use) {
   }
 }
 
+/** The ETag of each version, as the last answer from it had. Unlike the number, it tells two histories apart. */
+export const tags = new Map();
+
 /** The rows of a SELECT, each a list of terms as N-Triples writes them, but for bare numbers and booleans. */
 export async function select(query, parameters = {}, signal = undefined) {
   const body = new URLSearchParams({ query: declared(query), ...parameters });
   const options = { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal };
-  const text = await withConnection(async () => (await request("sparql", options)).text());
+  const text = await withConnection(async () => {
+    const response = await request("sparql", options);
+    tags.set(Number(response.headers.get("Tessera-Version")), response.headers.get("ETag"));
+    return response.text();
+  });
   return text.split("\n").slice(1, -1).map((line) => line.split("\t"));
 }
 

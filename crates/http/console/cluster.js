@@ -17,6 +17,7 @@ export function health(status) {
   return [
     `version ${status.version} · ${count(status.triples)} triples `,
     html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
+    status.lost_batches && [" ", html("a", { href: "#nodes" }, badge("batches are lost", "bad"))],
     status.unfinished_purge && [" ", html("a", { href: "#versions" }, badge("a purge is unfinished", "bad"))],
   ];
 }
@@ -33,7 +34,10 @@ export function nodesPage(status) {
   ]);
   const copies = `A batch has ${status.batch_copies} copies, and a segment ${status.segment_copies}. `;
   const short = status.under_replicated;
-  return [card("Nodes",
+  const lost = status.lost_batches;
+  return [lost && card("Lost batches",
+    html("p", {}, `No node has a whole copy of ${count(lost.count)} of the batches: `, some(lost.batches.map(batchLink))),
+    note(lost.ways_out)), card("Nodes",
     table(["node", "address", "machine", "health", "roles", "#workers", "#stored"], rows),
     note(copies, short ? badge(`${count(short)} files are short of copies`, "bad") : "Every file has them."))];
 }

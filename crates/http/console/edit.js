@@ -1,6 +1,6 @@
 // Correcting or deleting an asserted triple. Each edit is a SPARQL update, and so a batch that can be withdrawn.
 
-import { inFull, update, values } from "./api.js";
+import { inFull, tags, update, values } from "./api.js";
 import { count, failure, html, note, unfolding } from "./dom.js";
 import { isBlank, isResource, literal } from "./names.js";
 import { prove } from "./proof.js";
@@ -16,9 +16,12 @@ export function announce({ batch, version, added, deleted, still_holding: stillH
 }
 
 /** A button for a row of a table, which shows a form below it. */
-export const edit = (fact, version) => unfolding("edit", "editor", () => editor(fact.map(inFull), version));
+export function edit(fact, version) {
+  const tag = tags.get(version);
+  return unfolding("edit", "editor", () => editor(fact.map(inFull), version, tag));
+}
 
-function editor(fact, version) {
+function editor(fact, version, tag) {
   const object = fact[2];
   const isLiteral = !isResource(object);
   const field = isLiteral
@@ -36,7 +39,7 @@ function editor(fact, version) {
   async function save(replacement) {
     controls.disabled = true;
     try {
-      announce(await replace(fact, replacement(), version));
+      announce(await replace(fact, replacement(), version, tag));
     } catch (error) {
       const advice = { 403: "Sign out, and in again with such a token.", 412: "Nothing was saved. Load this page again, once any waiting batches are published." };
       trouble.replaceChildren(failure(error), note(advice[error.status]));
@@ -60,13 +63,13 @@ function withLineEndsOf(original, edited) {
   return lines.map((line, at) => (at < lines.length - 1 ? line + end(at) : line)).join("");
 }
 
-/** Deletes `fact` from every graph, and gives each of them the same with any new `object`, unless something has changed since `version`. */
-async function replace(fact, object, version) {
+/** Deletes `fact` from every graph, and gives each of them the same with any new `object`, unless something has changed since `version`, whose ETag is `tag`. */
+async function replace(fact, object, version, tag) {
   const variables = ["?s", "?p", "?o"];
   const [s, p, o] = fact.map((term, at) => (isBlank(term) ? variables[at] : term));
   const blanks = fact.map((term, at) => (isBlank(term) ? values(variables[at], [term]) : "")).join(" ");
   const graphs = object ? (await prove(fact, version)).graphs : [];
   if (object && !graphs?.length) throw new Error("Its proof does not say which graphs hold it. Correct it with an update.");
   const inserted = graphs.map((graph) => (graph ? `GRAPH <${graph}> { ${s} ${p} ${object} }` : `${s} ${p} ${object} .`));
-  return update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${blanks} }`, {}, { "If-Match": `"${version}"` });
+  return update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${blanks} }`, {}, { "If-Match": tag });
 }

@@ -324,7 +324,9 @@ def a_deletion(page):
 
 def an_edit_of_an_old_page(page):
     admin(page, "PUT", "batches/meanwhile", "<x:a> <x:b> <x:c> .")
-    edit(page, "haematic sample").get_by_role("button", name="Delete the triple").click()
+    with page.expect_request(lambda request: "if-match" in request.headers) as sent:
+        edit(page, "haematic sample").get_by_role("button", name="Delete the triple").click()
+    assert sent.value.headers["if-match"].startswith('W/"6-'), sent.value.headers
     expect(page.locator("tr.editor")).to_contain_text("Nothing was saved")
 
 

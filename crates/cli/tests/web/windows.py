@@ -148,6 +148,19 @@ def a_silent_node_makes_its_state_unknown(browser):
     expect_all(True)
 
 
+def lost_batches_are_shown(browser):
+    def with_a_loss(route):
+        lost = {"count": 1, "batches": ["night-7"], "ways_out": "Send it again"}
+        route.fulfill(json=route.fetch().json() | {"lost_batches": lost})
+
+    browser.route("**/status", with_a_loss)
+    page = window(browser, "graphs")
+    page.get_by_role("link", name="batches are lost").click()
+    expect(page.locator("main")).to_contain_text("night-7")
+    expect(page.locator("main")).to_contain_text("Send it again")
+    browser.unroute_all(behavior="wait")
+
+
 def main():
     expect.set_options(timeout=PATIENCE_MS)
     with sync_playwright() as playwright:
@@ -156,6 +169,7 @@ def main():
             a_link_runs_its_own_query,
             the_queries_of_two_windows_are_kept,
             open_pages_show_the_news,
+            lost_batches_are_shown,
             a_silent_node_makes_its_state_unknown,
         ):
             if step.__name__ in CHOSEN or not CHOSEN:
