@@ -58,7 +58,7 @@ Saving a node's tested updates in one command would lift that.
   ten losses in a row count as being overtaken, but I have not confirmed that.
 - `GRAPH ?g { … }` was taken to depend only on the triples inside. Random queries found `GRAPH ?g { GRAPH ?h { … } }`, which changes whenever a graph appears.
 - `using-graph-uri` on an update without a `WHERE` was refused, as a parameter that is not obeyed. But a client may send one dataset with all its
-  requests, as the harness of the W3C's suite does, and the protocol gives it no meaning there. It is accepted.
+  requests, as the harness of the W3C's suite does, and the protocol gives it no meaning there. It was accepted, and is now [refused again](bugs/neighbours-of-the-losses.md).
 
 ## How it is checked
 The bound is held against the reference reasoner on random rules of seven kinds (2,100 cases once, 420 in every test run), and footprints against

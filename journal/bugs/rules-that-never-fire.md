@@ -4,7 +4,7 @@
 `tessera:notSameTrem` was an ordinary predicate, and so was `log:notEqualTo` under `https://`. In an `.srl` file every built-in of Notation3 was one, even if spelt rightly.
 `crates/rules/src/reserved.rs` now refuses a predicate or class in a namespace of built-ins, whatever its scheme and case, and one whose local name is a built-in's and whose IRI is within two letters of it.
 Other positions stay free, because the built-in sets name their own constants in `urn:tessera:`. The old test on namespaces also refused `swap/pim/contact#`, which is a vocabulary for data.
-A helper relation that nothing concludes is still accepted.
+A helper relation that nothing concludes is [refused too](neighbours-of-the-losses.md).
 
 ## Edges beside another set
 The tutorial's rule reads `part of` between classes. Adding `equality` or `owl-rl` takes those edges away, and the answer became empty.

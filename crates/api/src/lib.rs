@@ -83,6 +83,7 @@ pub struct CopyCounts {
 
 /// A built-in rule set, or a user's rule file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RuleSet {
     /// The name of the built-in set or of the file.
     pub name: String,

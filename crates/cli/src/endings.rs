@@ -7,7 +7,7 @@ use tessera_rdf::{Compression, Format};
 use crate::exit::bad_input;
 
 /// The endings of formats and archives that tessera does not read. Any other, such as `.txt`, `.tmp` or a date, promises nothing.
-const FOREIGN: &str = "7z arrow avro br brf csv db feather hdt htm html ipc jelly json-ld jsonl lz lz4 lzma n3 ndjson nquads \
+const FOREIGN: &str = "7z arrow avro br brf csv db feather hdt htm html ipc jelly json-ld jsonl lz lz4 gzip bzip2 lzma n3 ndjson nquads \
     nqs ntriples orc parquet pq rar rj sqlite srj srx tar tbz2 tgz trigs trix turtle txz xls xlsx xml yaml yml z zip zstd";
 
 /// What a command writes.

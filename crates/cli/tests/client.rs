@@ -105,7 +105,8 @@ fn a_file_gets_the_format_that_its_name_promises_or_is_not_written() {
         command.current_dir(cluster.directory()).output().unwrap()
     };
     assert!(run("ingest in.nt".into()).status.success() && run("run".into()).status.success());
-    let triples = "x.nq x.trig x.jsonld x.parquet x.RDF x.owl.gz x.rdfp x.nt.zip x.tar.gz x.nt.gz.xz";
+    let triples =
+        "x.nq x.trig x.jsonld x.parquet x.RDF x.owl.gz x.rdfp x.nt.zip x.nt.gzip x.tar.gz x.nt.gz.xz";
     for (command, refused, taken) in [
         ("export -o", triples, "x.nt x.ttl.xz x.NT.GZ x.nt.bz2"),
         ("reason in.nt -o", triples, "x.nt x.ttl.zst"),

@@ -57,10 +57,19 @@ pub(crate) fn after<'a>(whole: &Value<'a>, sought: &Value) -> Option<Value<'a>> 
 
 /// Positions count characters, from 1.
 pub(crate) fn substring<'a>(whole: &Value<'a>, start: &Value, length: Option<&Value>) -> Option<Value<'a>> {
-    let integer = |value: &Value| if let Value::Integer(it) = value { Some(*it) } else { None };
+    let integer = |value: &Value| match value {
+        Value::Integer(it) => Some(i128::from(*it)),
+        Value::Long { is_integer: true, .. } => {
+            let digits = value.lexical()?;
+            Some(digits.parse().unwrap_or(if digits.starts_with('-') { i128::MIN } else { i128::MAX }))
+        }
+        _ => None,
+    };
     let (text, start) = (whole.as_text()?, integer(start)?);
-    let byte_of = |position: i64| {
-        text.char_indices().nth((position.max(1) - 1) as usize).map_or(text.len(), |(byte, _)| byte)
+    let byte_of = |position: i128| {
+        text.char_indices()
+            .nth(usize::try_from(position.max(1) - 1).unwrap_or(usize::MAX))
+            .map_or(text.len(), |(byte, _)| byte)
     };
     let end = match length {
         Some(length) => byte_of(start.saturating_add(integer(length)?.max(0))),

@@ -30,7 +30,7 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
     let (batch, segment) = (init.batch_copies, init.segment_copies);
     let changes_copies = batch.is_some_and(|it| it != catalog.copies.batch)
         || segment.is_some_and(|it| it != catalog.copies.segment);
-    if *catalog.rules_of(&catalog.main.versions[&0]) != rules
+    if RuleFile::renewed(catalog.rules_of(&catalog.main.versions[&0])) != RuleFile::renewed(&rules)
         || (changes_copies && !catalog.batches.is_empty())
     {
         return Err(Problem::conflict(
@@ -146,7 +146,8 @@ async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> 
     }
     let rules = Arc::new(files);
     check_rules(node, rules.clone()).await?;
-    Ok(rules)
+    let check = move || RuleFile::check_none_idle(&rules).map(|()| rules);
+    tokio::task::spawn_blocking(check).await.map_err(Problem::internal)?.map_err(Problem::bad_request)
 }
 
 /// Refuses rules that are invalid, or too costly for nodes to read whenever they need them.

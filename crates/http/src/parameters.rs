@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH};
+use axum::http::header::{
+    ACCEPT, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE,
+};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use tessera_api::{BATCH_HEADER, TURN_HEADER};
@@ -31,6 +33,16 @@ const UPDATE_PARAMETERS: [&str; 8] = [
     "wait",
 ];
 
+/// The writes whose body is JSON, beside those of a restore.
+const JSON_ROUTES: [&str; 6] = [
+    "/admin/init",
+    "/admin/rules",
+    "/admin/copies",
+    "/admin/changes-kept",
+    "/admin/versions-kept",
+    "/admin/mentions",
+];
+
 /// Headers that are lists. Several lines of one mean the same as one line with commas.
 const LIST_HEADERS: [HeaderName; 4] = [ACCEPT, CONTENT_ENCODING, IF_MATCH, IF_NONE_MATCH];
 /// Headers that have one value. Of two that differ, neither can be obeyed.
@@ -49,6 +61,7 @@ pub(crate) async fn check_head(request: Request) -> Result<Request, Problem> {
     check_utf8(head.uri.query().unwrap_or_default().as_bytes())?;
     join_repeated(&mut head.headers)?;
     if !head.method.is_safe() && head.uri.path() != "/sparql" {
+        check_conditions(&head)?;
         check_write(&mut head, &body)?;
     }
     Ok(Request::from_parts(head, body))
@@ -79,6 +92,12 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     if is_form(head) && !reads_body && body.size_hint().exact() != Some(0) {
         return Err(Problem::bad_request("nothing was changed, as only /sparql takes a form"));
     }
+    // Some clients send `{}` for nothing, and a batch's own triples cannot mean anything else for its withdrawal.
+    let may_mean_something =
+        !path.starts_with("/batches/") || header(head, CONTENT_TYPE).starts_with("application/json");
+    if !reads_body && !JSON_ROUTES.contains(&path) && may_mean_something && body.size_hint().lower() > 2 {
+        return Err(Problem::bad_request("nothing was changed, as this request takes no body"));
+    }
     let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
     let pairs = head.uri.query().unwrap_or_default().split('&');
     let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
@@ -88,6 +107,23 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     }
     head.uri = format!("{path}?{}", pairs.join("&")).parse().map_err(Problem::bad_request)?;
     Ok(())
+}
+
+/// Refuses a write on a condition that its route would not test.
+pub(crate) fn check_conditions(head: &Parts) -> Result<(), Problem> {
+    let path = head.uri.path();
+    let obeyed = match path {
+        "/store" => &[IF_MATCH, IF_NONE_MATCH][..],
+        _ if path == "/sparql" || path.starts_with("/batches/") => &[IF_MATCH],
+        _ => &[],
+    };
+    let is_ignored = |name: &HeaderName| head.headers.contains_key(name) && !obeyed.contains(name);
+    match [IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE].into_iter().find(is_ignored) {
+        Some(name) => {
+            Err(Problem::bad_request(format!("nothing was changed, as this request takes no header {name}")))
+        }
+        None => Ok(()),
+    }
 }
 
 fn is_form(head: &Parts) -> bool {

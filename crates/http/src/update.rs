@@ -25,7 +25,7 @@ use tessera_read::{Principal, Reads, UpdateRequest, VersionReader};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::parameters::Parameters;
+use crate::parameters::{Parameters, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::sparql::BASE_IRI;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
@@ -68,6 +68,7 @@ pub(crate) async fn update(
 ) -> Result<Response, Problem> {
     let write = WriteRequest::new(head, parameters.wait)?;
     parameters.check_for_update()?;
+    check_conditions(head)?;
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
     let base_iri = BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });

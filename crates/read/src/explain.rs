@@ -101,14 +101,19 @@ impl Task for ProofSearch {
     type Outcome = Result<Verdict, QueryError>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let rules = RuleSet::parse(&self.rules).map_err(|error| {
-            QueryError::BadQuery(format!(
-                "this release refuses the rules of that version: {error}\n\
-                 Mend them, give them to `tessera admin rules`, and ask again after a run"
-            ))
-        })?;
+        let rules = parse_stored(&self.rules)?;
         self.grant.read(parent, |closure, _| explain(closure, &rules, &self.fact))
     }
+}
+
+/// The rules of a version, which an earlier release may have accepted.
+pub(crate) fn parse_stored(rules: &Rules) -> Result<RuleSet, QueryError> {
+    RuleSet::parse(rules).map_err(|error| {
+        QueryError::BadQuery(format!(
+            "this release refuses the rules of that version: {error}\n\
+             Mend them, give them to `tessera admin rules`, and ask again after a run"
+        ))
+    })
 }
 
 /// For each of `leaves`, the graphs that hold it.

@@ -47,6 +47,14 @@ pub enum RuleError {
          use them only without the rules of equality"
     )]
     TellsEqualTermsApart(String),
+    /// A rule can never fire.
+    #[error("{rule}: this rule could never fire, as {why}")]
+    Idle {
+        /// The rule's name.
+        rule: String,
+        /// What it waits for in vain.
+        why: String,
+    },
     /// A rule reads edges of `owl-el`, which derives none in this company.
     #[error(
         "{rule}: this rule reads {predicate} between two classes, but owl-el derives no such edges together with \

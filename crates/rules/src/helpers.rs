@@ -27,6 +27,11 @@ impl Helpers {
         self.earlier += std::mem::take(&mut self.numbers).len() as u32;
     }
 
+    /// The name and the number of arguments of a relation of the file being read.
+    pub fn name_of(&self, relation: u32) -> &(String, usize) {
+        self.numbers.iter().find(|(_, number)| **number == relation).expect("it is of this file").0
+    }
+
     pub fn slot(&mut self, name: &str, arguments: Vec<usize>) -> Slot {
         if name == ASSERTED_NAME {
             return Slot::Helper { relation: ASSERTED, arguments };

@@ -17,6 +17,7 @@ mod edges;
 mod error;
 mod file;
 mod helpers;
+mod idle;
 mod lowering;
 mod model;
 mod n3;

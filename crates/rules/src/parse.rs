@@ -84,7 +84,7 @@ impl RuleFile {
     }
 
     /// Like [`rules`](Self::rules), numbering its helper relations after those of earlier files.
-    fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
+    pub(crate) fn rules_after(&self, helpers: &mut Helpers) -> Result<Vec<Rule>, RuleError> {
         helpers.begin_file();
         n3::rules(self, helpers).map_err(|(line, cause)| RuleError::N3 {
             file: self.name.clone(),

@@ -44,10 +44,11 @@ pub(crate) fn is_reserved(iri: &str) -> bool {
     if iri == VIOLATES || iri.starts_with(HELPERS) || loose.starts_with(NO_BUILT_INS) {
         return false;
     }
-    let is_in_misspelt_namespace = |known: &str| {
-        local_name(known) == local_name(iri) && strsim::osa_distance(&loosely(known), &loose) <= SLIPS_MAX
+    let is_misspelt = |known: &str| {
+        let known = loosely(known);
+        known.len().abs_diff(loose.len()) <= SLIPS_MAX && strsim::osa_distance(&known, &loose) <= SLIPS_MAX
     };
-    NAMESPACES.iter().any(|it| loose.starts_with(it)) || built_ins().any(is_in_misspelt_namespace)
+    NAMESPACES.iter().any(|it| loose.starts_with(it)) || built_ins().any(is_misspelt)
 }
 
 /// The other IRI of which a [reserved](is_reserved) one is a misspelling.

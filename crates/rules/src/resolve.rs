@@ -28,6 +28,7 @@ impl RuleFile {
         }
         if arguments.iter().any(|argument| Self::built_in_set(argument.as_ref()).is_none()) {
             Self::check_cost(&files, usize::MAX)?;
+            Self::check_none_idle(&files)?;
         }
         Ok(files)
     }

@@ -266,3 +266,32 @@ fn what_a_file_costs_is_bounded_by_its_size() {
     let comments = "# A line about nothing, of which there are many before the first rule.\n".repeat(5000);
     assert!(parse(&(comments + &alike)).unwrap().rules.len() > 1000);
 }
+
+#[test]
+fn a_rule_that_can_never_fire_is_refused_when_it_is_given() {
+    let check = |name: &str, text: String| RuleFile::check_none_idle(&[RuleFile { name: name.into(), text }]);
+    let more = "<http://www.w3.org/2000/10/swap/math#greaterThan>";
+    let date = "^^<http://www.w3.org/2001/XMLSchema#date>";
+    for (body, complaint) in [
+        ("?a h:child ?b".to_owned(), None),
+        ("?a h:chlid ?b".to_owned(), Some("helper:chlid with 0 arguments")),
+        ("?a (h:child ?b) ?b".to_owned(), Some("helper:child with 1 arguments")),
+        (format!("?a <e:p> ?b . ?b {more} '2020-12-01'{date}"), None),
+        (format!("?a <e:p> ?b . ?b {more} '2020-13'{date}"), Some("2020-13")),
+    ] {
+        let text = format!(
+            "@prefix h: <urn:tessera:helper:> . {{ ?a <e:p> ?b }} => {{ ?b h:child ?a }} . {{ {body} }} => {{ ?a <e:q> ?b }} ."
+        );
+        match (check("own.n3", text), complaint) {
+            (Err(error), Some(complaint)) => assert!(error.to_string().contains(complaint), "{error}"),
+            (outcome, _) => assert!(outcome.is_ok() && complaint.is_none(), "{body}: {outcome:?}"),
+        }
+    }
+    assert!(
+        check("own.srl", "RULE { ?a <e:q> ?b } WHERE { ?a <urn:tessera:helper:child> ?b }".into()).is_err()
+    );
+    assert!(parse("{ ?a <e:p> ?b . ?a <urn:tesera:notSameTrem> ?b } => { ?a <e:q> ?b } .").is_err());
+    for set in RuleFile::BUILT_IN_SETS {
+        RuleFile::check_none_idle(&RuleFile::resolve(set).unwrap()).unwrap();
+    }
+}

@@ -22,6 +22,11 @@ fn a_data_directory_of_the_second_release_opens_and_runs_once_its_rules_are_mend
     assert_eq!(exported(&cluster), ["<a:x> <a:p> <a:y> ."]);
     let proof = retried(|| cluster.get(0, "/explain?s=%3Ca:x%3E&p=%3Ca:p%3E&o=%3Ca:y%3E"));
     assert!(proof.status == 400 && proof.text.contains("tessera admin rules"), "{proof:?}");
+    let version = get(&cluster, "/versions/latest")["version"].clone();
+    let audit = retried(|| {
+        cluster.send(0, "POST", &format!("/versions/{version}/verify?progress=true"), "text/plain", "")
+    });
+    assert!(audit.status == 400 && audit.text.contains("tessera admin rules"), "{audit:?}");
 
     let run = retried(|| cluster.send(0, "POST", "/runs", "text/plain", "")).json()["run"].clone();
     let report = || get(&cluster, &format!("/runs/{run}"));

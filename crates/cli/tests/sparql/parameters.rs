@@ -18,6 +18,8 @@ fn a_write_with_a_parameter_that_would_be_ignored_changes_nothing() {
     for (parameters, text) in [
         ("default-graph-uri=e:scratch", "DELETE WHERE { ?s ?p ?o }"),
         ("named-graph-uri=e:scratch", "DELETE WHERE { GRAPH ?g { ?s ?p ?o } }"),
+        ("using-graph-uri=e:scratch", "CLEAR ALL"),
+        ("using-graph-uri=e:scratch", "DELETE DATA { <e:a> <e:p> 1 }"),
         ("dry-run=true", "DELETE WHERE { ?s ?p ?o }"),
         ("version=1", "DELETE WHERE { ?s ?p ?o }"),
         ("plan=true", "DELETE WHERE { ?s ?p ?o }"),
@@ -42,6 +44,9 @@ fn a_write_with_a_parameter_that_would_be_ignored_changes_nothing() {
         ("POST", "/runs", FORM, "rebuild=true"),
         ("DELETE", "/runs/1?force", "text/plain", ""),
         ("POST", "/admin/purge?graph=e:g", "text/plain", ""),
+        ("POST", "/admin/purge", JSON, r#"{"dry_run": true}"#),
+        ("POST", "/runs", JSON, r#"{"rebuild": true}"#),
+        ("DELETE", "/store?graph=e:g", "text/turtle", TRIPLE),
         ("POST", "/admin/purge", FORM, "dry-run=true"),
         ("PUT", "/admin/rules?dry-run=true", JSON, r#"[{"name": "rdfs"}]"#),
         ("PUT", "/admin/nodes/2/drain?dry-run=true", "text/plain", ""),
@@ -50,6 +55,17 @@ fn a_write_with_a_parameter_that_would_be_ignored_changes_nothing() {
         assert_eq!(answer.status, 400, "{method} {path} {body}: {answer:?}");
     }
     assert_eq!(cluster.send(0, "PUT", "/admin/copies", JSON, r#"{"batch": 1, "dry_run": true}"#).status, 422);
+    assert_eq!(cluster.send(0, "PUT", "/admin/rules", JSON, r#"[{"name": "rdfs", "txet": ""}]"#).status, 422);
+    for (method, path, condition) in [
+        ("POST", "/admin/purge", ("if-match", "\"0\"")),
+        ("PUT", "/batches/new?graph=e:g&replace=true", ("if-none-match", "*")),
+        ("DELETE", "/store?graph=e:g", ("if-unmodified-since", "Sat, 29 Oct 1994 19:43:31 GMT")),
+    ] {
+        let answer =
+            request(method, &cluster.url(0, path), &[condition, ("content-type", "text/turtle")], b"");
+        assert_eq!(answer.status, 400, "{path}: {answer:?}");
+    }
+    assert_eq!(update(&cluster, "", &[("if-none-match", "*")], "CLEAR ALL").status, 400);
     cluster.tessera(&["run"]);
     assert_eq!(cluster.status(0)["version"], before["version"]);
 

@@ -46,7 +46,8 @@ fn run(cluster: &Cluster, entry: Node) -> Result<(), String> {
     reset(cluster, &action.graphs());
     let names_its_dataset = text.split_whitespace().any(|word| ["WITH", "USING"].contains(&word));
     let parameters = dataset(&action.graphs(), ["using-graph-uri", "using-named-graph-uri"]);
-    let parameters = if names_its_dataset { "" } else { &parameters };
+    let has_where = text.to_uppercase().contains("WHERE");
+    let parameters = if names_its_dataset || !has_where { "" } else { &parameters };
     let answer = update(cluster, &format!("default-graph=unnamed&{parameters}"), &[], &text);
     if answer.status != 200 {
         return Err(answer.text);

@@ -119,8 +119,12 @@ fn a_replacement_leaves_a_tenth_of_its_graph_however_that_was_filled() {
             scene.0.tessera(&["run"]);
         }
         for graph in graphs.iter().map(String::as_str).chain(["urn:tessera:unnamed"]) {
-            for (name, text) in [("go.ttl", ""), ("go.owl", r#"{"@type": "e:Error"}"#), ("go.nt", &filler(9))]
-            {
+            for (name, text) in [
+                ("go.ttl", ""),
+                ("go.owl", r#"{"@type": "e:Error"}"#),
+                ("go.nt", &filler(9)),
+                ("go.nt", &filler(9).repeat(20)),
+            ] {
                 scene.write(name, text);
                 assert_eq!(scene.ingest(&format!("{name} --graph={graph} --replace")), (2, 0), "{graph}");
             }

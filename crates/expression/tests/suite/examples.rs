@@ -61,6 +61,8 @@ fn results_are_these_very_terms() {
         ("xsd:byte(128)", ""),
         (r#"xsd:integer(" 12\n")"#, "12"),
         (r#"xsd:dayTimeDuration("P0M"^^xsd:yearMonthDuration)"#, r#""PT0S"^^xsd:dayTimeDuration"#),
+        (r#"SUBSTR("abc", 2, 99999999999999999999)"#, r#""bc""#),
+        (r#"SUBSTR("abc", -99999999999999999999)"#, r#""abc""#),
         (r#"SUBSTR("abc", 2, 9223372036854775807)"#, r#""bc""#),
         (r#"REGEX("abcdefghijklmnopqrstuvwxyzabcd", "^\\w{30}$")"#, "true"),
         (r#"REPLACE("ab", "(a)", "$1x$12\\$\\\\")"#, r#""axa2$\\b""#),

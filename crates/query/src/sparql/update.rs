@@ -31,6 +31,8 @@ const CHUNK_BYTES: usize = 4 << 20;
 
 const LOAD_REFUSAL: &str =
     "LOAD is not supported, since tessera fetches nothing: send the document itself to /store or /batches";
+const UNUSED_DATASET_REFUSAL: &str = "nothing was changed, as using-graph-uri and using-named-graph-uri apply only to a \
+    WHERE, and this update has none. Name the graph in the update, with GRAPH";
 const LATE_READ_REFUSAL: &str = "it is not supported for an operation after the first to have a WHERE, or to be COPY, \
     MOVE or ADD, or to name ALL or NAMED, since it would not see the earlier ones: send it as a request of its own";
 
@@ -146,6 +148,12 @@ impl Update<'_> {
                 }
                 _ => {}
             }
+        }
+        let has_where = |it: &UpdateStatement| {
+            !it.copies && it.operations.iter().any(|it| matches!(it, Operation::DeleteInsert { .. }))
+        };
+        if self.dataset.given().is_some() && !statements.iter().any(has_where) {
+            return refuse(UNUSED_DATASET_REFUSAL);
         }
         if statements.iter().skip(1).any(reads) { refuse(LATE_READ_REFUSAL) } else { Ok(statements) }
     }

@@ -51,6 +51,8 @@ fn no_row_of_mappings_is_swallowed_or_taken_in_part() {
         (table.replace("first", "\"first"), ":2:1: a quote is not closed"),
         (table.replace("one", "\"one").replace("two", "\"two"), ":2:1: a quote is not closed"),
         (table.replace("one", "\"one").replace("two", "2\""), ":2:1: a quote is not closed"),
+        (table.replace("comment", "predicate_modifier"), ":1:1: the column predicate_modifier is repeated"),
+        (format!("#curie_map:\n#  A: e:one\n#  A: e:other\n{table}"), "the prefix `A` two meanings"),
         (table.replace("comment", "\"comment"), ":1:1: a quote is not closed"),
         (table.replace("\tNot\tsecond\n", ""), ":3:1: the row has 4 fields"),
         (table.replace("two", "t\t\two").replace('\n', "\r\n"), ":3:1: the row has 8 fields"),

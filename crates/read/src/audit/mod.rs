@@ -36,6 +36,7 @@ impl Versions {
         if !catalog.nodes.keys().any(|&node| catalog.is_up(node)) {
             return Err(Error::unavailable("the nodes are starting"));
         }
+        crate::explain::parse_stored(catalog.rules_of(&catalog.main.versions[&version]))?;
         let (node, closure) = (self.node.clone(), catalog.closure(version).ok_or_else(|| dropped(version))?);
         Ok(async move {
             let _until_done = (permit, keeps_version);

@@ -3,7 +3,8 @@
 //! Only as much of a file is parsed here as shows that it has enough. Files are judged before anything is saved, and a pipe as
 //! it is sent. See `journal/broken-downloads.md`.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasher;
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
@@ -11,28 +12,42 @@ use anyhow::Context;
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_client::Method;
 use tessera_rdf::{
-    Action, BadLines, Budget, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
+    Action, BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
 };
 
 use super::{Ingest, Upload, file_bytes};
 use crate::units::count;
 
 const PIECE_BYTES: usize = 256 << 10;
+const HASHES_MAX: usize = 3_000_000;
 
 /// The triples that a replacement has been seen to bring, against those that it takes the place of.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Tally {
     held: u64,
     found: u64,
+    /// Of the first triples, so that a repeat of one does not count.
+    hashes: HashSet<u64>,
 }
 
 impl Tally {
-    fn is_enough(self) -> bool {
+    fn against(held: u64) -> Self {
+        Self { held, ..Self::default() }
+    }
+
+    fn add(&mut self, chunk: &Chunk) {
+        for triple in &chunk.triples {
+            let hash = || self.hashes.hasher().hash_one(triple.map(|at| chunk.terms.get(at as usize)));
+            self.found += u64::from(self.hashes.len() >= HASHES_MAX || self.hashes.insert(hash()));
+        }
+    }
+
+    fn is_enough(&self) -> bool {
         self.found >= self.held.div_ceil(10)
     }
 
     /// For when all has been read. `holder` is what is replaced.
-    fn check(self, holder: &str) -> Result<(), Error> {
+    fn check(&self, holder: &str) -> Result<(), Error> {
         if self.is_enough() {
             return Ok(());
         }
@@ -63,7 +78,7 @@ impl Ingest {
         let sizes = Sizes::new(self)?;
         let (uploads, mut held_by_all) = ([imports, &[file]].concat(), 0);
         for upload in &uploads {
-            let tally = Tally { held: sizes.of(upload.named_graph())?, found: 0 };
+            let tally = Tally::against(sizes.of(upload.named_graph())?);
             held_by_all += tally.held;
             match file_bytes(&upload.path) {
                 Some(_) => self.check_files(&[upload], tally, &name_of(upload))?,
@@ -75,7 +90,7 @@ impl Ingest {
                 held_by_all += sizes.of(Some(graph))?;
             }
             let holder = format!("{} and its imports", name_of(file));
-            self.check_files(&uploads, Tally { held: held_by_all, found: 0 }, &holder)?;
+            self.check_files(&uploads, Tally::against(held_by_all), &holder)?;
         }
         Ok(())
     }
@@ -88,7 +103,7 @@ impl Ingest {
         while !tally.is_enough()
             && let Some(chunk) = source.next_chunk()?
         {
-            tally.found += chunk.triples.len() as u64;
+            tally.add(&chunk);
         }
         let name = paths.last().map(|path| path.display().to_string()).unwrap_or_default();
         Ok(tally.check(holder).map_err(|error| error.in_file(&name))?)
@@ -183,7 +198,7 @@ pub struct Judged<'a, R> {
 impl<'a, R: Read + Send + 'a> Judged<'a, R> {
     pub fn new(text: R, format: Format, upload: &Upload) -> Self {
         let text = Tee(Arc::new(Mutex::new((text, VecDeque::new()))));
-        let tally = upload.tally_of_pipe.get().copied().unwrap_or_default();
+        let tally = upload.tally_of_pipe.get().cloned().unwrap_or_default();
         Self { pieces: pieces(Tee(text.0.clone()), format), text, tally, holder: name_of(upload) }
     }
 }
@@ -192,7 +207,7 @@ impl<R: Read> Read for Judged<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while !self.tally.is_enough() && self.text.with(|_, parsed| parsed.is_empty()) {
             match self.pieces.next() {
-                Some(piece) => self.tally.found += piece?.parse()?.triples.len() as u64,
+                Some(piece) => self.tally.add(&piece?.parse()?),
                 None => self.tally.check(&self.holder)?,
             }
         }

@@ -4,6 +4,7 @@
 //! The other columns are not read.
 //! But every row must have all columns, since one that is cut short or shifted may have lost its `Not`.
 
+use std::collections::HashMap;
 use std::io::{Cursor, Read};
 
 use super::axioms::{Fault, Node, Prefixes, Reader, fault};
@@ -66,6 +67,10 @@ impl Sssom {
                 "it is no SSSOM table, whose first row after the # lines has subject_id, predicate_id and object_id, with tabs between",
             ));
         };
+        let mut read = COLUMNS.into_iter().chain(TYPES).chain(["predicate_modifier"]);
+        if let Some(name) = read.find(|name| names.iter().filter(|it| it == name).count() > 1) {
+            return Err(fault(format!("the column {name} is repeated")).at(position));
+        }
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
         let types = [0, 1].map(|side| (column(TYPES[side]), are_literals[side]));
         Ok(Self {
@@ -87,11 +92,15 @@ fn declare(prefixes: &mut Prefixes, metadata: &[&str]) -> Result<(), Fault> {
     let indent = |line: &str| line.len() - line.trim_start().len();
     let mut lines = metadata.iter().filter(|line| !line.is_empty());
     let Some(heading) = lines.find(|line| line.trim() == "curie_map:") else { return Ok(()) };
+    let mut declared = HashMap::new();
     for line in lines.take_while(|line| indent(line) > indent(heading)) {
         let pair = line
             .split_once(": ")
             .ok_or_else(|| fault(format!("expected `prefix: IRI`, and not `{line}`")))?;
         let [name, namespace] = [pair.0, pair.1].map(|it| it.trim().trim_matches(['"', '\'']));
+        if declared.insert(name, namespace).is_some_and(|earlier| earlier != namespace) {
+            return Err(fault(format!("the curie_map gives the prefix `{name}` two meanings")));
+        }
         prefixes.declare(name, namespace);
     }
     Ok(())

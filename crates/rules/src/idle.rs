@@ -1,0 +1,86 @@
+//! Finds rules that are valid but can never fire, which is always a slip.
+//!
+//! They are refused when a user gives them. Those that a cluster has stored do no harm, and are still read.
+
+use std::collections::HashSet;
+
+use tessera_expression::Value;
+
+use crate::helpers::{Helpers, NAMESPACE as HELPERS};
+use crate::{BuiltIn, Operand, RuleError, RuleFile, Slot, Test, ValueTest, srl};
+
+impl RuleFile {
+    /// Fails if a rule reads a helper relation that nothing concludes, or has a test that no value passes.
+    pub fn check_none_idle(files: &[Self]) -> Result<(), RuleError> {
+        let (upper, lower): (Vec<_>, Vec<_>) = files.iter().cloned().partition(Self::is_upper);
+        lower.iter().try_for_each(check_lower)?;
+        let upper = srl::upper_layer(&upper)?;
+        let heads = upper.rules().flat_map(|(_, rule)| &rule.head).filter_map(|atom| atom[1].constant());
+        let concluded = HashSet::<&str>::from_iter(heads.chain(upper.data.iter().map(|[_, p, _]| &**p)));
+        for (_, rule) in upper.rules() {
+            let mut read = rule.atoms().into_iter().filter_map(|(atom, _)| atom[1].constant());
+            if let Some(name) = read.find(|it| it[1..].starts_with(HELPERS) && !concluded.contains(it)) {
+                return idle(
+                    &rule.name,
+                    format!(
+                        "no .srl rule concludes {name}, and the helper relations of an .n3 file are its own"
+                    ),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_lower(file: &RuleFile) -> Result<(), RuleError> {
+    let mut helpers = Helpers::default();
+    let rules = file.rules_after(&mut helpers)?;
+    let relation = |slot: &Slot| match slot {
+        Slot::Helper { relation, .. } if !slot.is_asserted() => Some(*relation),
+        _ => None,
+    };
+    let concluded =
+        HashSet::<u32>::from_iter(rules.iter().flat_map(|it| &it.head).filter_map(|it| relation(&it[1])));
+    for rule in &rules {
+        if let Some(unknown) =
+            rule.body.iter().filter_map(|it| relation(&it[1])).find(|it| !concluded.contains(it))
+        {
+            let (name, arguments) = helpers.name_of(unknown);
+            return idle(
+                &rule.name,
+                format!(
+                    "no rule of its file concludes helper:{name} with {arguments} arguments. Is it misspelt?"
+                ),
+            );
+        }
+        for test in &rule.tests {
+            if let Test::Values(test) = test
+                && let Some(constant) = [&test.left, &test.right]
+                    .into_iter()
+                    .filter_map(Slot::constant)
+                    .find(|it| !may_pass(test, it))
+            {
+                return idle(
+                    &rule.name,
+                    format!(
+                        "<{}> holds between {constant} and no other value. Check its text and its datatype",
+                        test.operator.iri()
+                    ),
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn may_pass(test: &ValueTest, constant: &str) -> bool {
+    use BuiltIn::{GreaterThan, LessThan, NotGreaterThan, NotLessThan};
+    let needs_order = matches!(test.operator, GreaterThan | LessThan | NotGreaterThan | NotLessThan);
+    Operand::from(constant.as_bytes())
+        .value()
+        .is_some_and(|value| !needs_order || !matches!(value, Value::Typed { .. }))
+}
+
+fn idle(rule: &str, why: String) -> Result<(), RuleError> {
+    Err(RuleError::Idle { rule: rule.to_owned(), why })
+}
