@@ -66,6 +66,10 @@ so crowded that ratios between 0.7 and 1.5 may be noise. Each figure is the medi
 The snowflake has the same plan as before, and is spread as before. Probably its trial now starts small, writes rows, is allowed more work for them, and still runs out, so that the tasks
 repeat more. That was not confirmed. Letting tasks resume where the head ended would mend it, but the head is no prefix of any partition.
 
+Measured again with 15 alternating tries on a crowded machine, the snowflake took 327 ms against 289, three others 1.09 to 1.26 times as long, `?s ?p ?o LIMIT 10` 3.7 ms against 2.2, and a join with `LIMIT 10` 3.3 against 3.0.
+The snowflake's head ends after between 1,000 and 1,500 rows, which cost 49 ms or more and are found again. The scan's extra time is the owners' reading and merging of blocks, in every partition.
+Neither was mended. More work for each written term would keep the snowflake on one thread, but larger queries too. A first fetch from fewer partitions would cost selective scans a round trip.
+
 In round trips, a reader that has not met a predicate yet pays one more, and so does a long scan, for its small first fetches. `LIMIT 5` of a class fetches 2 kB and not 1. Four limits in the tests of
 costs were raised by one for that. A `DISTINCT` with a `LIMIT` that its head does not fill now reads everything.
 
