@@ -1,17 +1,24 @@
 //! Puts a chunk together.
 
+use crate::term_table::TermTable;
 use crate::unnamed::named_graph;
-use crate::{Action, Chunk, Interner, Operation};
+use crate::{Action, Chunk, Operation};
 
 /// Makes a chunk. Terms, and the IRIs of graphs, are canonical text. `None` is the unnamed graph.
 #[derive(Debug, Default)]
 pub struct ChunkBuilder {
-    pub(crate) terms: Interner,
+    pub(crate) terms: TermTable,
     pub(crate) triples: Vec<[u32; 3]>,
     operations: Vec<Operation>,
 }
 
 impl ChunkBuilder {
+    /// One that seldom has to grow for what so many `bytes` of N-Triples hold.
+    pub(crate) fn for_text(bytes: usize) -> Self {
+        let terms = TermTable::with_capacity(bytes / 300, bytes / 4);
+        Self { terms, triples: Vec::with_capacity(bytes / 128), operations: Vec::new() }
+    }
+
     /// Adds a triple to `graph`, or deletes it there.
     pub fn push(&mut self, action: Action, graph: Option<&[u8]>, triple: [&[u8]; 3]) {
         assert_ne!(action, Action::Clear, "clearing takes no triple");
@@ -25,16 +32,23 @@ impl ChunkBuilder {
         self.begin(Action::Clear, graph.and_then(named_graph));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push_positions(&mut self, action: Action, graph: Option<&[u8]>, triple: [u32; 3]) {
-        let graph = graph.and_then(named_graph);
-        let name = |position: u32| self.terms.terms().get(position as usize);
-        if !self.operations.last().is_some_and(|last| last.action == action && last.graph.map(name) == graph)
-        {
-            self.begin(action, graph);
+        if !self.goes_on(action, graph) {
+            let graph = graph.and_then(named_graph);
+            if !self.goes_on(action, graph) {
+                self.begin(action, graph);
+            }
         }
         self.operations.last_mut().expect("one has begun").triples += 1;
         self.triples.push(triple);
+    }
+
+    /// Whether the last operation is this one.
+    #[inline(always)]
+    fn goes_on(&self, action: Action, graph: Option<&[u8]>) -> bool {
+        let name = |position: u32| self.terms.terms().get(position as usize);
+        self.operations.last().is_some_and(|last| last.action == action && last.graph.map(name) == graph)
     }
 
     fn begin(&mut self, action: Action, graph: Option<&[u8]>) {

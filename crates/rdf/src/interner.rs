@@ -5,11 +5,12 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
-use std::{hint::black_box, mem};
+use std::mem;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Terms;
+use crate::prefetch::prefetch;
 
 /// Without it, a file could bring any number of terms with one tag, and each would be compared with all before it.
 static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
@@ -36,29 +37,26 @@ pub struct Interner {
 
 impl Default for Interner {
     fn default() -> Self {
-        Self { terms: Terms::default(), slots: vec![Slot::default(); SLOTS_MIN] }
+        Self::with_capacity(0, 0)
     }
 }
 
-/// A term that is ready to be looked up.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tagged<'a> {
-    pub text: &'a [u8],
-    tag: u32,
-}
-
-impl<'a> Tagged<'a> {
-    #[inline]
-    pub fn new(text: &'a [u8]) -> Self {
-        Self { text, tag: xxh3_64_with_seed(text, *SEED) as u32 }
-    }
+#[inline]
+fn tag_of(term: &[u8]) -> u32 {
+    xxh3_64_with_seed(term, *SEED) as u32
 }
 
 impl Interner {
+    /// One that need not grow for so many `terms`.
+    pub(crate) fn with_capacity(terms: usize, text_bytes: usize) -> Self {
+        let slots = vec![Slot::default(); (2 * terms).next_power_of_two().max(SLOTS_MIN)];
+        Self { terms: Terms { text: Vec::with_capacity(text_bytes), ends: Vec::with_capacity(terms) }, slots }
+    }
+
     /// The position of `term`, which is added if it is new.
     #[inline]
     pub fn intern(&mut self, term: &[u8]) -> u32 {
-        self.intern_if(Tagged::new(term), |_| true).expect("every term is admitted")
+        self.intern_tagged(term, tag_of(term))
     }
 
     /// The same for terms that each end in a line feed, and quicker when the table is large.
@@ -66,60 +64,82 @@ impl Interner {
         let mut start = 0;
         let terms =
             memchr::memchr_iter(b'\n', lines).map(|end| &lines[mem::replace(&mut start, end + 1)..end]);
-        let terms = Vec::from_iter(terms.map(Tagged::new));
+        let terms = Vec::from_iter(terms.map(|term| (term, tag_of(term))));
         let mut positions = Vec::with_capacity(terms.len());
         for terms in terms.chunks(TERMS_AT_ONCE) {
-            self.prefetch(terms.iter());
-            positions.extend(terms.iter().filter_map(|&term| self.intern_if(term, |_| true)));
+            self.prefetch(terms.iter().map(|&(_, tag)| tag));
+            positions.extend(terms.iter().map(|&(term, tag)| self.intern_tagged(term, tag)));
         }
         positions
     }
 
-    /// Brings into the cache the first slot of up to [`TERMS_AT_ONCE`] terms, and the text that each is likely to be compared with.
-    #[inline]
-    pub(crate) fn prefetch<'a>(&self, terms: impl Iterator<Item = &'a Tagged<'a>>) {
-        let (mut likely, mut count) = ([0; TERMS_AT_ONCE], 0);
-        // Free of branches, which would each wait for their miss.
-        terms.for_each(|&Tagged { tag, .. }| {
-            let slot = self.slots[tag as usize & (self.slots.len() - 1)];
-            likely[count] = slot.number as usize;
-            count += usize::from((slot.tag == tag) & (slot.number > 0));
-        });
-        let last_bytes = likely[..count].iter().map(|number| self.terms.get(number - 1).last());
-        black_box(last_bytes.flatten().fold(0, |all, byte| all | byte));
+    /// Asks for the first slot of a term.
+    #[inline(always)]
+    pub(crate) fn prefetch_slot(&self, tag: u32) {
+        prefetch(&self.slots, tag as usize & (self.slots.len() - 1));
     }
 
-    /// The position of `term`. If it is new, it is added only if `admit` says so.
-    #[inline]
-    pub(crate) fn intern_if(&mut self, term: Tagged, admit: impl FnOnce(&[u8]) -> bool) -> Option<u32> {
-        let (place, Tagged { text: term, tag }) = (self.place(term), term);
-        if let Some(position) = self.slots[place].number.checked_sub(1) {
-            return Some(position);
+    /// Asks for the text that each of up to [`TERMS_AT_ONCE`] terms is likely to be compared with.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, tags: impl Iterator<Item = u32>) {
+        let (Terms { text, ends }, mut likely, mut count) = (&self.terms, [0; TERMS_AT_ONCE], 0);
+        // Free of branches, which would each wait for their miss.
+        for tag in tags {
+            let slot = self.slots[tag as usize & (self.slots.len() - 1)];
+            likely[count] = slot.number as usize;
+            count += usize::from((slot.tag == tag) & (slot.number > 1));
         }
-        admit(term).then(|| {
-            self.terms.push(term);
-            let number = u32::try_from(self.terms.len()).expect("fewer than 2^32 terms in one table");
-            self.slots[place] = Slot { tag, number };
-            if 2 * self.terms.len() > self.slots.len() {
-                self.grow();
-            }
-            number - 1
-        })
+        for number in &likely[..count] {
+            let start = ends[number - 2];
+            [0, 64, 127].into_iter().for_each(|offset| prefetch(text, start + offset));
+        }
+    }
+
+    /// A term must come with the same `tag` each time.
+    #[inline]
+    pub(crate) fn intern_tagged(&mut self, term: &[u8], tag: u32) -> u32 {
+        self.find(tag, |text, length| text[..length] == *term)
+            .unwrap_or_else(|place| self.add(place, tag, |text| text.extend_from_slice(term)))
     }
 
     /// The position of `term`, if it has one.
     pub(crate) fn position(&self, term: &[u8]) -> Option<u32> {
-        self.slots[self.place(Tagged::new(term))].number.checked_sub(1)
+        self.find(tag_of(term), |text, length| text[..length] == *term).ok()
     }
 
-    /// Where a term is, or would go.
-    #[inline]
-    fn place(&self, Tagged { text, tag }: Tagged) -> usize {
-        self.probe(tag, |slot| slot.tag == tag && self.terms.get(slot.number as usize - 1) == text)
+    /// The position of a term, or else the place where it would go. `is_it` gets the text from a term on, and that term's length.
+    #[inline(always)]
+    pub(crate) fn find(&self, tag: u32, is_it: impl Fn(&[u8], usize) -> bool) -> Result<u32, usize> {
+        let Terms { text, ends } = &self.terms;
+        let place = self.probe(
+            tag,
+            #[inline(always)]
+            |slot| {
+                slot.tag == tag && {
+                    let position = slot.number as usize - 1;
+                    let start = if position == 0 { 0 } else { ends[position - 1] };
+                    is_it(&text[start..], ends[position] - start)
+                }
+            },
+        );
+        self.slots[place].number.checked_sub(1).ok_or(place)
+    }
+
+    /// Adds the term that `write` appends, at the `place` that has just been found for it.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, place: usize, tag: u32, write: impl FnOnce(&mut Vec<u8>)) -> u32 {
+        write(&mut self.terms.text);
+        self.terms.ends.push(self.terms.text.len());
+        let number = u32::try_from(self.terms.len()).expect("fewer than 2^32 terms in one table");
+        self.slots[place] = Slot { tag, number };
+        if 2 * self.terms.len() > self.slots.len() {
+            self.grow();
+        }
+        number - 1
     }
 
     /// The first place for `tag` that is free or `is_wanted`.
-    #[inline]
+    #[inline(always)]
     fn probe(&self, tag: u32, is_wanted: impl Fn(Slot) -> bool) -> usize {
         let mask = self.slots.len() - 1;
         let mut place = tag as usize & mask;
@@ -169,10 +189,7 @@ fn terms_keep_the_position_of_their_first_appearance() {
     let mut interner = Interner::default();
     assert!(interner.intern_lines(&lines).into_iter().eq((0..300_000).chain(0..200_000)));
     assert!((0..300_000).all(|number| interner.intern(&term(number)) == number));
-    assert_eq!(
-        (interner.intern_if(Tagged::new(b"<new>"), |_| false), interner.terms().len()),
-        (None, 300_000)
-    );
+    assert_eq!((interner.position(b"<new>"), interner.terms().len()), (None, 300_000));
     interner.clear();
     assert_eq!(interner.intern(&term(7)), 0);
 }

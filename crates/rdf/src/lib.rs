@@ -21,7 +21,9 @@ mod line_ends;
 mod lines;
 mod opening;
 mod operation;
+mod padded;
 mod piece;
+mod prefetch;
 mod ranking;
 mod rdf_12;
 mod removals;
@@ -29,6 +31,7 @@ mod scope;
 mod source;
 mod structures;
 mod term;
+mod term_table;
 mod text;
 mod unnamed;
 

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use crate::document::Document;
 use crate::line_ends::LineFeeds;
+use crate::lines::Census;
 use crate::{Budget, Chunk, Compression, Error, Format, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
@@ -144,7 +145,7 @@ impl Lines<'_> {
         // With room for the rest of an ordinary line, so that the text is never moved.
         text.reserve_exact((bytes.min(room.ample_bytes() / 3) + 4096).saturating_sub(text.len()));
         let (lines_before, mut parsing_bytes, mut rest_bytes) =
-            (*lines_so_far, lines::parsing_bytes(&text), 0);
+            (*lines_so_far, Census::of(&text).parsing_bytes, 0);
         loop {
             let start = text.len();
             let is_full = start >= bytes || parsing_bytes >= room.ample_bytes();
@@ -153,8 +154,9 @@ impl Lines<'_> {
             } else {
                 stream.take(STEP_BYTES.min(bytes - start) as u64).read_to_end(&mut text)?
             };
-            *lines_so_far += memchr::memchr_iter(b'\n', &text[start..]).count() as u64;
-            parsing_bytes += lines::parsing_bytes(&text[start..]);
+            let census = Census::of(&text[start..]);
+            *lines_so_far += census.line_feeds;
+            parsing_bytes += census.parsing_bytes;
             if read == 0 || (is_full && text.ends_with(b"\n")) {
                 break;
             }
@@ -166,7 +168,7 @@ impl Lines<'_> {
             {
                 *begun = text.split_off(end + 1);
                 text.shrink_to_fit();
-                parsing_bytes -= lines::parsing_bytes(begun);
+                parsing_bytes -= Census::of(begun).parsing_bytes;
                 room.shrink_to(text.len());
                 begun_room.grow_to(begun.len(), "a line")?;
                 break;
@@ -226,7 +228,7 @@ impl Piece {
         match self.content {
             Content::Parsed(chunk) => Ok(chunk),
             Content::Lines { text, format, scope, lines_before } => {
-                lines::parse(text.as_slice(), format, &scope, |error| {
+                lines::parse(text.as_slice(), text.len(), format, &scope, |error| {
                     on_bad_line(error.after_lines(lines_before))
                 })
             }
@@ -238,7 +240,7 @@ impl Piece {
 pub fn parse_document(text: impl AsRef<[u8]>, format: Format) -> Result<Chunk, Error> {
     let (text, scope) = (text.as_ref(), Scope::of_file(0));
     if format.is_line_based() {
-        lines::parse(BufReader::new(LineFeeds::new(text)), format, &scope, Err)
+        lines::parse(BufReader::new(LineFeeds::new(text)), text.len(), format, &scope, Err)
     } else {
         let mut room = Budget::unlimited().room();
         let mut document = Document::new(text, format, scope, room.another(), Arc::default());

@@ -6,22 +6,29 @@
 //! does not pass goes to `oxttl`, which alone decides what is an error.
 
 mod patch;
-mod plain;
+pub mod plain;
 
 use std::io::{BufRead, Read};
-use std::mem;
 
-use memchr::{memchr, memmem, memrchr};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x64};
+use memchr::{memmem, memrchr};
 use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 pub use self::patch::Transactions;
-use crate::interner::{TERMS_AT_ONCE, Tagged};
+use crate::interner::TERMS_AT_ONCE;
+use crate::padded::{BLOCK_BYTES, Padded, between, equal};
+use crate::prefetch::prefetch;
+use crate::term_table::Word;
 use crate::text::{LANG_STRING, check_terms, write_text};
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, TERM_BYTES_MAX, rdf_12};
 
 /// No term of a line this long can be too long, even with its scope's prefix.
 const PLAIN_BYTES_MAX: usize = TERM_BYTES_MAX - 256;
+
+/// The text is asked for this far ahead: about two batches of lines.
+const AHEAD_BYTES: usize = 8 << 10;
 
 /// A line has room for four of the longest terms, since rules and equality may bring any together. A patch must also be able to
 /// delete the far longer ones that the updates of release 0.2 could save.
@@ -34,34 +41,51 @@ pub fn line_bytes_max(format: Format) -> usize {
 /// [`LineFeeds`](crate::line_ends::LineFeeds).
 pub fn parse(
     mut text: impl BufRead,
+    expected_bytes: usize,
     format: Format,
     scope: &Scope,
     mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<Chunk, Error> {
-    let mut parser = LineParser::new(format, scope);
+    let (chunk, graph, scratch) = (ChunkBuilder::for_text(expected_bytes), Vec::new(), Vec::new());
+    let mut parser = LineParser { format, scope, chunk, graph, scratch, lines_before: 0 };
     let mut straddling = Vec::new();
     loop {
-        // Whole lines are parsed where they lie, and only the one across the buffer's end is copied.
-        let (buffer, mut start) = (text.fill_buf()?, 0);
-        let lines =
-            memchr::memchr_iter(b'\n', buffer).map(|end| &buffer[mem::replace(&mut start, end + 1)..end]);
-        parser.lines(lines, &mut on_bad_line)?;
-        text.consume(start);
+        // Whole lines are parsed where they lie, and only those at the buffer's end are copied.
+        let buffer = Padded::within(text.fill_buf()?);
+        let taken = buffer.map_or(Ok(0), |buffer| parser.whole_lines(buffer, &mut on_bad_line))?;
+        text.consume(taken);
         straddling.clear();
         if finish_line(&mut text, &mut straddling, line_bytes_max(format))? == 0 {
             return Ok(parser.chunk.finish());
         }
-        parser
-            .lines([straddling.strip_suffix(b"\n").unwrap_or(&straddling)].into_iter(), &mut on_bad_line)?;
+        straddling.extend((!straddling.ends_with(b"\n")).then_some(b'\n'));
+        parser.whole_lines(Padded::by_extending(&mut straddling), &mut on_bad_line)?;
     }
 }
 
-/// The most memory that `text` takes until its chunk is encoded: as itself, as terms and compressed, and
-/// with the tables' share for each line. Other control characters end lines too, or grow when escaped.
-pub fn parsing_bytes(text: &[u8]) -> usize {
-    // Counting in bytes lets the compiler take many at once.
-    let controls = text.chunks(128).map(|part| part.iter().map(|&byte| u8::from(byte < b' ')).sum::<u8>());
-    3 * text.len() + 128 * controls.map(usize::from).sum::<usize>()
+/// What one pass over some text tells.
+pub struct Census {
+    pub line_feeds: u64,
+    /// The most memory that the text takes until its chunk is encoded: as itself, as terms and compressed, and
+    /// with the tables' share for each line. Other control characters end lines too, or grow when escaped.
+    pub parsing_bytes: usize,
+}
+
+impl Census {
+    pub fn of(text: &[u8]) -> Self {
+        let (blocks, rest) = text.as_chunks::<BLOCK_BYTES>();
+        let mut last = [b' '; BLOCK_BYTES];
+        last[..rest.len()].copy_from_slice(rest);
+        dispatch!(Level::new(), simd => {
+            let (mut line_feeds, mut controls) = (0, 0);
+            for block in blocks.iter().chain([&last]) {
+                let block = u8x64::from_slice(simd, block);
+                line_feeds += u64::from(equal(block, b'\n').count_ones());
+                controls += between(block, 0, b' ' - 1).count_ones() as usize;
+            }
+            Self { line_feeds, parsing_bytes: 3 * text.len() + 128 * controls }
+        })
+    }
 }
 
 /// Appends the rest of the current line to `line`, and gives the number of bytes appended.
@@ -86,55 +110,65 @@ struct LineParser<'a> {
 }
 
 /// The parts of a line, of which only the graph has been checked.
+#[derive(Clone, Copy)]
 struct Words<'l> {
-    terms: [Tagged<'l>; 3],
+    terms: [Word<'l>; 3],
     graph: Option<&'l [u8]>,
     repeats_subject: bool,
 }
 
-impl<'a> LineParser<'a> {
-    fn new(format: Format, scope: &'a Scope) -> Self {
-        let (chunk, graph, scratch) = Default::default();
-        Self { format, scope, chunk, graph, scratch, lines_before: 0 }
+type OnBadLine<'a> = &'a mut dyn FnMut(Error) -> Result<(), Error>;
+
+impl LineParser<'_> {
+    /// Parses `text` up to its last line feed, and says how many bytes that is.
+    fn whole_lines(&mut self, text: Padded, on_bad_line: OnBadLine) -> Result<usize, Error> {
+        dispatch!(Level::new(), simd => self.lines(simd, text, on_bad_line))
     }
 
     /// Cuts several lines before it takes any, so that their terms wait for memory together.
-    fn lines<'l>(
-        &mut self,
-        mut lines: impl Iterator<Item = &'l [u8]>,
-        on_bad_line: &mut impl FnMut(Error) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let mut batch = Vec::new();
+    #[inline(always)]
+    fn lines<S: Simd>(&mut self, simd: S, text: Padded, on_bad_line: OnBadLine) -> Result<usize, Error> {
+        let (mut rest, mut batch, mut tags) = (text, [(text, None); TERMS_AT_ONCE / 2], [0; TERMS_AT_ONCE]);
         // The subject of the line above, as it was cut and as it was taken.
         let (mut subject, mut position) = (None, None);
         loop {
-            for line in lines.by_ref().take(TERMS_AT_ONCE / 3) {
-                let may_be_plain = self.format != Format::Patch && line.len() <= PLAIN_BYTES_MAX;
-                let words = if may_be_plain { self.cut(line, subject) } else { None };
-                subject = words.as_ref().map(|words| words.terms[0]);
-                batch.push((line, words));
+            let (mut lines, mut awaited) = (0, 0);
+            while lines < batch.len()
+                && let Some(end) = rest.find::<4, S>(simd, b'\n')
+            {
+                let may_be_plain = self.format != Format::Patch && end <= PLAIN_BYTES_MAX;
+                let words = if may_be_plain { self.cut(simd, rest.until(end), subject) } else { None };
+                subject = words.map(|words| words.terms[0]);
+                // Predicates are few, and stay in the cache.
+                if let Some(Words { terms: [subject, _, object], repeats_subject, .. }) = words {
+                    self.chunk.terms.prefetch_slot(subject);
+                    self.chunk.terms.prefetch_slot(object);
+                    (tags[awaited], tags[awaited + 1]) = (object.tag, subject.tag);
+                    awaited += 2 - usize::from(repeats_subject);
+                }
+                [0, 64, 128].into_iter().for_each(|offset| prefetch(rest.onwards(), AHEAD_BYTES + offset));
+                batch[lines] = (rest.until(end), words);
+                (rest, lines) = (rest.after(end + 1), lines + 1);
             }
-            if batch.is_empty() {
-                return Ok(());
-            }
-            // Predicates are few, and stay in the cache.
-            let terms = batch
-                .iter()
-                .flat_map(|(_, words)| words)
-                .flat_map(|words| [&words.terms[0], &words.terms[2]]);
-            self.chunk.terms.prefetch(terms);
-            for (line, words) in &batch {
-                position = words.as_ref().and_then(|words| self.take(Action::Add, words, position));
+            self.chunk.terms.prefetch(&tags[..awaited]);
+            for (line, words) in &batch[..lines] {
+                position = match words {
+                    Some(words) => self.take(simd, Action::Add, words, position),
+                    None => None,
+                };
                 if position.is_none() {
-                    self.line(line).or_else(|error| on_bad_line(error.after_lines(self.lines_before)))?;
+                    self.line(*line).or_else(|error| on_bad_line(error.after_lines(self.lines_before)))?;
                 }
                 self.lines_before += 1;
             }
-            batch.clear();
+            if lines < batch.len() {
+                return Ok(text.len() - rest.len());
+            }
         }
     }
 
-    fn line(&mut self, line: &[u8]) -> Result<(), Error> {
+    #[inline(never)]
+    fn line(&mut self, line: Padded) -> Result<(), Error> {
         let too_long = |bytes: usize, more: &str| {
             Error::syntax(1, 1, format!("the line is longer than {} MiB{more}", bytes >> 20))
         };
@@ -142,25 +176,26 @@ impl<'a> LineParser<'a> {
             return Err(too_long(line_bytes_max(self.format), ""));
         }
         // Most likely the file has other line ends, or is no text at all.
-        if line.len() > TERM_BYTES_MAX && !line.trim_ascii_end().ends_with(b".") {
+        if line.len() > TERM_BYTES_MAX && !line.text().trim_ascii_end().ends_with(b".") {
             return Err(too_long(TERM_BYTES_MAX, ", and does not end in a dot"));
         }
         // On any line, since files are joined with `cat`, and a piece does not know whether it is the first.
-        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+        let line = line.after(if line.text().starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 });
         if self.format == Format::Patch {
-            return self.row(line.strip_suffix(b"\r").unwrap_or(line));
+            return self.row(without_last(line, b'\r'));
         }
-        self.any_line(Action::Add, line)
+        self.any_line(Action::Add, line.text())
     }
 
-    fn row(&mut self, row: &[u8]) -> Result<(), Error> {
-        let taken = match row {
-            [b'A', b' ', quad @ ..] if quad.len() <= PLAIN_BYTES_MAX => self.plain_line(Action::Add, quad),
-            [b'D', b' ', quad @ ..] => self.plain_line(Action::Delete, quad),
+    fn row(&mut self, row: Padded) -> Result<(), Error> {
+        let action = match row.text() {
+            [b'A', b' ', quad @ ..] if quad.len() <= PLAIN_BYTES_MAX => Some(Action::Add),
+            [b'D', b' ', ..] => Some(Action::Delete),
             _ => None,
         };
+        let taken = action.and_then(|it| dispatch!(Level::new(), simd => self.plain_line(simd, it, row.after(2))));
         if taken.is_none()
-            && let Some((action, quad)) = patch::read_row(row)?
+            && let Some((action, quad)) = patch::read_row(row.text())?
         {
             self.any_line(action, &quad)?;
         }
@@ -168,48 +203,60 @@ impl<'a> LineParser<'a> {
     }
 
     /// Takes the line's triple, unless the line needs the full parser.
-    fn plain_line(&mut self, action: Action, line: &[u8]) -> Option<()> {
-        let words = self.cut(line, None)?;
-        self.take(action, &words, None).map(drop)
+    #[inline(always)]
+    fn plain_line<S: Simd>(&mut self, simd: S, action: Action, line: Padded) -> Option<u32> {
+        let words = self.cut(simd, line, None)?;
+        self.take(simd, action, &words, None)
     }
 
     /// Cuts a line at its spaces, unless it plainly needs the full parser. Most lines repeat the subject `above`.
     #[inline(always)]
-    fn cut<'l>(&mut self, line: &'l [u8], above: Option<Tagged<'l>>) -> Option<Words<'l>> {
-        let line = line.strip_suffix(b".").or_else(|| line.strip_suffix(b".\r"))?;
-        let line = line.strip_suffix(b" ").unwrap_or(line);
-        let repeated = above.filter(|it| line.get(it.text.len()) == Some(&b' ') && line.starts_with(it.text));
-        let subject = match repeated {
-            Some(subject) => subject,
-            None => Tagged::new(first_word(line).filter(|(word, _)| !word.starts_with(b"\""))?.0),
+    fn cut<'l, S: Simd>(&mut self, simd: S, line: Padded<'l>, above: Option<Word<'l>>) -> Option<Words<'l>> {
+        let line = without_last(line, b'\r');
+        let line = without_last(line.until(line.text().strip_suffix(b".")?.len()), b' ');
+        let subject = line.until(line.find::<2, S>(simd, b' ')?);
+        let rest = line.after(subject.len() + 1);
+        let predicate = rest.until(rest.find::<2, S>(simd, b' ')?);
+        if subject.window()[0] == b'"' || predicate.window()[0] != b'<' {
+            return None;
+        }
+        let rest = rest.after(predicate.len() + 1);
+        let (object, graph) = if self.format == Format::NTriples { (rest, None) } else { self.split_graph(simd, rest) };
+        let repeats_subject = match above {
+            Some(above) => (above.term.len() == subject.len()) & subject.begins(simd, above.term.onwards()),
+            None => false,
         };
-        let (predicate, rest) =
-            first_word(&line[subject.text.len() + 1..]).filter(|(word, _)| word.starts_with(b"<"))?;
-        let (object, graph) =
-            if self.format == Format::NTriples { (rest, None) } else { self.split_graph(rest) };
-        let terms = [subject, Tagged::new(predicate), Tagged::new(plain::without_xsd_string(object))];
-        Some(Words { terms, graph, repeats_subject: repeated.is_some() })
+        let table = &self.chunk.terms;
+        // Hashing a subject again costs less than the branch that would spare it.
+        let terms =
+            [table.word(simd, subject), table.word(simd, predicate), table.word(simd, plain::without_xsd_string(object))];
+        Some(Words { terms, graph, repeats_subject })
     }
 
     /// Takes a triple if its terms are canonical, and returns its subject's position, which may be known from the line `above`.
     #[inline(always)]
-    fn take(&mut self, action: Action, words: &Words, above: Option<u32>) -> Option<u32> {
-        let [subject, predicate, object] = words.terms;
-        let subject = above.filter(|_| words.repeats_subject).or_else(|| self.term(subject))?;
-        let triple = [subject, self.term(predicate)?, self.term(object)?];
+    fn take<S: Simd>(&mut self, simd: S, action: Action, words: &Words, above: Option<u32>) -> Option<u32> {
+        let subject = match above {
+            Some(position) if words.repeats_subject => position,
+            _ => self.term(simd, words.terms[0])?,
+        };
+        let triple = [subject, self.term(simd, words.terms[1])?, self.term(simd, words.terms[2])?];
         self.chunk.push_positions(action, words.graph.or(self.scope.default_graph()), triple);
         Some(subject)
     }
 
-    #[inline]
-    fn term(&mut self, word: Tagged) -> Option<u32> {
-        let Some(label) = word.text.strip_prefix(b"_:") else {
-            return self.chunk.terms.intern_if(word, plain::is_iri_or_literal);
-        };
-        plain::is_label(label).then(|| self.blank_node(label))
+    #[inline(always)]
+    fn term<S: Simd>(&mut self, simd: S, word: Word) -> Option<u32> {
+        if let Some(label) = word.term.text().strip_prefix(b"_:") {
+            return plain::is_label(label).then(|| self.blank_node(label));
+        }
+        match self.chunk.terms.find(simd, word) {
+            Ok(position) => Some(position),
+            Err(place) if plain::is_iri_or_literal(simd, word.term) => Some(self.chunk.terms.add(place, word)),
+            Err(_) => None,
+        }
     }
 
-    #[inline]
     fn blank_node(&mut self, label: &[u8]) -> u32 {
         self.scratch.clear();
         if self.format == Format::Patch && Scope::is_stored_label(label) {
@@ -221,16 +268,17 @@ impl<'a> LineParser<'a> {
     }
 
     /// The object, and the graph's IRI if one follows it.
-    fn split_graph<'l>(&mut self, rest: &'l [u8]) -> (&'l [u8], Option<&'l [u8]>) {
-        let Some(space) = memrchr(b' ', rest) else { return (rest, None) };
-        let graph = &rest[space + 1..];
-        if graph.is_empty() || graph != self.graph {
-            if !plain::is_iri(graph) {
+    #[inline(always)]
+    fn split_graph<'l, S: Simd>(&mut self, simd: S, rest: Padded<'l>) -> (Padded<'l>, Option<&'l [u8]>) {
+        let Some(space) = memrchr(b' ', rest.text()) else { return (rest, None) };
+        let graph = rest.after(space + 1);
+        if graph.len() == 0 || graph.text() != self.graph {
+            if !plain::is_iri(simd, graph) {
                 return (rest, None);
             }
-            graph.clone_into(&mut self.graph);
+            graph.text().clone_into(&mut self.graph);
         }
-        (&rest[..space], Some(graph))
+        (rest.until(space), Some(graph.text()))
     }
 
     #[cold]
@@ -289,7 +337,7 @@ impl<'a> LineParser<'a> {
     }
 }
 
-#[inline]
-fn first_word(text: &[u8]) -> Option<(&[u8], &[u8])> {
-    memchr(b' ', text).map(|space| (&text[..space], &text[space + 1..]))
+#[inline(always)]
+fn without_last(text: Padded, byte: u8) -> Padded {
+    text.until(text.len() - usize::from(text.text().last() == Some(&byte)))
 }

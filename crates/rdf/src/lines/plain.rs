@@ -3,70 +3,116 @@
 //! Every check here may say no to a good term, which only sends its line to the full parser.
 //! None may say yes to a term that the full parser would refuse or write differently.
 
+use fearless_simd::Simd;
 use oxrdf::NamedNodeRef;
+
+use crate::padded::{BLOCK_BYTES, Padded, between, bits_below, equal};
 
 const XSD_STRING: &[u8] = b"<http://www.w3.org/2001/XMLSchema#string>";
 const RDF_LANG_STRING: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString>";
 
 /// Whether `term` is an IRI or a literal in canonical text.
-pub fn is_iri_or_literal(term: &[u8]) -> bool {
-    is_iri(term) || is_literal(term)
+#[inline(always)]
+pub fn is_iri_or_literal<S: Simd>(simd: S, term: Padded) -> bool {
+    if term.window()[0] == b'"' { is_literal(simd, term) } else { is_iri(simd, term) }
 }
 
 /// Whether `term` is an IRI in canonical text.
-pub fn is_iri(term: &[u8]) -> bool {
-    let [b'<', iri @ .., b'>'] = term else { return false };
+#[inline(always)]
+pub fn is_iri<S: Simd>(simd: S, term: Padded) -> bool {
+    let [b'<', iri @ .., b'>'] = term.text() else { return false };
     // A valid IRI holds no backslash, so it has no escape to decode.
-    is_web_address(iri) || str::from_utf8(iri).is_ok_and(|iri| NamedNodeRef::new(iri).is_ok())
+    is_ordinary_iri(simd, term.after(1).until(iri.len())) || is_any_iri(iri)
+}
+
+#[cold]
+fn is_any_iri(iri: &[u8]) -> bool {
+    str::from_utf8(iri).is_ok_and(|iri| NamedNodeRef::new(iri).is_ok())
 }
 
 /// Whether `label` is a blank node's label.
+#[inline]
 pub fn is_label(label: &[u8]) -> bool {
     label.first().is_some_and(|&first| first != b'-')
         && label.iter().all(|&byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-'))
 }
 
 /// `term` without the datatype that a literal has anyway.
-pub fn without_xsd_string(term: &[u8]) -> &[u8] {
-    let short = term.strip_suffix(XSD_STRING).and_then(|rest| rest.strip_suffix(b"^^"));
-    short.filter(|short| short.ends_with(b"\"")).unwrap_or(term)
+#[inline(always)]
+pub fn without_xsd_string(term: Padded) -> Padded {
+    let short = term.text().strip_suffix(XSD_STRING).and_then(|rest| rest.strip_suffix(b"^^"));
+    short.filter(|short| short.ends_with(b"\"")).map_or(term, |short| term.until(short.len()))
 }
 
-/// The commonest shape of IRI, checked several times faster than by the general parser.
-fn is_web_address(iri: &[u8]) -> bool {
-    let Some(rest) = iri.strip_prefix(b"http://").or_else(|| iri.strip_prefix(b"https://")) else {
-        return false;
-    };
-    // Without `:` and `@` there is no port or user, and host, path, query and fragment allow the same bytes.
-    let is_safe = |byte: u8| {
-        byte.is_ascii_alphabetic()
-            | matches!(byte, b'&'..=b'9')
-            | (byte == b'_')
-            | (byte == b'=')
-            | (byte == b'?')
-            | (byte == b'#')
-    };
-    all(rest, is_safe) && memchr::memchr_iter(b'#', rest).nth(1).is_none()
-}
+/// An IRI in ASCII, without a user or a port, which is checked many times faster than by the general parser.
+#[inline(always)]
+fn is_ordinary_iri<S: Simd>(simd: S, iri: Padded) -> bool {
+    let (block, inside) = iri.block(simd);
+    let colons = equal(block, b':') & inside;
+    let scheme = (!between(block, b'a', b'z')).trailing_zeros();
+    let slashes = (equal(block, b'/') & inside).unbounded_shr(scheme + 1);
+    // Without `:` and `@` in the authority, all parts allow the same bytes.
+    let authority_bytes = (slashes >> 2).trailing_zeros() as usize;
+    let marks = (colons | (equal(block, b'@') & inside)).unbounded_shr(scheme + 3) & bits_below(authority_bytes);
+    let is_seen = (authority_bytes < BLOCK_BYTES) | (iri.len() <= BLOCK_BYTES);
+    let has_good_start =
+        (1..32).contains(&scheme) & (colons.unbounded_shr(scheme) & 1 == 1) & ((slashes & 3 != 3) | (is_seen & (marks == 0)));
 
-fn is_literal(term: &[u8]) -> bool {
-    let [b'"', rest @ ..] = term else { return false };
-    let Some(end) = memchr::memrchr(b'"', rest) else { return false };
-    is_lexical_form(&rest[..end])
-        && match &rest[end + 1..] {
-            [] => true,
-            [b'@', language @ ..] => is_language(language),
-            [b'^', b'^', datatype @ ..] => {
-                is_iri(datatype) && datatype != XSD_STRING && datatype != RDF_LANG_STRING
-            }
-            _ => false,
+    let (mut rest, mut others, mut hashes, mut percents) = (iri, 0, 0, 0);
+    loop {
+        let (block, inside) = rest.block(simd);
+        let allowed = between(block, b'#', b';')
+            | between(block, b'?', b'Z')
+            | between(block, b'a', b'z')
+            | equal(block, b'!')
+            | equal(block, b'=')
+            | equal(block, b'_')
+            | equal(block, b'~');
+        others |= !allowed & inside;
+        hashes += (equal(block, b'#') & inside).count_ones();
+        percents |= equal(block, b'%') & inside;
+        if rest.len() <= BLOCK_BYTES {
+            break;
         }
+        rest = rest.after(BLOCK_BYTES);
+    }
+    has_good_start & (others == 0) & (hashes <= 1) && (percents == 0 || has_whole_percents(iri.text()))
+}
+
+fn has_whole_percents(iri: &[u8]) -> bool {
+    let is_whole = |at: usize| iri.get(at + 1..at + 3).is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit));
+    memchr::memchr_iter(b'%', iri).all(is_whole)
+}
+
+/// For a `term` that begins with a quote.
+#[inline(always)]
+fn is_literal<S: Simd>(simd: S, term: Padded) -> bool {
+    let mut rest = term.after(1);
+    loop {
+        let (block, inside) = rest.block(simd);
+        let plain = between(block, b' ', b'~') & !equal(block, b'"') & !equal(block, b'\\') & inside;
+        rest = rest.after(plain.trailing_ones() as usize);
+        if plain != u64::MAX {
+            break;
+        }
+    }
+    if !rest.text().starts_with(b"\"") {
+        match memchr::memrchr(b'"', rest.text()) {
+            Some(end) if is_lexical_form(&rest.text()[..end]) => rest = rest.after(end),
+            _ => return false,
+        }
+    }
+    match &rest.text()[1..] {
+        [] => true,
+        [b'@', language @ ..] => is_language(language),
+        [b'^', b'^', datatype @ ..] => {
+            is_iri(simd, rest.after(3)) && datatype != XSD_STRING && datatype != RDF_LANG_STRING
+        }
+        _ => false,
+    }
 }
 
 fn is_lexical_form(text: &[u8]) -> bool {
-    if all(text, |byte| matches!(byte, b' '..=b'~') & (byte != b'"') & (byte != b'\\')) {
-        return true;
-    }
     let Ok(text) = str::from_utf8(text) else { return false };
     let mut characters = text.chars();
     while let Some(character) = characters.next() {
@@ -86,15 +132,5 @@ fn is_language(tag: &[u8]) -> bool {
         2 | 3 => is_code(tag),
         5 => is_code(&tag[..2]) && tag[2] == b'-' && is_code(&tag[3..]),
         _ => false,
-    }
-}
-
-/// As `Iterator::all`, but in blocks without a branch, which the compiler turns into vector instructions.
-#[inline]
-fn all(bytes: &[u8], holds: impl Fn(u8) -> bool) -> bool {
-    let block_holds = |block: &[u8; 16]| block.iter().fold(true, |so_far, &byte| so_far & holds(byte));
-    match bytes.last_chunk() {
-        Some(last) => block_holds(last) && bytes.as_chunks().0.iter().all(block_holds),
-        None => bytes.iter().all(|&byte| holds(byte)),
     }
 }

@@ -1,0 +1,20 @@
+//! Asks for memory ahead of its use.
+
+/// Starts to bring `items[index]` into the cache, if there is such an item.
+#[inline(always)]
+pub fn prefetch<T: Copy>(items: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse2) = fearless_simd::Level::baseline().as_sse2() {
+        return without_waiting(sse2, items.as_ptr().wrapping_add(index).cast());
+    }
+    // A load that nothing depends on overlaps with the next few, though not with as many.
+    std::hint::black_box(items.get(index).copied());
+}
+
+#[cfg(target_arch = "x86_64")]
+fearless_simd::kernel!(
+    fn without_waiting(sse2: Sse2, address: *const i8) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address);
+    }
+);
