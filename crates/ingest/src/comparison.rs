@@ -5,7 +5,7 @@
 //! saved while the upload came. If a purge has rewritten those, the rows that are left must be among those that were sent.
 //! A replacement was saved with other labels than it was sent with, so each of its blank nodes must have a match with the same rows.
 
-use std::hash::{BuildHasher, Hasher, RandomState};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Uploads;
 use crate::content_hash::ContentHash;
+use crate::siphash::SipHash;
 use crate::sums::{PARTS, Sums};
 
 const PRIME: u64 = (1 << 61) - 1;
@@ -68,31 +69,25 @@ struct RowHasher {
 }
 
 impl RowHasher {
-    #[inline]
-    #[expect(deprecated, reason = "the other hashers of std may change from one release to the next")]
     fn hash(self, bytes: &[u8]) -> u64 {
-        let mut hasher = std::hash::SipHasher::new_with_keys(self.key as u64, (self.key >> 64) as u64);
-        hasher.write(bytes);
-        hasher.finish()
+        SipHash(self.key).of(bytes)
     }
 
     fn rows(self, chunk: &Chunk, labels: Labels) -> Vec<u64> {
         let is_replacement = self.kind == BatchKind::Replace;
         let is_relabelled = is_replacement && labels == Labels::AsSaved;
-        let hash =
-            |term| self.hash(if is_relabelled && Kind::of(term) == Kind::Blank { b"_:" } else { term });
-        let (terms, mut rows) = (Vec::from_iter(chunk.terms.iter().map(hash)), Vec::new());
+        let text = |term| if is_relabelled && Kind::of(term) == Kind::Blank { b"_:" } else { term };
+        let terms = SipHash(self.key).of_each(chunk.terms.iter().map(text));
+        let mut rows = Vec::with_capacity(chunk.triples.len() + 8);
         for (action, graph, triples) in chunk.changes() {
             let operation = self.hash(&[&[action as u8], chunk.graph(graph).unwrap_or_default()].concat());
             // A replacement is saved after such a row, and not sent with it.
             if action == Action::Clear && !is_replacement {
                 rows.push(operation | CLEARS);
             }
-            rows.extend(triples.iter().map(|triple| {
-                let [subject, predicate, object] = triple.map(|term| terms[term as usize]);
-                self.hash([operation, subject, predicate, object].map(u64::to_le_bytes).as_flattened())
-                    & !CLEARS
-            }));
+            let first = rows.len();
+            SipHash(self.key).of_rows(operation, triples, &terms, &mut rows);
+            rows[first..].iter_mut().for_each(|row| *row &= !CLEARS);
         }
         rows
     }
@@ -133,7 +128,10 @@ impl RowHasher {
     }
 
     fn sum(self, rows: &[u64]) -> KeyedSum {
-        let weight = if self.kind == BatchKind::Patch { self.hash(b"place") } else { 1 };
+        if self.kind != BatchKind::Patch {
+            return KeyedSum { sum: reduced(rows.iter().map(|&row| u128::from(row)).sum()), weight: 1 };
+        }
+        let weight = self.hash(b"place");
         rows.iter().fold(KeyedSum::EMPTY, |before, &sum| before.followed_by(KeyedSum { sum, weight }))
     }
 }
@@ -151,9 +149,15 @@ impl KeyedSum {
 
     #[inline]
     pub fn followed_by(self, later: Self) -> Self {
-        let times = |other: u64| (u128::from(self.weight) * u128::from(other) % u128::from(PRIME)) as u64;
+        let times = |other: u64| reduced(u128::from(self.weight) * u128::from(other));
         Self { sum: (self.sum + times(later.sum)) % PRIME, weight: times(later.weight) }
     }
+}
+
+/// `number` modulo the prime, without a division: 2^61 is 1 there.
+#[inline]
+fn reduced(number: u128) -> u64 {
+    ((number as u64 & PRIME) + ((number >> 61) as u64 & PRIME) + (number >> 122) as u64) % PRIME
 }
 
 /// What is noted of the rows of an upload, for its record, and in case that it turns out to be a repeat.
@@ -295,4 +299,8 @@ fn recorded_sums_never_change() {
     let chunk = tessera_rdf::parse_document(text, tessera_rdf::Format::Patch).unwrap();
     let hasher = RowHasher { key: 1 << 64 | 2, kind: BatchKind::Patch };
     assert_eq!(hasher.sum(&hasher.rows(&chunk, Labels::AsSent)).sum, 887_391_902_642_437_010);
+    let text = String::from_iter((0..50).map(|n| format!("<e:s{n}> <e:p> \"{}\" .\n", "o".repeat(n))));
+    let chunk = tessera_rdf::parse_document(text, tessera_rdf::Format::NTriples).unwrap();
+    let hasher = RowHasher { kind: BatchKind::Add, ..hasher };
+    assert_eq!(hasher.sum(&hasher.rows(&chunk, Labels::AsSent)).sum, 507_752_633_286_083_929);
 }

@@ -39,10 +39,13 @@ impl ContentHash {
         let hash =
             |term| xxh3_128(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes();
         let terms: Vec<_> = chunk.terms.iter().map(hash).collect();
-        let factor = if kind == BatchKind::Patch { PLACE_FACTOR } else { 1 };
         let (mut sum, mut weight) = (0_u128, 1_u128);
         let mut add_row = |row: u128| {
-            (sum, weight) = (sum.wrapping_add(weight.wrapping_mul(row)), weight.wrapping_mul(factor));
+            if kind == BatchKind::Patch {
+                (sum, weight) = (sum.wrapping_add(weight.wrapping_mul(row)), weight.wrapping_mul(PLACE_FACTOR));
+            } else {
+                sum = sum.wrapping_add(row);
+            }
         };
         for (action, graph, triples) in chunk.changes() {
             let operation = xxh3_128_with_seed(chunk.graph(graph).unwrap_or_default(), action as u64);

@@ -20,6 +20,7 @@ mod record;
 mod refill;
 pub mod salvage;
 mod shared;
+mod siphash;
 mod sums;
 mod turns;
 mod upload;
