@@ -13,7 +13,7 @@ use axum::http::Extensions;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use tessera_node::Node;
@@ -23,6 +23,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{Caller, Problem, Role};
+use crate::gathering::gathered;
 
 /// For the TLS handshake, for a request's head, and between requests.
 pub(crate) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
@@ -146,7 +147,7 @@ pub(crate) fn reader(node: &Arc<Node>, body: Body) -> impl Read + Send + use<> {
     let node = node.clone();
     let bytes =
         body.into_data_stream().inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
-    SyncIoBridge::new(StreamReader::new(bytes.map_err(io::Error::other)))
+    SyncIoBridge::new(StreamReader::new(gathered(bytes.map_err(io::Error::other).boxed())))
 }
 
 /// A body that fails once the guard is dropped, so that no thread goes on waiting for it.

@@ -12,6 +12,7 @@ mod body;
 mod caller;
 mod connection;
 mod console;
+mod gathering;
 mod history_room;
 mod host;
 mod if_match;
