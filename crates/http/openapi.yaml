@@ -17,6 +17,7 @@ paths:
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 200 } }
         - { name: kind, in: query, schema: { $ref: "#/components/schemas/Source/properties/kind" }, description: Only those of this kind. }
+        - { name: prefix, in: query, schema: { type: string }, description: Only those whose id begins with this. }
         - { name: since, in: query, schema: { type: integer }, description: Only those with a higher sequence. }
         - { name: adds-to, in: query, schema: { type: string }, description: "Only those that add to one of these named graphs and are not withdrawn. IRIs, with spaces between them. It reads the batches, so give `since` too." }
         - { name: read-imports, in: query, schema: { type: boolean, default: false }, description: "Reads the last replacement of each graph, and adds to its `imports` any replaced graph that it imports and its record lacks." }

@@ -110,6 +110,11 @@ impl Client {
         self.call(Method::GET, &["batches"], |request| request.query(&[("limit", limit)]))
     }
 
+    /// All batches whose id begins with `prefix`.
+    pub fn batches_beginning(&self, prefix: &str) -> Result<Vec<ListedBatch>, Error> {
+        self.call(Method::GET, &["batches"], |request| request.query(&[("prefix", prefix)]).query(&[("limit", u32::MAX)]))
+    }
+
     /// All batches that replace a graph, in no particular order.
     pub fn replacements(&self) -> Result<Vec<ListedBatch>, Error> {
         self.call(Method::GET, &["batches"], |request| {

@@ -135,6 +135,9 @@ fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
 struct ListOptions {
     limit: Option<usize>,
     kind: Option<BatchKind>,
+    /// How the ids begin.
+    #[serde(default)]
+    prefix: String,
     /// IRIs, with spaces between them.
     #[serde(rename = "adds-to")]
     adds_to: Option<String>,
@@ -149,7 +152,7 @@ struct ListOptions {
 async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    Query(ListOptions { limit, kind, adds_to, since, read_imports }): Query<ListOptions>,
+    Query(ListOptions { limit, kind, prefix, adds_to, since, read_imports }): Query<ListOptions>,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let (catalog, mut adding) = (node.catalog().await?, None);
@@ -159,6 +162,7 @@ async fn list(
     }
     let wanted = move |id: &str, batch: &tessera_catalog::Batch| {
         kind.is_none_or(|kind| kind == batch.source.kind)
+            && id.starts_with(&prefix)
             && (since == 0 || batch.sequence > since)
             && adding.as_ref().is_none_or(|adding| adding.contains(id))
     };

@@ -238,7 +238,7 @@ fn rule_files_with_one_hash_are_told_apart() {
 }
 
 #[test]
-fn a_changed_file_is_a_new_batch_and_one_that_0_2_saved_is_not() {
+fn a_changed_file_is_a_new_batch_and_one_that_an_earlier_release_saved_is_not() {
     let cluster = Cluster::start(TESSERA, 1);
     let path = cluster.directory().join("release.nt");
     let is_new = |text: &str| {
@@ -253,6 +253,11 @@ fn a_changed_file_is_a_new_batch_and_one_that_0_2_saved_is_not() {
     let id_of_0_2 = format!("release.nt-{:016x}", xxh3_64(old.as_bytes()));
     assert_eq!(put(&cluster, &id_of_0_2, "application/n-triples", old), 201);
     assert!(!is_new(old));
+
+    let older = "_:b <x:p> <x:o> .\n";
+    let id_of_0_3 = format!("release.nt-{:032x}", tessera_rdf::IdentityHash::of(&[older.as_bytes()]));
+    assert_eq!(put(&cluster, &id_of_0_3, "application/n-triples", older), 201);
+    assert_eq!([older, "_:c <x:p> <x:o> .\n", older, &texts[0]].map(is_new), [false, true, false, false]);
 
     let path = cluster.directory().join("other.nt");
     let id_of_0_2 = format!("other.nt-{:016x}", xxh3_64(texts[0].as_bytes()));

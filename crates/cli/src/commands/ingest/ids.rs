@@ -4,15 +4,11 @@
 //! saved is passed over. But if a later batch has undone it, the file is sent again, with `-2`, `-3` and so on after that id.
 //! It keeps its blank nodes then, so no harm is done if the cluster could only tell that it may have been undone.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
-
 use anyhow::Context;
-use tessera_api::{Batch, IMPORT_PREFIX, ListedBatch};
-use tessera_rdf::{IdentityHash, means_unnamed_graph};
-use xxhash_rust::xxh3::Xxh3;
+use tessera_api::{Batch, ListedBatch};
+use tessera_rdf::means_unnamed_graph;
 
-use super::spool::BUFFER_BYTES;
+use super::digest::Digests;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
@@ -89,14 +85,20 @@ impl Ingest {
         if let Some(known) = upload.derived_id.get() {
             return Ok(known);
         }
-        let ids = derive_ids(upload, self.args.replace);
-        let [id, id_of_0_2] = ids.with_context(|| format!("cannot read {}", upload.path.display()))?;
-        let is_used = |id| match self.client.batch(id) {
-            Err(lost) if lost.status() == Some(410) => Ok(true),
-            found => found.map(|batch| batch.is_some()),
-        };
-        let is_old = is_used(&id_of_0_2)? && !is_used(&id)? && self.was_saved_by_0_2(upload, &id_of_0_2)?;
-        Ok(upload.derived_id.get_or_init(|| if is_old { id_of_0_2 } else { id }))
+        let digests = Digests::new(upload, self.args.replace);
+        let unreadable = || format!("cannot read {}", upload.path.display());
+        let listed = self.client.batches_beginning(&digests.prefix)?;
+        let used = Vec::from_iter(listed.into_iter().map(|it| it.batch.batch));
+        let mut id = digests.id().with_context(unreadable)?;
+        if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
+            let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
+            if used.contains(&id_of_0_3) {
+                id = id_of_0_3;
+            } else if used.contains(&id_of_0_2) && self.was_saved_by_0_2(upload, &id_of_0_2)? {
+                id = id_of_0_2;
+            }
+        }
+        Ok(upload.derived_id.get_or_init(|| id))
     }
 
     /// Only the cluster can tell, by comparing the file with the batch.
@@ -119,33 +121,4 @@ impl Upload {
     pub(super) fn named_graph(&self) -> Option<&str> {
         self.graph.as_deref().filter(|iri| !means_unnamed_graph(iri))
     }
-}
-
-/// The id, and the one that release 0.2 gave, which two files can be made to share.
-fn derive_ids(
-    Upload { path, stamp, graph, is_import, imports, .. }: &Upload,
-    replace: bool,
-) -> io::Result<[String; 2]> {
-    let (mut hash, mut hash_of_0_2) = (IdentityHash::default(), Xxh3::new());
-    let mut take = |bytes: &[u8]| {
-        hash.update(bytes);
-        hash_of_0_2.update(bytes);
-    };
-    if let Some(graph) = graph {
-        take(format!("{} <{graph}>", if replace { "replace" } else { "add to" }).as_bytes());
-    }
-    imports.iter().for_each(|iri| take(format!(" <{iri}>").as_bytes()));
-    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
-    while let bytes @ [_, ..] = file.fill_buf()? {
-        take(bytes);
-        let read = bytes.len();
-        file.consume(read);
-    }
-    stamp.check(file.get_ref())?;
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
-    let name: String = name.chars().take(100).map(plain).collect();
-    let prefix = if *is_import { IMPORT_PREFIX } else { "" };
-    Ok([format!("{:032x}", hash.finish()), format!("{:016x}", hash_of_0_2.digest())]
-        .map(|hash| format!("{prefix}{name}-{hash}")))
 }

@@ -3,6 +3,7 @@
 //! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
 mod by_hand;
+mod digest;
 mod ids;
 mod refill;
 mod release;

@@ -1,0 +1,96 @@
+//! Derives the id of a file's batch from its name, its bytes and its graph. Saved batches depend on this, so it must never change.
+//!
+//! Nothing can be sent before the id is known, so all cores hash the file, in parts.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+
+use tessera_api::IMPORT_PREFIX;
+use tessera_rdf::IdentityHash;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::Upload;
+use super::spool::BUFFER_BYTES;
+use crate::parallel::in_parallel;
+
+const PART_BYTES: u64 = 16 << 20;
+/// Their number tells which release gave an id.
+const DIGITS: usize = 36;
+const DIGITS_OF_0_3: usize = 32;
+const DIGITS_OF_0_2: usize = 16;
+
+pub struct Digests<'a> {
+    upload: &'a Upload,
+    /// How the ids of all files of this name begin.
+    pub prefix: String,
+    /// What is hashed before the bytes.
+    purpose: String,
+}
+
+impl<'a> Digests<'a> {
+    pub fn new(upload @ Upload { path, graph, is_import, imports, .. }: &'a Upload, replace: bool) -> Self {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
+        let name: String = name.chars().take(100).map(plain).collect();
+        let graph = graph.iter().map(|iri| format!("{} <{iri}>", if replace { "replace" } else { "add to" }));
+        let purpose = graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect();
+        Self { upload, prefix: format!("{}{name}-", if *is_import { IMPORT_PREFIX } else { "" }), purpose }
+    }
+
+    /// It ends in the BLAKE3 hash of those of the purpose and of each part.
+    pub fn id(&self) -> anyhow::Result<String> {
+        let file = File::open(&self.upload.path)?;
+        let bytes = file.metadata()?.len();
+        let parts = Vec::from_iter((0..bytes.div_ceil(PART_BYTES)).map(|it| (it * PART_BYTES, OnceLock::new())));
+        let hashed = in_parallel(&parts, std::thread::available_parallelism()?.get(), |(start, hash)| {
+            let mut hasher = blake3::Hasher::new();
+            read(&file, *start..bytes.min(start + PART_BYTES), |block| _ = hasher.update(block))?;
+            hash.get_or_init(|| hasher.finalize());
+            Ok(())
+        });
+        // A change explains a failed read.
+        self.upload.stamp.check(&file)?;
+        hashed?;
+        let mut whole = blake3::Hasher::new();
+        whole.update(blake3::hash(self.purpose.as_bytes()).as_bytes());
+        for (_, hash) in &parts {
+            whole.update(hash.get().expect("no part has failed").as_bytes());
+        }
+        Ok(format!("{}{}", self.prefix, &whole.finalize().to_hex()[..DIGITS]))
+    }
+
+    /// Whether release 0.3 or 0.2 may have given `id` to a file of this name.
+    pub fn may_be_earlier_id(&self, id: &str) -> bool {
+        id.strip_prefix(&self.prefix).is_some_and(|digits| {
+            [DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&digits.len()) && digits.bytes().all(|it| it.is_ascii_hexdigit())
+        })
+    }
+
+    /// The ids that 0.3 and 0.2 gave, which take one core several times as long. Two files can be made to share the second.
+    pub fn earlier_ids(&self) -> io::Result<[String; 2]> {
+        let (mut of_0_3, mut of_0_2) = (IdentityHash::default(), Xxh3::new());
+        let mut take = |bytes: &[u8]| {
+            of_0_3.update(bytes);
+            of_0_2.update(bytes);
+        };
+        take(self.purpose.as_bytes());
+        let file = File::open(&self.upload.path)?;
+        let hashed = read(&file, 0..file.metadata()?.len(), take);
+        self.upload.stamp.check(&file).and(hashed)?;
+        let (prefix, of_0_3, of_0_2) = (&self.prefix, of_0_3.finish(), of_0_2.digest());
+        Ok([format!("{prefix}{of_0_3:0DIGITS_OF_0_3$x}"), format!("{prefix}{of_0_2:0DIGITS_OF_0_2$x}")])
+    }
+}
+
+fn read(file: &File, offsets: Range<u64>, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut buffer = vec![0; BUFFER_BYTES];
+    for start in offsets.clone().step_by(BUFFER_BYTES) {
+        let block = &mut buffer[..(offsets.end - start).min(BUFFER_BYTES as u64) as usize];
+        file.read_exact_at(block, start)?;
+        take(block);
+    }
+    Ok(())
+}
