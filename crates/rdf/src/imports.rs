@@ -114,7 +114,9 @@ impl Header {
         };
         // Each name is beside the ontology that has it. Those that another refers to are only mentioned here.
         let (mut imports, mut names, mut mentioned) = (Vec::new(), Vec::new(), HashSet::new());
-        for piece in pieces.with_piece_bytes(START_BYTES).take(count) {
+        // Those of Turtle are cut by a bound on their size, which can be several times too high.
+        let start_bytes = START_BYTES * if matches!(format, Format::Turtle | Format::TriG) { 4 } else { 1 };
+        for piece in pieces.with_piece_bytes(start_bytes).take(count) {
             let chunk = piece.and_then(|it| it.parse_with(|_| Ok(()))).map_err(explain)?;
             imports.extend(imports_in(&chunk));
             for [subject, predicate, object] in chunk.iter() {

@@ -33,6 +33,7 @@ mod structures;
 mod term;
 mod term_table;
 mod text;
+mod turtle;
 mod unnamed;
 
 pub use budget::{Budget, Room};

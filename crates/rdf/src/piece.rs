@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 use crate::document::Document;
 use crate::line_ends::LineFeeds;
 use crate::lines::Census;
+use crate::turtle::{self, Cut, Cutter, Part};
 use crate::{Budget, Chunk, Compression, Error, Format, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
@@ -29,7 +30,9 @@ pub struct Pieces<'a> {
 
 enum Rest<'a> {
     Lines(Lines<'a>),
-    Document(Document<'a>),
+    Turtle(Box<Cutter<'a>>, Format),
+    /// After so many lines.
+    Document(Document<'a>, u64),
 }
 
 struct Lines<'a> {
@@ -57,6 +60,7 @@ enum Content {
         scope: Scope,
         lines_before: u64,
     },
+    Turtle(Part<Vec<u8>>, Format),
     /// In the other formats, finding a place to cut is parsing.
     Parsed(Chunk),
 }
@@ -82,14 +86,10 @@ impl<'a> Pieces<'a> {
                 begun,
                 transactions: Default::default(),
             })
+        } else if matches!(format, Format::Turtle | Format::TriG) {
+            Rest::Turtle(Box::new(Cutter::new(opening.of(text), format, scope, room.another())), format)
         } else {
-            Rest::Document(Document::new(
-                opening.of(text),
-                format,
-                scope,
-                room.another(),
-                is_cancelled.clone(),
-            ))
+            Rest::Document(Document::new(opening.of(text), format, scope, room.another(), is_cancelled.clone()), 0)
         };
         Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
@@ -111,7 +111,7 @@ impl Iterator for Pieces<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut room = self.room.another();
-        let piece = self.rest.as_mut()?.cut(self.piece_bytes, &mut room).transpose();
+        let piece = self.rest.as_mut()?.cut(self.piece_bytes, &mut room, &self.is_cancelled).transpose();
         if !matches!(piece, Some(Ok(_))) {
             self.rest = None;
         }
@@ -121,9 +121,21 @@ impl Iterator for Pieces<'_> {
 }
 
 impl Rest<'_> {
-    fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
+    fn cut(&mut self, bytes: usize, room: &mut Room, is_cancelled: &Arc<AtomicBool>) -> Result<Option<Content>, Error> {
         match self {
-            Self::Document(document) => Ok(document.next_chunk(bytes, room)?.map(Content::Parsed)),
+            Self::Turtle(cutter, format) => match cutter.cut(bytes, room)? {
+                Some(Cut::Piece(part)) => Ok(Some(Content::Turtle(part, *format))),
+                Some(Cut::Rest(Part { text, scope, lines_before })) => {
+                    let rest = Document::new(text, *format, scope, room.another(), is_cancelled.clone());
+                    *self = Self::Document(rest, lines_before);
+                    self.cut(bytes, room, is_cancelled)
+                }
+                None => Ok(None),
+            },
+            Self::Document(document, lines_before) => {
+                let chunk = document.next_chunk(bytes, room).map_err(|error| error.after_lines(*lines_before))?;
+                Ok(chunk.map(Content::Parsed))
+            }
             Self::Lines(lines) => lines.cut(bytes, room),
         }
     }
@@ -227,6 +239,9 @@ impl Piece {
     ) -> Result<Chunk, Error> {
         match self.content {
             Content::Parsed(chunk) => Ok(chunk),
+            Content::Turtle(Part { text, scope, lines_before }, format) => {
+                turtle::parse(&text, format, &scope).map_err(|error| error.after_lines(lines_before))
+            }
             Content::Lines { text, format, scope, lines_before } => {
                 lines::parse(text.as_slice(), text.len(), format, &scope, |error| {
                     on_bad_line(error.after_lines(lines_before))

@@ -18,6 +18,8 @@ pub struct Scope {
     /// different scopes, and the kinds of label within one, from ever meeting.
     prefix: String,
     graph: Option<Arc<[u8]>>,
+    /// How many blank nodes without a label the file has before the part that is read.
+    anonymous_before: usize,
 }
 
 /// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
@@ -35,13 +37,13 @@ pub(crate) fn with_current_labels(old: &Terms) -> Terms {
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.
     pub fn of_file(index: usize) -> Self {
-        Self { prefix: format!("f{index}"), graph: None }
+        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0 }
     }
 
     /// The scope of the batch `id`. Its 96 bits keep a billion batches apart.
     pub fn of_batch(id: &str) -> Self {
         let hash = xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32;
-        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None }
+        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None, anonymous_before: 0 }
     }
 
     /// Whether a batch gave the blank node `term` its label, and not a rule. Those with a `g` are from replacements of 0.2 and 0.3.
@@ -56,6 +58,11 @@ impl Scope {
             Err(error) => Err(Error::unusable(format!("the graph's name must be an absolute IRI: {error}"))),
         };
         Ok(Self { graph: iri.map(text).transpose()?, ..self })
+    }
+
+    /// For the part of the file after so many blank nodes without a label.
+    pub(crate) fn after_anonymous(self, anonymous_before: usize) -> Self {
+        Self { anonymous_before, ..self }
     }
 
     /// The graph of the triples that name none, as canonical text.
@@ -109,8 +116,8 @@ impl Scope {
         }
     }
 
-    /// Appends the term for the file's blank node `number` among those without a label.
+    /// Appends the term for the part's blank node `number` among those without a label.
     pub(crate) fn write_anonymous(&self, number: usize, text: &mut Vec<u8>) {
-        write!(text, "_:{}-{number}", self.prefix).expect("writing to memory cannot fail");
+        write!(text, "_:{}-{}", self.prefix, self.anonymous_before + number).expect("writing to memory cannot fail");
     }
 }

@@ -3,13 +3,13 @@
 //! A thread holds a file's lock only to claim its next part, and parses that part without it. A plain
 //! file of lines is claimed by offset, so that even the reading is parallel.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 
 use crate::compression::Counted;
 use crate::line_ends::LineFeeds;
@@ -41,6 +41,33 @@ pub struct Source {
     first_unfinished: AtomicUsize,
     bytes_read: Arc<AtomicU64>,
     failure: OnceLock<Error>,
+    /// The numbers of the parts that are being parsed, in the order of their claims.
+    busy: (Mutex<BTreeSet<u64>>, Condvar),
+}
+
+/// A part's place among those that are being parsed.
+struct Turn<'a>(&'a Source, u64);
+
+impl<'a> Turn<'a> {
+    fn last_of(source: &'a Source) -> Self {
+        let mut busy = lock(&source.busy.0);
+        let number = busy.last().map_or(0, |last| last + 1);
+        busy.insert(number);
+        Self(source, number)
+    }
+
+    /// One mistake in Turtle can make errors of the text after it, so an earlier part's error must come first.
+    fn await_earlier(&self) {
+        let (busy, changed) = &self.0.busy;
+        drop(changed.wait_while(lock(busy), |busy| busy.first() != Some(&self.1)));
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.busy.0).remove(&self.1);
+        self.0.busy.1.notify_all();
+    }
 }
 
 struct Input {
@@ -85,6 +112,7 @@ impl Source {
             first_unfinished: AtomicUsize::new(0),
             bytes_read: Arc::default(),
             failure: OnceLock::new(),
+            busy: Default::default(),
         })
     }
 
@@ -129,11 +157,13 @@ impl Source {
             }
             let Some((input, mut unclaimed)) = self.unfinished_input() else { return Ok(None) };
             let part = self.claim(input, &mut unclaimed);
+            let turn = Turn::last_of(self);
             drop(unclaimed);
             match part.and_then(|part| part.map(|part| self.parse(input, part)).transpose()) {
                 Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some(chunk)),
                 Ok(_) => {}
                 Err(error) => {
+                    turn.await_earlier();
                     drop(self.failure.set(error.in_file(&name(&input.path)).with_advice(input.format)))
                 }
             }

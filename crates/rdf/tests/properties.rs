@@ -17,11 +17,14 @@ const FRAGMENTS: &[&str] = &[
 #[rustfmt::skip]
 const RESOURCES: &[&str] = &[
     "<http://example.org/some/long/path?q=1#a>", "<https://e/b>", "<http://u@e:80/%41>", "<urn:é>", "_:a", "_:f0_a",
+    "<urn:uuid:1-2>", "<http://e/a:b@c~d%2f>", "<http://a-host-whose-name-ends-just-about-where-the-first-block-ends/a>",
+    "<http://example.org/a/path/that/goes/on/until/it/ends/just/about/where/a/window/of/the/vectors/does/which/is/at/128/bytes/or/so#a>",
 ];
 
 #[rustfmt::skip]
 const LITERALS: &[&str] = &[
     "\"\"", "\"some words that fill a block <e:g>\"", "\"é\\\"\\\\\\t\"", "\"a\"@en", "\"a\"@en-us", "\"1\"^^<http://e/int>",
+    "\"words that end just about where the first block of the vectors ends\"",
     "\"a\"^^<http://www.w3.org/2001/XMLSchema#string>",
     "\"a\"^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString>",
 ];

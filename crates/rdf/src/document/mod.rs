@@ -1,4 +1,5 @@
-//! Parses the formats that can only be read from start to end: Turtle, TriG, RDF/XML, JSON-LD and the syntaxes of OWL.
+//! Parses the formats that can only be read from start to end: RDF/XML, JSON-LD, the syntaxes of OWL, and whatever
+//! Turtle and TriG [`crate::turtle`] does not take.
 //!
 //! For RDF, the Oxigraph parsers do the work. A short text can make any of these parsers very large or very slow, so
 //! they run in a sandbox if the program has those.
@@ -24,11 +25,12 @@ use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-pub use self::sandboxed::Parse;
-use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Sandboxed};
+pub use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Parse};
+use self::sandboxed::Sandboxed;
+pub use self::statements::made_up_id;
 use self::statements::{Statements, statements};
 use crate::compression::Counted;
-use crate::{Action, Chunk, ChunkBuilder, Error, Format, Room, Scope, Terms};
+use crate::{Action, Budget, Chunk, ChunkBuilder, Error, Format, Room, Scope, Terms};
 
 /// What a table needs for an entry beyond its text, at the moment when it grows.
 const ENTRY_BYTES: usize = 88;
@@ -57,6 +59,13 @@ impl<'a> Document<'a> {
             false => statements(text, format, scope),
         };
         Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 }
+    }
+
+    /// All of a text whose cost is known to be small, without a sandbox.
+    pub fn parse_here(text: &'a [u8], format: Format, scope: Scope) -> Result<Chunk, Error> {
+        let (statements, read_bytes) = (statements(text, format, scope), Arc::new((text.len() as u64).into()));
+        let mut document = Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 };
+        Ok(document.next_chunk(usize::MAX, &mut Budget::unlimited().room())?.unwrap_or_default())
     }
 
     /// The next triples, about as many as `bytes` of N-Triples would hold.

@@ -3,7 +3,7 @@
 use std::io::{Cursor, Read};
 
 use hashbrown::HashMap;
-use oxrdf::{Quad, TermRef};
+use oxrdf::{BlankNodeRef, Quad, TermRef};
 
 use super::text::Quads;
 use super::{detect, json, owl, turtle, xml, xml_encoding};
@@ -71,8 +71,7 @@ impl Writer<'_> {
 
     fn write(&mut self, term: TermRef<'_>, text: &mut Vec<u8>) {
         let TermRef::BlankNode(node) = term else { return write_text(term, text) };
-        // A random label has 100 bits or more. A written one that looks the same is numbered too, harmlessly.
-        match node.unique_id().filter(|&id| id > u64::MAX.into()) {
+        match made_up_id(node) {
             Some(id) => {
                 let next = self.anonymous.len();
                 self.scope.write_anonymous(*self.anonymous.entry(id).or_insert(next), text);
@@ -80,4 +79,9 @@ impl Writer<'_> {
             None => self.scope.write_labelled(node.as_str().as_bytes(), text),
         }
     }
+}
+
+/// A random label has 100 bits or more. A written one that looks the same is numbered too, harmlessly.
+pub fn made_up_id(node: BlankNodeRef) -> Option<u128> {
+    node.unique_id().filter(|&id| id > u64::MAX.into())
 }
