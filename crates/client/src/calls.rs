@@ -112,7 +112,9 @@ impl Client {
 
     /// All batches whose id begins with `prefix`.
     pub fn batches_beginning(&self, prefix: &str) -> Result<Vec<ListedBatch>, Error> {
-        self.call(Method::GET, &["batches"], |request| request.query(&[("prefix", prefix)]).query(&[("limit", u32::MAX)]))
+        self.call(Method::GET, &["batches"], |request| {
+            request.query(&[("prefix", prefix)]).query(&[("limit", u32::MAX)])
+        })
     }
 
     /// All batches that replace a graph, in no particular order.

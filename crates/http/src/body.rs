@@ -22,8 +22,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{Caller, Problem, Role};
 use crate::gathering::gathered;
+use crate::{Caller, Problem, Role};
 
 /// For the TLS handshake, for a request's head, and between requests.
 pub(crate) const IDLE_TIME_MAX: Duration = Duration::from_secs(30);

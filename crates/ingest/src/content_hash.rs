@@ -42,7 +42,8 @@ impl ContentHash {
         let (mut sum, mut weight) = (0_u128, 1_u128);
         let mut add_row = |row: u128| {
             if kind == BatchKind::Patch {
-                (sum, weight) = (sum.wrapping_add(weight.wrapping_mul(row)), weight.wrapping_mul(PLACE_FACTOR));
+                (sum, weight) =
+                    (sum.wrapping_add(weight.wrapping_mul(row)), weight.wrapping_mul(PLACE_FACTOR));
             } else {
                 sum = sum.wrapping_add(row);
             }

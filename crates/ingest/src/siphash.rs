@@ -141,5 +141,7 @@ fn the_lanes_give_what_one_message_at_a_time_does() {
     let (triples, mut rows) = (Vec::from_iter((0..21).map(|it| [it, 3 * it + 1, 100 - it])), Vec::new());
     hash.of_rows(7, &triples, &terms, &mut rows);
     let row = |[s, p, o]: [u32; 3]| [7, terms[s as usize], terms[p as usize], terms[o as usize]];
-    assert!(rows.into_iter().eq(triples.iter().map(|it| hash.of(row(*it).map(u64::to_le_bytes).as_flattened()))));
+    assert!(
+        rows.into_iter().eq(triples.iter().map(|it| hash.of(row(*it).map(u64::to_le_bytes).as_flattened())))
+    );
 }

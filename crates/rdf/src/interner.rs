@@ -4,8 +4,8 @@
 //! a partition are more than a core's cache holds, and waiting for memory was most of the cost.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
 use std::mem;
+use std::sync::LazyLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -104,7 +104,11 @@ impl<'a> Padded<'a> {
         if let Some(blocks) = self.bytes.as_chunks::<BLOCK_BYTES>().0.first_chunk::<BLOCKS>() {
             for number in (0..BLOCKS).rev() {
                 let bits = equal(u8x64::from_slice(simd, &blocks[number]), byte);
-                found = select_unpredictable(bits == 0, found, number * BLOCK_BYTES + bits.trailing_zeros() as usize);
+                found = select_unpredictable(
+                    bits == 0,
+                    found,
+                    number * BLOCK_BYTES + bits.trailing_zeros() as usize,
+                );
             }
         }
         if found < self.length { Some(found) } else { memchr::memchr(byte, self.text()) }

@@ -89,7 +89,10 @@ impl<'a> Pieces<'a> {
         } else if matches!(format, Format::Turtle | Format::TriG) {
             Rest::Turtle(Box::new(Cutter::new(opening.of(text), format, scope, room.another())), format)
         } else {
-            Rest::Document(Document::new(opening.of(text), format, scope, room.another(), is_cancelled.clone()), 0)
+            Rest::Document(
+                Document::new(opening.of(text), format, scope, room.another(), is_cancelled.clone()),
+                0,
+            )
         };
         Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
@@ -121,7 +124,12 @@ impl Iterator for Pieces<'_> {
 }
 
 impl Rest<'_> {
-    fn cut(&mut self, bytes: usize, room: &mut Room, is_cancelled: &Arc<AtomicBool>) -> Result<Option<Content>, Error> {
+    fn cut(
+        &mut self,
+        bytes: usize,
+        room: &mut Room,
+        is_cancelled: &Arc<AtomicBool>,
+    ) -> Result<Option<Content>, Error> {
         match self {
             Self::Turtle(cutter, format) => match cutter.cut(bytes, room)? {
                 Some(Cut::Piece(part)) => Ok(Some(Content::Turtle(part, *format))),
@@ -133,7 +141,8 @@ impl Rest<'_> {
                 None => Ok(None),
             },
             Self::Document(document, lines_before) => {
-                let chunk = document.next_chunk(bytes, room).map_err(|error| error.after_lines(*lines_before))?;
+                let chunk =
+                    document.next_chunk(bytes, room).map_err(|error| error.after_lines(*lines_before))?;
                 Ok(chunk.map(Content::Parsed))
             }
             Self::Lines(lines) => lines.cut(bytes, room),

@@ -118,6 +118,7 @@ impl Scope {
 
     /// Appends the term for the part's blank node `number` among those without a label.
     pub(crate) fn write_anonymous(&self, number: usize, text: &mut Vec<u8>) {
-        write!(text, "_:{}-{}", self.prefix, self.anonymous_before + number).expect("writing to memory cannot fail");
+        write!(text, "_:{}-{}", self.prefix, self.anonymous_before + number)
+            .expect("writing to memory cannot fail");
     }
 }

@@ -260,9 +260,13 @@ impl Source {
         };
         self.bytes_read.fetch_add(offsets.end - offsets.start, Relaxed);
         let text = BufReader::with_capacity(BUFFER_BYTES, input.read(offsets.clone())?);
-        lines::parse(text, self.piece_bytes.min((offsets.end - offsets.start) as usize), input.format, &input.scope, |error| {
-            on_bad_line(error.after_lines(input.count_lines_before(offsets.start)?))
-        })
+        lines::parse(
+            text,
+            self.piece_bytes.min((offsets.end - offsets.start) as usize),
+            input.format,
+            &input.scope,
+            |error| on_bad_line(error.after_lines(input.count_lines_before(offsets.start)?)),
+        )
     }
 }
 

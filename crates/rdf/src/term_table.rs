@@ -110,7 +110,8 @@ impl TermTable {
         }
         let mut scratch = std::mem::take(&mut self.scratch);
         term.clone_into(&mut scratch);
-        let position = dispatch!(Level::new(), simd => self.intern_padded(simd, Padded::by_extending(&mut scratch)));
+        let position =
+            dispatch!(Level::new(), simd => self.intern_padded(simd, Padded::by_extending(&mut scratch)));
         self.scratch = scratch;
         position
     }

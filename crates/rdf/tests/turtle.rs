@@ -3,7 +3,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use tessera_rdf::{BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, parse_document};
+use tessera_rdf::{
+    BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, parse_document,
+};
 
 #[rustfmt::skip]
 const NAMES: &[&str] = &[
@@ -37,7 +39,8 @@ fn one_of(texts: &'static [&'static str]) -> BoxedStrategy<String> {
 
 fn properties(object: BoxedStrategy<String>) -> impl Strategy<Value = String> {
     let verb = prop_oneof![one_of(&NAMES[..12]), one_of(&["a"])];
-    let property = (verb, vec(object, 1..3)).prop_map(|(verb, objects)| format!("{verb} {}", objects.join(",")));
+    let property =
+        (verb, vec(object, 1..3)).prop_map(|(verb, objects)| format!("{verb} {}", objects.join(",")));
     (vec(property, 1..3), select(&[";", " ;\n", ";;"][..]), select(&["", " ", ";"][..]))
         .prop_map(|(properties, between, end)| properties.join(between) + end)
 }
@@ -89,14 +92,16 @@ fn quads(chunks: &[Chunk]) -> Vec<String> {
     for chunk in chunks {
         for (_, graph, triples) in chunk.changes() {
             let text = |at: u32| String::from_utf8_lossy(chunk.terms.get(at as usize));
-            quads.extend(triples.iter().map(|triple| format!("{:?} {:?}", triple.map(text), graph.map(text))));
+            quads
+                .extend(triples.iter().map(|triple| format!("{:?} {:?}", triple.map(text), graph.map(text))));
         }
     }
     quads
 }
 
 fn pieces(text: &[u8], format: Format, bytes: usize) -> Pieces<'_> {
-    Pieces::new(text, format, Compression::None, Scope::of_file(0), &Budget::new(32 << 20)).with_piece_bytes(bytes)
+    Pieces::new(text, format, Compression::None, Scope::of_file(0), &Budget::new(32 << 20))
+        .with_piece_bytes(bytes)
 }
 
 /// The last piece is parsed first, so that none can lean on another.
@@ -145,7 +150,8 @@ fn long_document() -> String {
 fn a_long_document_is_cut_before_it_is_parsed() {
     // Only the parser can tell that the prefix is missing.
     let text = format!("missing:a <e:p> 1 .\n{}", long_document());
-    let pieces = Vec::from_iter(pieces(text.as_bytes(), Format::Turtle, 64 << 10).map(|it| it.unwrap().parse()));
+    let pieces =
+        Vec::from_iter(pieces(text.as_bytes(), Format::Turtle, 64 << 10).map(|it| it.unwrap().parse()));
     assert!(pieces.len() > 10 && pieces[0].is_err() && pieces[1..].iter().all(Result::is_ok));
 }
 
@@ -167,11 +173,14 @@ fn what_cannot_be_cut_goes_on_from_the_pieces_before_it() {
 #[test]
 fn of_the_errors_that_threads_find_the_first_is_told() {
     let folder = tempfile::tempdir().unwrap();
-    let (path, text) = (folder.path().join("a.ttl"), format!("{}:a :b , .\n{}", long_document(), "1 .\n".repeat(90_000)));
+    let (path, text) =
+        (folder.path().join("a.ttl"), format!("{}:a :b , .\n{}", long_document(), "1 .\n".repeat(90_000)));
     std::fs::write(&path, &text).unwrap();
-    let source = Source::open(std::slice::from_ref(&path), BadLines::Refuse).unwrap().with_piece_bytes(4 << 20);
+    let source =
+        Source::open(std::slice::from_ref(&path), BadLines::Refuse).unwrap().with_piece_bytes(4 << 20);
     let error = || std::iter::from_fn(|| source.next_chunk().transpose()).find_map(Result::err);
-    let errors = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(error)).map(|it| it.join().unwrap()));
+    let errors =
+        std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(error)).map(|it| it.join().unwrap()));
     let is_first = |error: &Error| matches!(error, Error::Syntax { line: 8_004, column: 7, .. });
     assert!(errors.iter().any(Option::is_some) && errors.iter().flatten().all(is_first), "{errors:?}");
 }

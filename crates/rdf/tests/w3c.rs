@@ -1,10 +1,11 @@
 //! The W3C's RDF 1.1 suites for N-Triples, N-Quads and Turtle. No test is left out.
 
 use std::collections::HashMap;
+use std::io::Read;
 
 use oxrdf::graph::CanonicalizationAlgorithm;
 use oxrdf::{Graph, Triple};
-use tessera_rdf::{Error, Format, from_text, parse_document};
+use tessera_rdf::{Budget, Chunk, Compression, Error, Format, Pieces, Scope, from_text};
 use tessera_testkit::Suite;
 
 #[test]
@@ -29,8 +30,12 @@ fn check(name: &str, format: Format, expected_tests: usize) {
     let read = |iri: &str, format| -> Result<Graph, Error> {
         let text = std::fs::read(suite.path().join(iri.strip_prefix(&base).unwrap())).unwrap();
         let prologue = if format == Format::Turtle { format!("@base <{iri}> .\n") } else { String::new() };
-        let chunk = parse_document([prologue.as_bytes(), &text].concat(), format)?;
-        let triples = chunk.iter().map(|triple| triple.map(|term| from_text(term).unwrap()));
+        let text = prologue.as_bytes().chain(&text[..]);
+        let pieces = Pieces::new(text, format, Compression::None, Scope::of_file(0), &Budget::unlimited());
+        let chunks: Vec<_> =
+            pieces.with_piece_bytes(1).map(|piece| piece?.parse()).collect::<Result<_, _>>()?;
+        let triples =
+            chunks.iter().flat_map(Chunk::iter).map(|triple| triple.map(|term| from_text(term).unwrap()));
         Ok(triples.map(|[s, p, o]| Triple::from_terms(s, p, o).unwrap()).collect())
     };
 

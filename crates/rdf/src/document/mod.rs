@@ -25,8 +25,8 @@ use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-pub use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Parse};
 use self::sandboxed::Sandboxed;
+pub use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Parse};
 pub use self::statements::made_up_id;
 use self::statements::{Statements, statements};
 use crate::compression::Counted;
@@ -63,7 +63,8 @@ impl<'a> Document<'a> {
 
     /// All of a text whose cost is known to be small, without a sandbox.
     pub fn parse_here(text: &'a [u8], format: Format, scope: Scope) -> Result<Chunk, Error> {
-        let (statements, read_bytes) = (statements(text, format, scope), Arc::new((text.len() as u64).into()));
+        let (statements, read_bytes) =
+            (statements(text, format, scope), Arc::new((text.len() as u64).into()));
         let mut document = Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 };
         Ok(document.next_chunk(usize::MAX, &mut Budget::unlimited().room())?.unwrap_or_default())
     }

@@ -180,7 +180,8 @@ impl LineParser<'_> {
             return Err(too_long(TERM_BYTES_MAX, ", and does not end in a dot"));
         }
         // On any line, since files are joined with `cat`, and a piece does not know whether it is the first.
-        let line = line.after(if line.text().starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 });
+        let line =
+            line.after(if line.text().starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 });
         if self.format == Format::Patch {
             return self.row(without_last(line, b'\r'));
         }
@@ -193,7 +194,8 @@ impl LineParser<'_> {
             [b'D', b' ', ..] => Some(Action::Delete),
             _ => None,
         };
-        let taken = action.and_then(|it| dispatch!(Level::new(), simd => self.plain_line(simd, it, row.after(2))));
+        let taken =
+            action.and_then(|it| dispatch!(Level::new(), simd => self.plain_line(simd, it, row.after(2))));
         if taken.is_none()
             && let Some((action, quad)) = patch::read_row(row.text())?
         {
@@ -221,15 +223,19 @@ impl LineParser<'_> {
             return None;
         }
         let rest = rest.after(predicate.len() + 1);
-        let (object, graph) = if self.format == Format::NTriples { (rest, None) } else { self.split_graph(simd, rest) };
+        let (object, graph) =
+            if self.format == Format::NTriples { (rest, None) } else { self.split_graph(simd, rest) };
         let repeats_subject = match above {
             Some(above) => (above.term.len() == subject.len()) & subject.begins(simd, above.term.onwards()),
             None => false,
         };
         let table = &self.chunk.terms;
         // Hashing a subject again costs less than the branch that would spare it.
-        let terms =
-            [table.word(simd, subject), table.word(simd, predicate), table.word(simd, plain::without_xsd_string(object))];
+        let terms = [
+            table.word(simd, subject),
+            table.word(simd, predicate),
+            table.word(simd, plain::without_xsd_string(object)),
+        ];
         Some(Words { terms, graph, repeats_subject })
     }
 
@@ -252,7 +258,9 @@ impl LineParser<'_> {
         }
         match self.chunk.terms.find(simd, word) {
             Ok(position) => Some(position),
-            Err(place) if plain::is_iri_or_literal(simd, word.term) => Some(self.chunk.terms.add(place, word)),
+            Err(place) if plain::is_iri_or_literal(simd, word.term) => {
+                Some(self.chunk.terms.add(place, word))
+            }
             Err(_) => None,
         }
     }

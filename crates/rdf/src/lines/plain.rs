@@ -53,10 +53,12 @@ fn is_ordinary_iri<S: Simd>(simd: S, iri: Padded) -> bool {
     let slashes = (equal(block, b'/') & inside).unbounded_shr(scheme + 1);
     // Without `:` and `@` in the authority, all parts allow the same bytes.
     let authority_bytes = (slashes >> 2).trailing_zeros() as usize;
-    let marks = (colons | (equal(block, b'@') & inside)).unbounded_shr(scheme + 3) & bits_below(authority_bytes);
+    let marks =
+        (colons | (equal(block, b'@') & inside)).unbounded_shr(scheme + 3) & bits_below(authority_bytes);
     let is_seen = (authority_bytes < BLOCK_BYTES) | (iri.len() <= BLOCK_BYTES);
-    let has_good_start =
-        (1..32).contains(&scheme) & (colons.unbounded_shr(scheme) & 1 == 1) & ((slashes & 3 != 3) | (is_seen & (marks == 0)));
+    let has_good_start = (1..32).contains(&scheme)
+        & (colons.unbounded_shr(scheme) & 1 == 1)
+        & ((slashes & 3 != 3) | (is_seen & (marks == 0)));
 
     let (mut rest, mut others, mut hashes, mut percents) = (iri, 0, 0, 0);
     loop {

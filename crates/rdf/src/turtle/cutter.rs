@@ -137,7 +137,8 @@ impl<'a> Cutter<'a> {
         let bytes_max = ample_bytes.min(wanted_bytes + 8 * STATEMENT_BYTES_MAX);
         loop {
             // No token but a long string goes beyond a line, so none is cut short unnoticed.
-            let whole_lines = || memchr::memrchr(b'\n', &text[scanned..]).map_or(scanned, |at| scanned + at + 1);
+            let whole_lines =
+                || memchr::memrchr(b'\n', &text[scanned..]).map_or(scanned, |at| scanned + at + 1);
             let known = &text[..if self.is_at_end { text.len() } else { whole_lines() }];
             if scanned == 0 && known.starts_with(BYTE_ORDER_MARK) {
                 scanned = BYTE_ORDER_MARK.len();
@@ -206,7 +207,8 @@ impl<'a> Cutter<'a> {
                     let is_item = lists & 1 == 1 && before.is_some_and(|it| it.kind != Kind::Mark(b'^'));
                     anonymous += usize::from(is_item) + usize::from(kind == Kind::Mark(b'['));
                     terms += 1;
-                    longest_bytes = longest_bytes.max(if kind == Kind::String { 0 } else { token.text.len() });
+                    longest_bytes =
+                        longest_bytes.max(if kind == Kind::String { 0 } else { token.text.len() });
                     if let Kind::Mark(bracket) = kind {
                         (lists, depth) = (lists << 1 | u128::from(bracket == b'('), depth + 1);
                         (depth <= DEPTH_MAX).then_some(())?;
@@ -225,13 +227,15 @@ impl<'a> Cutter<'a> {
 
     fn open_graph(&mut self, name: Option<Token>) -> Option<()> {
         let is_name = name.is_none_or(|it| matches!(it.kind, Kind::Iri | Kind::Name | Kind::Label));
-        (is_name && self.graph.is_none()).then(|| self.graph = Some([name.map_or(&[][..], |it| it.text), b" {"].concat()))
+        (is_name && self.graph.is_none())
+            .then(|| self.graph = Some([name.map_or(&[][..], |it| it.text), b" {"].concat()))
     }
 }
 
 /// Whether a label looks like those that the parser makes up. Its node's number depends on all that came before.
 fn has_number(label: Token) -> bool {
-    str::from_utf8(&label.text[2..]).is_ok_and(|label| made_up_id(BlankNodeRef::new_unchecked(label)).is_some())
+    str::from_utf8(&label.text[2..])
+        .is_ok_and(|label| made_up_id(BlankNodeRef::new_unchecked(label)).is_some())
 }
 
 /// The bytes up to the next line, if they hold no token.

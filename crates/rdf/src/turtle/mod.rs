@@ -24,3 +24,15 @@ pub fn parse(text: &[u8], format: Format, scope: &Scope) -> Result<Chunk, Error>
         None => Document::parse_here(text, format, scope.clone()),
     }
 }
+
+#[test]
+fn no_part_of_the_syntax_needs_the_library_to_read_a_whole_piece() {
+    let text = r#"BASE <http://e/> @prefix : <a#> . :s a [ :p (1 -2.5 1e3 '''a'"
+'''@EN-gb <o> () [] true) ], "x\u00e9"^^:t ;; .
+        :é :a\. _:b.c, "" . # c
+        (:a) :b :c . [ :a :b ] . GRAPH :g { :a :b :c . [] :b :c } { :a :b :c } _:g {}"#;
+    let (scope, format) = (Scope::of_file(0), Format::TriG);
+    let [ours, theirs] =
+        [parser::parse(text.as_bytes(), format, &scope), crate::parse_document(text, format).ok()];
+    assert!(ours.unwrap().iter().eq(theirs.unwrap().iter()));
+}

@@ -41,7 +41,8 @@ impl Namespaces {
         let iri = if is_prefix {
             let (prefix, iri) = parser.prefixes().next()?;
             let earlier = self.prefixes.insert(prefix.as_bytes().into(), iri.to_owned());
-            self.written_bytes += earlier.map_or(prefix.len() + iri.len() + 16, |it| iri.len().saturating_sub(it.len()));
+            self.written_bytes +=
+                earlier.map_or(prefix.len() + iri.len() + 16, |it| iri.len().saturating_sub(it.len()));
             Iri::parse(iri).ok()?.into_inner()
         } else {
             self.base.insert(Iri::parse(parser.base_iri()?.to_owned()).ok()?).as_str()
@@ -62,7 +63,9 @@ impl Namespaces {
         let mut parser = TurtleParser::new();
         if let Some(name) = name {
             let (namespace, local) = self.split(name)?;
-            parser = parser.with_prefix(str::from_utf8(&name[..name.len() - local.len() - 1]).ok()?, namespace).ok()?;
+            parser = parser
+                .with_prefix(str::from_utf8(&name[..name.len() - local.len() - 1]).ok()?, namespace)
+                .ok()?;
         }
         match &self.base {
             Some(base) => parser.with_base_iri(base.as_str()).ok(),

@@ -28,7 +28,7 @@ enum Implied {
 
 #[derive(Clone, Copy)]
 enum Node {
-    Position(u32),
+    Mention(u32),
     /// Which of the statement's.
     Anonymous(u32),
 }
@@ -38,11 +38,12 @@ struct Parser<'a> {
     token: Token<'a>,
     scope: &'a Scope,
     speller: Speller<'a>,
+    /// Until the end, its triples have the numbers of mentions.
     chunk: ChunkBuilder,
     graph: Option<Vec<u8>>,
     /// The triples of the current token.
     pending: Vec<[Node; 3]>,
-    /// The position of each of the statement's blank nodes without a label, once it has appeared.
+    /// The mention of each of the statement's blank nodes without a label, once it has appeared.
     anonymous: Vec<Option<u32>>,
     numbered: usize,
     implied: [Option<u32>; IMPLIED.len()],
@@ -66,7 +67,7 @@ pub fn parse(text: &[u8], format: Format, scope: &Scope) -> Option<Chunk> {
     };
     while parser.token.kind != Kind::End {
         if Namespaces::are_declared_by(parser.token) {
-            parser.speller.namespaces.declare(parser.token, &mut parser.tokens)?;
+            parser.speller.declare(parser.token, &mut parser.tokens, &mut parser.chunk.terms)?;
             parser.advance();
         } else if format == Format::TriG && parser.is_at_graph() {
             parser.graph()?;
@@ -75,28 +76,38 @@ pub fn parse(text: &[u8], format: Format, scope: &Scope) -> Option<Chunk> {
             parser.expect(b'.')?;
         }
     }
-    Some(parser.chunk.finish())
+    let Parser { speller, mut chunk, .. } = parser;
+    let positions = speller.finish(&mut chunk.terms)?;
+    chunk.triples.as_flattened_mut().iter_mut().for_each(|term| *term = positions[*term as usize]);
+    Some(chunk.finish())
 }
 
 impl<'a> Parser<'a> {
     /// Gives the token that it leaves.
     fn advance(&mut self) -> Token<'a> {
         while let Some(triple) = self.pending.pop() {
-            let triple = triple.map(|node| match node {
-                Node::Position(position) => position,
-                Node::Anonymous(which) => self.position_of_anonymous(which as usize),
-            });
-            self.chunk.push_positions(Action::Add, self.graph.as_deref().or(self.scope.default_graph()), triple);
+            let triple = [self.mention_of(triple[0]), self.mention_of(triple[1]), self.mention_of(triple[2])];
+            self.chunk.push_positions(
+                Action::Add,
+                self.graph.as_deref().or(self.scope.default_graph()),
+                triple,
+            );
         }
         std::mem::replace(&mut self.token, self.tokens.next())
     }
 
-    fn position_of_anonymous(&mut self, which: usize) -> u32 {
+    #[inline(always)]
+    fn mention_of(&mut self, node: Node) -> u32 {
+        match node {
+            Node::Mention(number) => number,
+            Node::Anonymous(which) => self.mention_of_anonymous(which as usize),
+        }
+    }
+
+    fn mention_of_anonymous(&mut self, which: usize) -> u32 {
         *self.anonymous[which].get_or_insert_with(|| {
-            let mut text = Vec::with_capacity(64);
-            self.scope.write_anonymous(self.numbered, &mut text);
             self.numbered += 1;
-            self.chunk.terms.intern(&text)
+            self.speller.mention_canonical(|text| self.scope.write_anonymous(self.numbered - 1, text))
         })
     }
 
@@ -112,13 +123,13 @@ impl<'a> Parser<'a> {
         self.skip(mark).then_some(())
     }
 
-    fn term(&mut self, token: Token, suffix: Option<Token>) -> Option<Node> {
-        self.speller.intern(Spelling { token, suffix }, &mut self.chunk.terms).map(Node::Position)
+    fn term(&mut self, token: Token<'a>, suffix: Option<Token<'a>>) -> Option<Node> {
+        self.speller.mention(Spelling { token, suffix }, &mut self.chunk.terms).map(Node::Mention)
     }
 
     fn implied(&mut self, term: Implied) -> Node {
-        let intern = || self.chunk.terms.intern(&to_text(IMPLIED[term as usize]));
-        Node::Position(*self.implied[term as usize].get_or_insert_with(intern))
+        let mention = || self.speller.mention_canonical(|text| text.extend(to_text(IMPLIED[term as usize])));
+        Node::Mention(*self.implied[term as usize].get_or_insert_with(mention))
     }
 
     fn new_node(&mut self) -> Node {
@@ -137,7 +148,7 @@ impl<'a> Parser<'a> {
             }
             let name = self.advance();
             match name.kind {
-                Kind::Iri | Kind::Name => self.graph = Some(self.speller.iri(name)?.to_vec()),
+                Kind::Iri | Kind::Name => self.graph = Some(self.speller.iri(name)?),
                 Kind::Label if crate::lines::plain::is_label(&name.text[2..]) => {}
                 _ => return None,
             }

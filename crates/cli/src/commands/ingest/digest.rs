@@ -44,7 +44,8 @@ impl<'a> Digests<'a> {
     pub fn id(&self) -> anyhow::Result<String> {
         let file = File::open(&self.upload.path)?;
         let bytes = file.metadata()?.len();
-        let parts = Vec::from_iter((0..bytes.div_ceil(PART_BYTES)).map(|it| (it * PART_BYTES, OnceLock::new())));
+        let parts =
+            Vec::from_iter((0..bytes.div_ceil(PART_BYTES)).map(|it| (it * PART_BYTES, OnceLock::new())));
         let hashed = in_parallel(&parts, std::thread::available_parallelism()?.get(), |(start, hash)| {
             let mut hasher = blake3::Hasher::new();
             read(&file, *start..bytes.min(start + PART_BYTES), |block| _ = hasher.update(block))?;
@@ -65,7 +66,8 @@ impl<'a> Digests<'a> {
     /// Whether release 0.3 or 0.2 may have given `id` to a file of this name.
     pub fn may_be_earlier_id(&self, id: &str) -> bool {
         id.strip_prefix(&self.prefix).is_some_and(|digits| {
-            [DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&digits.len()) && digits.bytes().all(|it| it.is_ascii_hexdigit())
+            [DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&digits.len())
+                && digits.bytes().all(|it| it.is_ascii_hexdigit())
         })
     }
 
