@@ -287,9 +287,10 @@ fn rules_end_at_their_limits() {
 fn work_ends_with_a_client_whose_last_bytes_are_unread() {
     let cluster = Cluster::start(TESSERA, 1);
     let query = format!("ASK {{ FILTER {} }}", nested("(!", "1", ")", 60));
+    // Such a label keeps the text from being cut, so it goes to a sandbox.
     let line = |n: usize| {
         format!(
-            "# {}\n<e:s> <e:p> {}1 .\n",
+            "# {}\n_:f0123456789abcdef0 <e:p> {}1 .\n",
             numbered(16, |part| format!("{:x}", xxhash_rust::xxh3::xxh3_128(&(16 * n + part).to_le_bytes()))),
             "1,".repeat(100_000 + n)
         )

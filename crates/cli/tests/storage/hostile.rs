@@ -100,7 +100,15 @@ fn uploads_and_long_queries_stay_within_a_small_memory() {
     let (plain, blanks) = (lines(0..400_000), "[] <e:p> [] .\n".repeat(400_000));
     let brackets = format!("<e:s> <e:p> {}", format!("[ <e:{}> ", "a".repeat(1 << 20)).repeat(100));
     let (nt, turtle) = ("application/n-triples", "text/turtle");
-    let cases = [(nt, &plain, 201), (nt, &plain, 201), (turtle, &blanks, 400), (turtle, &brackets, 400)];
+    // After such a label, the parser must remember every blank node.
+    let remembered = format!("_:f0123456789abcdef0 <e:p> 1 .\n{blanks}");
+    let cases = [
+        (nt, &plain, 201),
+        (nt, &plain, 201),
+        (turtle, &blanks, 201),
+        (turtle, &remembered, 400),
+        (turtle, &brackets, 400),
+    ];
     std::thread::scope(|scope| {
         for (id, (kind, text, status)) in cases.repeat(4).into_iter().enumerate() {
             let (cluster, path) = (&cluster, format!("/batches/{id}"));

@@ -20,6 +20,8 @@ const NAMESPACE_BYTES_MAX: usize = 256;
 const DECLARATIONS_BYTES_MAX: usize = 256 << 10;
 /// The most that a term has beyond its token and its namespace: a number's datatype, or a blank node's scope.
 const IMPLIED_BYTES: usize = 48;
+/// What a control character takes in canonical text.
+const ESCAPE_BYTES: usize = 6;
 /// The tables' share for a term, and for the triple that it may end.
 const ENTRY_BYTES: usize = 64;
 /// So many bytes of memory go to parsing a byte of ordinary N-Triples.
@@ -192,7 +194,7 @@ impl<'a> Cutter<'a> {
         }
         // For each open bracket, from the lowest bit on, whether it is that of a list.
         let (mut lists, mut depth, mut before) = (0_u128, 0, None::<Token>);
-        let (mut anonymous, mut terms, mut longest_bytes) = (0, 0, 0);
+        let (mut anonymous, mut terms, mut longest_bytes, mut escaped_bytes) = (0, 0, 0, 0);
         loop {
             match token.kind {
                 Kind::End | Kind::Unknown => return None,
@@ -207,8 +209,11 @@ impl<'a> Cutter<'a> {
                     let is_item = lists & 1 == 1 && before.is_some_and(|it| it.kind != Kind::Mark(b'^'));
                     anonymous += usize::from(is_item) + usize::from(kind == Kind::Mark(b'['));
                     terms += 1;
-                    longest_bytes =
-                        longest_bytes.max(if kind == Kind::String { 0 } else { token.text.len() });
+                    if kind != Kind::String {
+                        longest_bytes = longest_bytes.max(token.text.len());
+                    } else if token.text.iter().fold(false, |any, byte| any | byte.is_ascii_control()) {
+                        escaped_bytes += ESCAPE_BYTES * token.text.len();
+                    }
                     if let Kind::Mark(bracket) = kind {
                         (lists, depth) = (lists << 1 | u128::from(bracket == b'('), depth + 1);
                         (depth <= DEPTH_MAX).then_some(())?;
@@ -220,7 +225,8 @@ impl<'a> Cutter<'a> {
         let added_bytes = IMPLIED_BYTES.max(self.namespaces.longest_bytes);
         let quad_bytes = 3 * longest_bytes + 4 * added_bytes + self.graph.as_ref().map_or(0, Vec::len);
         self.so_far.anonymous += anonymous;
-        self.so_far.parsing_bytes += (terms + anonymous) * (2 * added_bytes + ENTRY_BYTES);
+        self.so_far.parsing_bytes +=
+            (terms + anonymous) * (2 * added_bytes + ENTRY_BYTES) + 2 * escaped_bytes;
         self.so_far.expanded_bytes += (terms + anonymous) as u64 * quad_bytes as u64;
         Some(Step::Statement)
     }
