@@ -34,6 +34,8 @@ With windows alone, 40% of the samples sat on four loads: the slot, the stored t
 overlap only as far as the reorder buffer reaches. Real prefetch instructions need no `unsafe` inside `fearless_simd::kernel!`. After that the profile
 is flat, with no instruction above 4%. The best rival kernel took 115 on another machine, where 0.3 took 253.
 
+`\u00e9` and `@en-US` are common in published dumps, and sent their line to `oxttl`. They are now respelled and checked again.
+
 A subject that repeats is hashed again, but not looked up. Predicates are looked up each time: guessing them had already lost in parsing.md.
 
 ## The content hashes keep their values

@@ -24,6 +24,7 @@ const RESOURCES: &[&str] = &[
 #[rustfmt::skip]
 const LITERALS: &[&str] = &[
     "\"\"", "\"some words that fill a block <e:g>\"", "\"é\\\"\\\\\\t\"", "\"a\"@en", "\"a\"@en-us", "\"1\"^^<http://e/int>",
+    "\"\\u00E9\\\\u00e9\\U0001f600\\uFFFD\"@zh-Hant-TW", "\"a\"@SR-Latn", "\"\\ud7ff\"^^<e:\\u00e9>",
     "\"words that end just about where the first block of the vectors ends\"",
     "\"a\"^^<http://www.w3.org/2001/XMLSchema#string>",
     "\"a\"^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#langString>",

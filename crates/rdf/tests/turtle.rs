@@ -27,7 +27,7 @@ const DIRECTIVES: &[&str] = &[
 #[rustfmt::skip]
 const FRAGMENTS: &[&str] = &[
     "", " ", "\n", "\r", ".", " .\n", ";", ",", "#", "<", ">", "<<", "\"", "'", "\"\"\"", "\\", "_:", "-", ":", "@", "@en", "@prefix", "^^", "%",
-    "[", "]", "(", ")", "{", "}", "|", "~", "a", "e", "7", "é", "×", "\0", "\u{feff}", "\u{e0001}", "GRAPH", "version",
+    "[", "]", "(", ")", "{", "}", "|", "~", "a", "e", "7", "é", "×", "\0", "\u{feff}", "\u{e0001}", "GRAPH", "version", "\\u00e9",
 ];
 const START: &str = "@prefix : <http://e/a#> . @prefix p: <e:> . @prefix p.q: <http://e/./b/> . PREFIX base: <e:c/>\n\
     @prefix rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> . @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n\

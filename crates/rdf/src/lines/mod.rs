@@ -261,7 +261,9 @@ impl LineParser<'_> {
             Err(place) if plain::is_iri_or_literal(simd, word.term) => {
                 Some(self.chunk.terms.add(place, word))
             }
-            Err(_) => None,
+            Err(_) => {
+                plain::respelled(word.term.text(), &mut self.scratch).map(|it| self.chunk.terms.intern(it))
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 //! Every check here may say no to a good term, which only sends its line to the full parser.
 //! None may say yes to a term that the full parser would refuse or write differently.
 
-use fearless_simd::Simd;
+use fearless_simd::{Level, Simd, dispatch};
 use oxrdf::NamedNodeRef;
 
 use crate::padded::{BLOCK_BYTES, Padded, between, bits_below, equal};
@@ -127,12 +127,45 @@ fn is_lexical_form(text: &[u8]) -> bool {
     true
 }
 
-/// Only tags such as `en` and `en-gb`.
+/// Only tags such as `en`, `en-gb` and `zh-hant-tw`.
 fn is_language(tag: &[u8]) -> bool {
-    let is_code = |code: &[u8]| code.iter().all(u8::is_ascii_lowercase);
-    match tag.len() {
-        2 | 3 => is_code(tag),
-        5 => is_code(&tag[..2]) && tag[2] == b'-' && is_code(&tag[3..]),
+    let is_code = |at: usize, length: usize| tag[at..at + length].iter().all(u8::is_ascii_lowercase);
+    match tag {
+        [_, _] | [_, _, _] => is_code(0, tag.len()),
+        [_, _, b'-', _, _] | [_, _, b'-', _, _, _, _] => is_code(0, 2) && is_code(3, tag.len() - 3),
+        [_, _, b'-', _, _, _, _, b'-', _, _] => is_code(0, 2) && is_code(3, 4) && is_code(8, 2),
         _ => false,
     }
+}
+
+/// The canonical text of an IRI or a literal that lacks it only for the commonest reasons: characters beyond ASCII that
+/// are escaped, and capitals in its language.
+#[inline(never)]
+pub fn respelled<'a>(term: &[u8], text: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    let mut rest = term;
+    text.clear();
+    while let Some(at) = memchr::memchr(b'\\', rest) {
+        let (before, escape) = rest.split_at(at);
+        text.extend_from_slice(before);
+        let digits = match escape.get(1)? {
+            b'u' => 4,
+            b'U' => 8,
+            _ => 0,
+        };
+        let code = escape
+            .get(2..2 + digits)?
+            .iter()
+            .try_fold(0, |code, &it| Some(code << 4 | char::from(it).to_digit(16)?));
+        match char::from_u32(code?).filter(|it| !it.is_ascii()) {
+            Some(character) => text.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes()),
+            None => text.extend_from_slice(&escape[..2 + digits]),
+        }
+        rest = &escape[2 + digits..];
+    }
+    text.extend_from_slice(rest);
+    if let Some(quote) = memchr::memrchr(b'"', text).filter(|at| text.get(at + 1) == Some(&b'@')) {
+        text[quote..].make_ascii_lowercase();
+    }
+    let term = Padded::by_extending(text);
+    dispatch!(Level::new(), simd => is_iri_or_literal(simd, term)).then_some(term.text())
 }

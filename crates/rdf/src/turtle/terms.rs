@@ -112,7 +112,10 @@ impl<'a> Speller<'a> {
             let position = match (table.find(simd, word), spelling) {
                 (Ok(position), _) => position,
                 (Err(_), Some(spelling)) if !plain::is_iri_or_literal(simd, word.term) => {
-                    table.intern(&self.canonical(spelling)?)
+                    match plain::respelled(word.term.text(), &mut Vec::new()) {
+                        Some(term) => table.intern(term),
+                        None => table.intern(&self.canonical(spelling)?),
+                    }
                 }
                 (Err(place), _) => table.add(place, word),
             };
@@ -177,8 +180,12 @@ impl<'a> Speller<'a> {
                 resolved = base.resolve(str::from_utf8(&text[1..text.len() - 1]).ok()?).ok()?;
                 (resolved.as_str(), &[][..])
             }
-            // IRIs allow characters that names do not.
-            (Kind::Name, _) if text.is_ascii() => self.namespaces.split(text)?,
+            // IRIs allow characters and escapes that names do not.
+            (Kind::Name, _)
+                if text.iter().fold(true, |all, &byte| all & byte.is_ascii() & (byte != b'\\')) =>
+            {
+                self.namespaces.split(text)?
+            }
             _ => return None,
         };
         self.text.push(b'<');
