@@ -92,9 +92,8 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     if is_form(head) && !reads_body && body.size_hint().exact() != Some(0) {
         return Err(Problem::bad_request("nothing was changed, as only /sparql takes a form"));
     }
-    // Some clients send `{}` for nothing, and a batch's own triples cannot mean anything else for its withdrawal.
-    let may_mean_something =
-        !path.starts_with("/batches/") || header(head, CONTENT_TYPE).starts_with("application/json");
+    // Such a body would be taken for options, or for the triples to delete. But some clients send `{}` for nothing.
+    let may_mean_something = path == "/store" || header(head, CONTENT_TYPE).starts_with("application/json");
     if !reads_body && !JSON_ROUTES.contains(&path) && may_mean_something && body.size_hint().lower() > 2 {
         return Err(Problem::bad_request("nothing was changed, as this request takes no body"));
     }

@@ -4,13 +4,11 @@
 
 use std::collections::HashSet;
 
-use tessera_expression::Value;
-
 use crate::helpers::{Helpers, NAMESPACE as HELPERS};
-use crate::{BuiltIn, Operand, RuleError, RuleFile, Slot, Test, ValueTest, srl};
+use crate::{RuleError, RuleFile, Slot, srl};
 
 impl RuleFile {
-    /// Fails if a rule reads a helper relation that nothing concludes, or has a test that no value passes.
+    /// Fails if a rule reads a helper relation that nothing concludes.
     pub fn check_none_idle(files: &[Self]) -> Result<(), RuleError> {
         let (upper, lower): (Vec<_>, Vec<_>) = files.iter().cloned().partition(Self::is_upper);
         lower.iter().try_for_each(check_lower)?;
@@ -53,32 +51,8 @@ fn check_lower(file: &RuleFile) -> Result<(), RuleError> {
                 ),
             );
         }
-        for test in &rule.tests {
-            if let Test::Values(test) = test
-                && let Some(constant) = [&test.left, &test.right]
-                    .into_iter()
-                    .filter_map(Slot::constant)
-                    .find(|it| !may_pass(test, it))
-            {
-                return idle(
-                    &rule.name,
-                    format!(
-                        "<{}> holds between {constant} and no other value. Check its text and its datatype",
-                        test.operator.iri()
-                    ),
-                );
-            }
-        }
     }
     Ok(())
-}
-
-fn may_pass(test: &ValueTest, constant: &str) -> bool {
-    use BuiltIn::{GreaterThan, LessThan, NotGreaterThan, NotLessThan};
-    let needs_order = matches!(test.operator, GreaterThan | LessThan | NotGreaterThan | NotLessThan);
-    Operand::from(constant.as_bytes())
-        .value()
-        .is_some_and(|value| !needs_order || !matches!(value, Value::Typed { .. }))
 }
 
 fn idle(rule: &str, why: String) -> Result<(), RuleError> {

@@ -270,14 +270,10 @@ fn what_a_file_costs_is_bounded_by_its_size() {
 #[test]
 fn a_rule_that_can_never_fire_is_refused_when_it_is_given() {
     let check = |name: &str, text: String| RuleFile::check_none_idle(&[RuleFile { name: name.into(), text }]);
-    let more = "<http://www.w3.org/2000/10/swap/math#greaterThan>";
-    let date = "^^<http://www.w3.org/2001/XMLSchema#date>";
     for (body, complaint) in [
-        ("?a h:child ?b".to_owned(), None),
-        ("?a h:chlid ?b".to_owned(), Some("helper:chlid with 0 arguments")),
-        ("?a (h:child ?b) ?b".to_owned(), Some("helper:child with 1 arguments")),
-        (format!("?a <e:p> ?b . ?b {more} '2020-12-01'{date}"), None),
-        (format!("?a <e:p> ?b . ?b {more} '2020-13'{date}"), Some("2020-13")),
+        ("?a h:child ?b", None),
+        ("?a h:chlid ?b", Some("helper:chlid with 0 arguments")),
+        ("?a (h:child ?b) ?b", Some("helper:child with 1 arguments")),
     ] {
         let text = format!(
             "@prefix h: <urn:tessera:helper:> . {{ ?a <e:p> ?b }} => {{ ?b h:child ?a }} . {{ {body} }} => {{ ?a <e:q> ?b }} ."
