@@ -19,6 +19,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [What a night waits for](thin-rounds.md)
 - [Two hundred machines, and the figures of 0.2](two-hundred.md)
 - [Switching mechanisms off](what-pays.md)
+- [The formats for dense clusters, settled together](formats.md)
 
 ## The engine
 - [Where joins happen, and what to do about hubs](joins-and-hubs.md)
@@ -124,6 +125,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Code that a stranger can read: the account](readable-code.md)
 - [One job and one direction: `node` and `query`](rooms.md)
 - [What a release costs to build](build-time.md)
+- [A quicker loop](quick-loop.md)
 
 ## Trying to break it
 - [Testing the promises under faults](fault-testing.md)

@@ -1,0 +1,24 @@
+# A quicker loop
+
+**The problem.** At be36735e `.ci/run` took 26 to 30 minutes on 32 cores. It built release code three times beside a debug build, ran the test binaries one after another, and
+then ran 81 fault scenarios, 12 planted bugs and 13 known issues as three batches, eight at a time. A release build alone takes 22 minutes of CPU, and 3 on the clock.
+
+## What changed
+| | |
+|---|---|
+| Planted bugs are compiled into the test build | They do nothing until one is named, so they need no build of their own. |
+| `cargo-nextest` takes the tests of all binaries from one queue | Those that only compute run beside the release build, and those with sockets after it. |
+| One queue for all fault runs, the longest first, one for each two cores | The order comes from the last measured times. A new scenario goes first. |
+| `cargo quick-test` selects with `--workspace` | With `-p` the libraries had other features, and were compiled a second time. |
+| The profile `fast` | Release speed, compiled incrementally. |
+| Edges between crates | `consensus` needed `store` only for `disk`, `node` needed `query` only for its error, and `read` needed `engine` only for a header. |
+
+`node` still imports `rdf`. It needs `store` to check segments, and `store` needs `rdf`, so cutting that edge would spare no compiling.
+
+## What did not work
+**One build for all tests.** The long random comparisons ran in the debug profile at first. After 5 to 10 minutes of CPU each, six of them had not ended. They now get an optimised build of only the crates
+that they need, which is the engine and the query evaluator without a node.
+
+**Many builds at once.** Eight working copies, each rebasing onto changes in `store` or `rdf`, kept the load between 100 and 370, and one debug build then took 7 minutes.
+`nice` did not help, since the kernel shares the cores between sessions before it looks at that. Building only the test that is run, and rebasing only to land, helped more.
+Each working copy's incremental cache was 3 to 5 GB.
