@@ -61,6 +61,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [OWL 2 RL: lists as rules](owl-rl.md)
 - [Helper relations of any arity](helper-relations.md)
 - [`owl-el` as a rule file](owl-el.md)
+- [A mended built-in set reaches old clusters](renewing-built-in-rules.md)
 
 ## What it is held against
 - [A reference reasoner that is plain and still manages 100 million triples](reference.md)
@@ -85,6 +86,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Checksums from the memory that made the bytes](checksums.md)
 - [Noticing a disk that hangs](hanging-disks.md)
 - [Attempts and checkpoints](attempts.md)
+- [A new leader takes the attempt over](taking-over.md)
 - [Sealing](sealing.md)
 - [Stopping a run that has got out of hand](runaway-runs.md)
 - [Merging between runs](merging.md)
