@@ -78,7 +78,9 @@ The cutter also bounds what the piece can expand to, which is why no sandbox is 
 | UniProt, as rdflib writes it | 1,890 | 107 to 122 | 250 | 256 |
 
 The cutter caps one file at some 10 million triples a second here. A property test holds triples, order, labels, and errors with their line and column
-against `oxttl` on the whole text, and the W3C's suite runs with one statement to a piece. A missing quote turns later pieces into nonsense, so
+against `oxttl` on the whole text, and the W3C's suite runs with one statement to a piece. A longer run of that test found one difference:
+in `'\u00'` the library takes the closing quote for a digit, and looks for the next one, beyond the piece. Such an escape now stops the cutter.
+A missing quote turns later pieces into nonsense, so
 `tessera reason` now reports the error of the earliest piece, and not of the quickest thread.
 
 ## Left to do

@@ -27,7 +27,7 @@ const DIRECTIVES: &[&str] = &[
 #[rustfmt::skip]
 const FRAGMENTS: &[&str] = &[
     "", " ", "\n", "\r", ".", " .\n", ";", ",", "#", "<", ">", "<<", "\"", "'", "\"\"\"", "\\", "_:", "-", ":", "@", "@en", "@prefix", "^^", "%",
-    "[", "]", "(", ")", "{", "}", "|", "~", "a", "e", "7", "é", "×", "\0", "\u{feff}", "\u{e0001}", "GRAPH", "version", "\\u00e9",
+    "[", "]", "(", ")", "{", "}", "|", "~", "a", "e", "7", "é", "×", "\0", "\u{feff}", "\u{e0001}", "GRAPH", "version", "\\u00e9", "\\U",
 ];
 const START: &str = "@prefix : <http://e/a#> . @prefix p: <e:> . @prefix p.q: <http://e/./b/> . PREFIX base: <e:c/>\n\
     @prefix rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> . @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .\n\
@@ -138,6 +138,15 @@ proptest! {
                 prop_assert_eq!(found, whole(&text, format), "{:?}:\n{}", format, String::from_utf8_lossy(&text));
             }
         }
+    }
+}
+
+#[test]
+fn an_escape_that_swallows_the_end_of_its_term_has_the_error_of_the_whole() {
+    for term in [r"'\u00'", r#""""\U""""#, r"<e:\U>"] {
+        let text = format!("<e:s> <e:p> {term}.\n<e:s> <e:p> 'a', \"b\" .\n");
+        let found = in_pieces(text.as_bytes(), Format::Turtle, 1).map(|chunks| quads(&chunks));
+        assert_eq!(found, whole(text.as_bytes(), Format::Turtle));
     }
 }
 

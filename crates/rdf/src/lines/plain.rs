@@ -138,6 +138,15 @@ fn is_language(tag: &[u8]) -> bool {
     }
 }
 
+/// How many hexadecimal digits follow a backslash and this `letter`.
+pub fn escape_digits(letter: u8) -> usize {
+    match letter {
+        b'u' => 4,
+        b'U' => 8,
+        _ => 0,
+    }
+}
+
 /// The canonical text of an IRI or a literal that lacks it only for the commonest reasons: characters beyond ASCII that
 /// are escaped, and capitals in its language.
 #[inline(never)]
@@ -147,11 +156,7 @@ pub fn respelled<'a>(term: &[u8], text: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     while let Some(at) = memchr::memchr(b'\\', rest) {
         let (before, escape) = rest.split_at(at);
         text.extend_from_slice(before);
-        let digits = match escape.get(1)? {
-            b'u' => 4,
-            b'U' => 8,
-            _ => 0,
-        };
+        let digits = escape_digits(*escape.get(1)?);
         let code = escape
             .get(2..2 + digits)?
             .iter()

@@ -1,6 +1,8 @@
 //! Splits Turtle into tokens. In valid text they end where those of `oxttl` do. What is inside one is not checked here.
 
-use memchr::{memchr, memchr2};
+use memchr::memchr2;
+
+use crate::lines::plain::escape_digits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -82,7 +84,7 @@ fn first_token(text: &[u8]) -> Option<(Kind, usize)> {
         [b'0'..=b'9' | b'+' | b'-', ..] | [b'.', b'0'..=b'9', ..] => number(text)?,
         [mark @ (b'.' | b';' | b',' | b'[' | b']' | b'(' | b')' | b'{' | b'}'), ..] => (Kind::Mark(mark), 1),
         [b'<', b'<', ..] => return None,
-        [b'<', ..] => (Kind::Iri, memchr(b'>', text)? + 1),
+        [b'<', ..] => (Kind::Iri, first_unescaped(text, 1, b'>')? + 1),
         [b'"' | b'\'', ..] => (Kind::String, string_bytes(text)?),
         [b'^', b'^', ..] => (Kind::Mark(b'^'), 2),
         [b'@', ..] => (Kind::Tag, tag_bytes(text)?),
@@ -149,14 +151,26 @@ pub fn quotes(text: &[u8]) -> usize {
 fn string_bytes(text: &[u8]) -> Option<usize> {
     let (count, mut at) = (quotes(text), quotes(text));
     loop {
-        at += memchr2(text[0], b'\\', text.get(at..)?)?;
-        if text[at] == b'\\' {
-            at += 2;
-        } else if count == 1 || quotes(&text[at..]) == 3 {
+        at = first_unescaped(text, at, text[0])?;
+        if count == 1 || quotes(&text[at..]) == 3 {
             return Some(at + count);
-        } else {
-            at += 1;
         }
+        at += 1;
+    }
+}
+
+/// The offset of the first `byte` from `at` on that is not escaped. After an escape that lacks digits there is none, since
+/// `oxttl` takes whatever follows for them, and words its error by that.
+#[inline(always)]
+fn first_unescaped(text: &[u8], mut at: usize, byte: u8) -> Option<usize> {
+    loop {
+        at += memchr2(byte, b'\\', text.get(at..)?)?;
+        if text[at] == byte {
+            return Some(at);
+        }
+        let digits = escape_digits(*text.get(at + 1)?);
+        text.get(at + 2..at + 2 + digits)?.iter().all(u8::is_ascii_hexdigit).then_some(())?;
+        at += 2 + digits;
     }
 }
 
