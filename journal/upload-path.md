@@ -83,10 +83,28 @@ in `'\u00'` the library takes the closing quote for a digit, and looks for the n
 A missing quote turns later pieces into nonsense, so
 `tessera reason` now reports the error of the earliest piece, and not of the quickest thread.
 
+## All together, and the limits
+One `tessera ingest` to one node of four workers, three times in turn, at a load of 200 to 500. The node's figure includes encoding and saving the chunks,
+which did not change, and the first touch of its memory. Under one id, both versions recorded the same content hash for taxa as N-Triples and as Turtle.
+
+| ns of CPU a triple | before: node, client | after: node, client |
+|---|--:|--:|
+| generated, 10 million, N-Triples | 694 to 729, 281 to 297 | 502 to 572, 211 to 237 |
+| taxa, 2 million, Turtle | 4,240 to 4,370, 99 to 109 | 1,045 to 1,095, 71 to 74 |
+
+| stage, generated | limit, from another machine | 0.3 | reached | what is left |
+|---|--:|--:|--:|---|
+| the client, receiving and cutting | 85, without an id | 470 | about 360 | copies, most of them the kernel's |
+| parsing | 115 | 165 | 95 to 131 | a flat profile |
+| content hashes | 10 | 77 | about 50, in a run on which all else was a third slower | XXH3 of each row is two thirds |
+
+The first and last rows are from single profiles, and are far from their limits. A single file was not timed on a quiet machine.
+
 ## Left to do
 - The tokens of Turtle are found a byte at a time, twice. Windows, as for lines, should halve both the cutter and a third of the parser.
 - Labels such as Oxigraph writes (`_:` and 17 to 32 hexadecimal digits) share the numbering of nodes without a label, so the cutter would need their table.
   Such a file is as slow as before.
 - A `.gz` or `.zst` is unpacked by the thread that cuts, beside the parsers. `.bz2` and `.xz` are unpacked by one thread of the client.
-- The text is still copied five times on its way: twice for the client's reads, once into a block, through the socket, and into its piece. A client that
+- The text is still copied six times on its way: twice for the client's reads, once into a block, into the socket and out of it, and into its piece.
+  Reading straight into recycled blocks would spare the client some 20 ns. A client that
   parsed, and sent chunks, would send 5 bytes for 158, but the node would have to check them.
