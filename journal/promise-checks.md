@@ -20,11 +20,51 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 5b4eb02 | 1 | 67 | 9,547 | 635 | 121 (105) | 3 | 9 | 80 | P17 by the judge, see below | P6, P8, P32, P63, P69, P83, P84, P88, P89 |
 | 3af2d0b | 33 | 1,305 | 308,756 | 18,819 | 3,357 (3,122) | 207 | 176 | 84 | P53, P63, P87; P60 and P90 by the judge, see below | P89 |
 | 111d3c9 | 23 | 1,058 | 244,307 | 14,116 | 2,236 (2,127) | 149 | 122 | 85 | P53, P63; P59 and P61 by the judge, see below | P89 |
+| 79cf400 | 4 | 149 | 34,695 | 1,220 | 223 (204) | 15 | 20 | 83 | P115, which was built after it | P6, P13, P14, P37, P63, P64, P66, P71, P81, P88 to P109, P117 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 79cf400, on the way to 0.4
+The list had 109 promises at 0.3. These are new, and all but the last got clients or scenes:
+
+| | promise | how it is checked | checks |
+|---|---|---|---|
+| P110 | Updates that add one to a counter, with no condition, count 1, 2, 3 in the order listed. | Each writes down its number. Half read through a superproperty. | 58 |
+| P111 | An update reads the closure of all that is before it, published or not. | Each writes down what one of 14 patterns matched in the data that all others change. The oracle closes the batches before it. Only a withdrawal or a change of rules that overlaps it in time may fall on either side. | 94 |
+| P112 | On one version a query's rows have one order. | Pages from any node must be exactly their part of another node's whole answer. | 1,663 |
+| P113 | An `ETag` names one version of one history. | It is the same on all nodes, and not that of another cluster's version of that number. Rolled-back histories are not checked. | 3,519 |
+| P114 | A lost batch is named, and can be refilled. | Under load, all copies of a chunk are deleted. Other content must get 409. The batch is sent again or restored while a node is killed, and later versions must be exact. | 4 refills |
+| P115 | A change of leader by itself ends no attempt. | The leader is paused amid a rebuild until another is elected. | 5 |
+| P116 | A data directory of 0.3 is converted, and loses nothing. | The upgrade below. | 324 |
+| P117 | A write with a parameter that is not obeyed is a 400. | Not checked. | |
+
+The seeds were 9101 (`plain`, with the check unchanged), 9102 (`spread`), 9106 (`two-disks srl`) and 9107 (`owl-rl secure`), three minutes each, and 9103 and 9104 for the new scenes.
+Nothing was wrong, lost, unerased or stuck. P115 broke 5 times of 5, as it should, since [attempts outlast a leader](taking-over.md) only from 04358d9.
+It held 5 times of 5 in a development build of about 502a5df, which broke nothing in two more runs either (9105, `lagging`, and 9108, `grid workers`; 46 faults). The row does not count that build.
+
+The machine had a load of 160 to 380 on 32 cores, so there were few versions and the evidence is thin. Under constant faults hardly any update that reads got through in 12 s: 15 did in run 9102.
+So those clients now wait for a minute, and a scene gives them 40 s without faults and then one fault at a time. With no fault, eight of them amid three other writers took up to 25 s each, and none was refused.
+
+**Changed in the check.** Nothing in it contradicted the new spec, and no verdict or limit was changed. It records `ETag`s, and half of the `If-Match` headers now carry one. The new updates are never withdrawn, since their own triples say what they read.
+The new judges caught all of eight reads that were doctored to be two versions old, a shifted page and a wrong `ETag`.
+
+**The upgrade** (seed 9202). Three nodes of 0.3 had LUBM, Reactome, GO, RO, SIO and OBIB: 219,377 triples, 8 versions, two replacements, updates, a purge, a withdrawal, and a batch and a withdrawal that waited.
+They were killed, and killed six more times within a second of starting on the new binary. All 132 answers were as before: records, reports, contents of batches, and the exports, changes and queries of the kept versions.
+Retried updates and repeated ingests saved nothing twice. Later versions equalled those of a twin that stayed on 0.3, also after a purge, from the backup of 0.3, from a salvage of its directories and from a new backup.
+A first try (9201) is not counted: the script took a JSON answer for one line, and so demanded the old order of rows.
+
+**Tests that were replaced since 0.3,** as a second reader finds them, by reading and not by running:
+
+| verdict | tests |
+|---|---|
+| stricter | The `ETag` in `faults/check.py` must begin with the version. The catalog's simulation and `refusals.rs` demand that an old term's commands are refused. `moves.rs` and `w3c_update.rs` lost an excuse each. `structures.rs` demands the exact number of removed triples, and not a bound. |
+| as strict | `forks.rs` waits for the same nine records. `FreeLargeSteps` in the simulation still drops versions while they are read. `full_catalog.rs` changed only its padding and an encoding. `third_release.rs` leaves out three unused fields and the catalog's revision. The dropped SPARQL-RL tests of groups and of imports in a cycle have successors, and all 11 names that are new in `unmet.txt` use RDF 1.2. |
+| follow a change of the product | `date-1` of the W3C, since a date without a zone is in UTC. `--force` in `ingest.rs`. The 400 and the single challenge in `access.rs`. Opening a segment no longer finds a damaged page, but reading and `verify` must. The refusals that named web pages and Git LFS. |
+| weaker, with cause | Four limits in the costs of queries rose by one. That is the [price of one order of rows](order-of-rows.md). |
+| weaker than their cause needs | The comparison with Oxigraph excuses any function of a number near 2⁶³ or 10³⁰ for which Oxigraph has no value, though only arithmetic and casts need that. The test of the example alerts takes a `# TYPE` line for every metric, though only `tessera_lost_batch` has no sample. Neither is a fault test. |
 
 ## 111d3c9
 Two full checks of the release build after the last fixes, with the seeds 11101 to 11124 and 11201 to 11224. No answer was wrong, no batch that a disk still had was lost, and nothing purged stayed.
