@@ -2,6 +2,7 @@
 
 use std::{fmt, ops::BitOr};
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::Id;
@@ -67,7 +68,10 @@ impl BitOr for Flags {
 /// Predicate, key, value and flags in one number that sorts in that order.
 ///
 /// An entry gives the whole state of its triple, so the newest one is all that counts.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Pod, Zeroable,
+)]
+#[repr(transparent)]
 pub struct Entry(u128);
 
 impl Entry {
@@ -181,21 +185,6 @@ impl Entry {
             Order::BySubject => [self.key(), self.predicate(), self.value()],
             Order::ByObject => [self.value(), self.predicate(), self.key()],
         }
-    }
-
-    /// Key, value and flags, which are what varies within a block.
-    #[inline]
-    pub(crate) fn columns(self) -> [u64; 3] {
-        [self.key().bits(), self.value().bits(), u64::from(self.flags().0)]
-    }
-
-    #[inline]
-    pub(crate) fn from_columns(predicate: Id, [key, value, flags]: [u64; 3]) -> Self {
-        Self(
-            u128::from(predicate.bits()) << Self::PREDICATE_SHIFT
-                | u128::from(key) << Self::KEY_SHIFT
-                | u128::from(value << Self::VALUE_SHIFT | flags),
-        )
     }
 
     /// Merges this entry with a `newer` one for the same triple. The result has the newer state, and amends an older segment

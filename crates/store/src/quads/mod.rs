@@ -6,11 +6,12 @@
 //! that are being loaded.
 
 mod block;
+mod format_9;
 mod reader;
 
 use std::{io, path::Path};
 
-use self::block::BLOCK_QUADS;
+use self::block::{BLOCK_QUADS, QuadPacker, QuadUnpacker};
 pub use self::reader::QuadReader;
 use crate::{
     Entry, Error, Id, Table,
@@ -85,20 +86,20 @@ impl Quad {
         Self { triple, graph: Id::UNNAMED_GRAPH, stamp: Stamp::new(0, Change::Added) }
     }
 
-    /// Quads as a message. Those that follow one another under one predicate must be in the order of their subjects.
+    /// Quads as a message. They pack best if those of each predicate come together, and in order.
     pub fn pack(quads: &[Self]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(8 * quads.len());
-        quads.chunks(BLOCK_QUADS).for_each(|quads| block::pack(quads, &mut bytes));
+        let (mut bytes, mut packer) = (Vec::with_capacity(8 * quads.len()), QuadPacker::default());
+        quads.chunks(BLOCK_QUADS).for_each(|quads| packer.pack(quads, &mut bytes));
         bytes.shrink_to_fit();
         bytes
     }
 
     /// Hands over what [`Quad::pack`] wrote, a block at a time, unless the bytes are plainly something else.
     pub fn unpack(mut bytes: &[u8], mut take: impl FnMut(&[Self])) -> Option<()> {
-        let mut block = Vec::with_capacity(BLOCK_QUADS);
+        let (mut block, mut unpacker) = (Vec::new(), QuadUnpacker::default());
         while !bytes.is_empty() {
             block.clear();
-            block::unpack(&mut bytes, &mut block)?;
+            unpacker.unpack(&mut bytes, &mut block)?;
             take(&block);
         }
         Some(())
@@ -115,6 +116,8 @@ pub struct QuadRun {
     /// The latest time in each block.
     latest: Table<u64>,
     pub(crate) blocks: Blocks,
+    /// Whether the blocks are coded as in [`format_9`].
+    is_old: bool,
 }
 
 /// Lets a search for a few graphs pass over most of the blocks that have none of them.
@@ -124,7 +127,7 @@ fn graph_bit(graph: Id) -> u64 {
 
 impl QuadRun {
     pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
-        out.coding(0);
+        out.coding((!self.is_old).into());
         out.table(&self.firsts)?;
         out.table(&self.graph_bits)?;
         out.table(&self.latest)?;
@@ -132,8 +135,8 @@ impl QuadRun {
     }
 
     pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
-        contents.coding(0)?;
         Some(Self {
+            is_old: contents.coding(1)? == 0,
             firsts: contents.table(<[_]>::is_sorted)?,
             graph_bits: contents.table(|_| true)?,
             latest: contents.table(|_| true)?,
@@ -143,7 +146,7 @@ impl QuadRun {
 
     /// How many quads its blocks have room for. All but the last are full.
     pub fn len_at_most(&self) -> u64 {
-        (self.firsts.len() * BLOCK_QUADS) as u64
+        (self.firsts.len() * if self.is_old { format_9::BLOCK_QUADS } else { BLOCK_QUADS }) as u64
     }
 
     /// The run of `quads`, which must be in order. With a `scratch` directory, it is written to a nameless file there.
@@ -180,6 +183,7 @@ impl QuadRun {
 pub struct QuadWriter {
     run: QuadRun,
     pending: Vec<Quad>,
+    packer: QuadPacker,
     packed: Vec<u8>,
     last: Option<(Entry, Id, u64)>,
 }
@@ -188,7 +192,7 @@ impl QuadWriter {
     /// With a `scratch` directory, the run is written to a nameless file there instead of to memory.
     pub fn new(scratch: Option<&Path>) -> Self {
         let run = QuadRun { blocks: Blocks::new(scratch), ..QuadRun::default() };
-        Self { run, pending: Vec::new(), packed: Vec::new(), last: None }
+        Self { run, pending: Vec::new(), packer: QuadPacker::default(), packed: Vec::new(), last: None }
     }
 
     /// Appends a quad, which must come after all so far.
@@ -213,10 +217,12 @@ impl QuadWriter {
     fn write_pending(&mut self) {
         let Some(first) = self.pending.first() else { return };
         self.packed.clear();
-        block::pack(&self.pending, &mut self.packed);
+        self.packer.pack(&self.pending, &mut self.packed);
         self.run.firsts.push(first.triple);
-        self.run.latest.push(self.pending.iter().map(|quad| quad.stamp.time()).fold(0, u64::max));
-        self.run.graph_bits.push(self.pending.drain(..).fold(0, |bits, quad| bits | graph_bit(quad.graph)));
+        let labels = &self.packer.labels;
+        self.run.latest.push(labels.iter().map(|(_, stamp)| stamp.time()).fold(0, u64::max));
+        self.run.graph_bits.push(labels.iter().fold(0, |bits, &(graph, _)| bits | graph_bit(graph)));
+        self.pending.clear();
         self.run.blocks.push(&self.packed);
     }
 }

@@ -1,6 +1,6 @@
 //! Reads a stack of sorted runs of quads as if it were one.
 
-use super::{Change, Quad, QuadRun, block, graph_bit};
+use super::{Change, Quad, QuadRun, block::QuadUnpacker, format_9, graph_bit};
 use crate::{Entry, Id, Span, blocks::ReadAhead};
 
 /// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
@@ -24,6 +24,7 @@ struct QuadCursor<'a> {
     times: Option<&'a [u64]>,
     next_block: usize,
     ahead: ReadAhead,
+    unpacker: QuadUnpacker,
     /// Those of the block before `next_block`, and how many of them have been passed.
     quads: Vec<Quad>,
     passed: usize,
@@ -38,6 +39,7 @@ impl<'a> QuadReader<'a> {
             times: None,
             next_block: 0,
             ahead: ReadAhead::default(),
+            unpacker: QuadUnpacker::default(),
             quads: Vec::new(),
             passed: 0,
         };
@@ -160,9 +162,12 @@ impl QuadCursor<'_> {
         {
             return;
         }
-        if block::unpack(&mut &self.run.blocks.get_next(block, &mut self.ahead)[..], &mut self.quads)
-            .is_none()
-        {
+        let bytes = &mut &self.run.blocks.get_next(block, &mut self.ahead)[..];
+        let unpacked = match self.run.is_old {
+            true => format_9::unpack(bytes, &mut self.quads),
+            false => self.unpacker.unpack(bytes, &mut self.quads),
+        };
+        if unpacked.is_none() {
             self.run.blocks.refuse("a block of quads does not unpack");
         }
         if let Some((graphs, _)) = self.wanted {

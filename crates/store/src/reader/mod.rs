@@ -2,13 +2,12 @@
 
 mod layers;
 
-use crate::{
-    Entry, Flags, Id, SortedRun, Span,
-    sorted_run::{Cursor, WANTED_MAX, WantedTriples},
-};
+use crate::{Entry, Flags, Id, SortedRun, Span, sorted_run::Cursor};
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
 const BLOCKS_PER_READ: usize = 8;
+/// So many triples are looked for in one run after another. They stay in the core's own cache meanwhile.
+const WANTED_MAX: usize = 1 << 11;
 
 /// Looks things up in one order of a partition. Any sequence of look-ups is right; a rising one is fastest.
 ///
@@ -112,12 +111,9 @@ impl<'a> Reader<'a> {
             let stored = entries.iter().enumerate().filter_map(|(at, &it)| Some((at, self.get(it)?)));
             return stored.for_each(|(position, stored)| found(position, stored));
         }
-        let mut wanted = WantedTriples::default();
         for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
-            wanted.replace(portion);
             for cursor in &mut self.cursors {
-                cursor
-                    .get_each(&mut wanted, |position, stored| found(number * WANTED_MAX + position, stored));
+                cursor.get_each(portion, |position, stored| found(number * WANTED_MAX + position, stored));
             }
         }
     }

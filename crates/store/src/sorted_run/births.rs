@@ -3,7 +3,7 @@
 //! A deletion spares a triple that still follows from older ones. So merging segments must not lose the births, and
 //! the blocks of a merged run end with them. An asserted triple needs none, since it holds whatever else does.
 
-use super::{SortedRun, block::Block, writer::write_bits};
+use super::{SortedRun, block::Block};
 use crate::{Entry, Flags, Id, blocks::ReadAhead};
 
 /// The birth of an entry that needs none: it is asserted or retired, or amends a triple that was born earlier.
@@ -20,15 +20,6 @@ pub(crate) fn needs_birth(entry: Entry) -> bool {
 pub(crate) fn unmerged_birth(entry: Entry, generation: u64) -> u32 {
     let is_new = needs_birth(entry) && !entry.flags().has(Flags::AMENDS);
     if is_new { generation.try_into().unwrap_or(u32::MAX) } else { NONE }
-}
-
-/// Appends `births` to a packed block, each as its distance from a base. Returns the base and the bits for each.
-pub(super) fn pack(births: &[u32], block: &mut Vec<u8>) -> (u32, u8) {
-    let base = births.iter().map(|birth| birth.wrapping_sub(1)).min().filter(|&it| it < u32::MAX);
-    let Some(base) = base else { return (NONE, 0) };
-    let width = u32::BITS - (births.iter().fold(NONE, |most, &birth| most.max(birth)) - base).leading_zeros();
-    write_bits(births.iter().map(|birth| [birth.saturating_sub(base).into()]), [width as u8], block);
-    (base, width as u8)
 }
 
 /// An entry with its birth in place of its predicate, as one number that sorts by key and value.
@@ -66,7 +57,7 @@ struct MergeInput<'a> {
 
 impl MergeInput<'_> {
     /// Returns false at the end of the run.
-    fn refill(&mut self, entries: &mut Vec<Entry>) -> bool {
+    fn refill(&mut self, (entries, births): &mut (Vec<Entry>, Vec<u64>)) -> bool {
         if self.merged < self.unpacked.len() {
             return true;
         }
@@ -74,18 +65,20 @@ impl MergeInput<'_> {
         let Some(&first) = firsts.peek() else { return false };
         (self.predicate, self.merged) = (first.predicate(), 0);
         self.unpacked.clear();
+        let mut block = Block::default();
         for _ in firsts.take(BLOCKS_PER_MERGE).take_while(|it| it.predicate() == first.predicate()) {
-            let block = Block::open(self.run, self.next_block, &mut self.ahead);
-            let header = &self.run.headers.at(self.next_block);
+            block.open(self.run, self.next_block, &mut self.ahead);
             self.next_block += 1;
             entries.clear();
             block.unpack_into(0, entries);
-            let birth = |index, entry| match self.run.has_births {
-                true => block.birth(header, index),
-                false => unmerged_birth(entry, self.generation),
-            };
-            self.unpacked
-                .extend(entries.iter().enumerate().map(|(index, &it)| Born::new(it, birth(index, it))));
+            if self.run.has_births {
+                block.unpack_births(births);
+                self.unpacked
+                    .extend(entries.iter().zip(&*births).map(|(&it, &birth)| Born::new(it, birth as u32)));
+            } else {
+                self.unpacked
+                    .extend(entries.iter().map(|&it| Born::new(it, unmerged_birth(it, self.generation))));
+            }
         }
         true
     }
@@ -102,9 +95,9 @@ pub(crate) fn merge<'a>(runs: impl Iterator<Item = (&'a SortedRun, u64)>, mut ta
         unpacked: Vec::new(),
         merged: 0,
     };
-    let (mut sources, mut entries, mut all) = (Vec::from_iter(runs.map(source)), Vec::new(), Vec::new());
+    let (mut sources, mut room, mut all) = (Vec::from_iter(runs.map(source)), Default::default(), Vec::new());
     loop {
-        sources.retain_mut(|source| source.refill(&mut entries));
+        sources.retain_mut(|source| source.refill(&mut room));
         let ends = sources.iter().filter_map(|it| Some((it.predicate, it.unpacked.last()?.triple())));
         let Some((predicate, last)) = ends.min() else { return };
         all.clear();

@@ -1,241 +1,245 @@
 //! The format of a sorted run's blocks.
 //!
-//! A block holds up to 512 entries of one predicate. Each entry is a record of fixed width: its key, value
-//! and flags, each as the distance from the block's least, without the low bits that all of them share.
-//! The entries' [births](super::births) may follow. If the entries have few distinct values, such as classes, those are listed last, and a
-//! record has only a place in that list.
+//! A block holds up to 512 entries of one predicate, as two [columns](crate::columns): the keys, and the values with their
+//! flags. Optional columns may follow, each after a byte that names it. So far those are only the [births](super::births). A
+//! reader that wants none of them does not look at them.
 
 use std::{borrow::Cow, hint::select_unpredictable};
 
+use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    SortedRun,
-    wanted::{HASH_FACTORS, hash},
+use super::{Headers, SortedRun, births::NONE, format_9::Records};
+use crate::{
+    Entry, Flags, Id,
+    blocks::ReadAhead,
+    columns::{
+        Column, EntryGroup, FLAG_BITS, GROUP_ROWS, GROUPS_MAX, ROWS_MAX, append_entries, count_below, level,
+        number_of,
+    },
 };
-use crate::{Entry, Flags, Id, blocks::ReadAhead};
 
-pub(super) const BLOCK_ENTRIES: usize = 512;
-/// A field is read as eight bytes, so the last one needs some after it.
-pub(super) const PADDING_BYTES: usize = 8;
-/// How many bits fit in eight bytes, wherever in the first of them they start.
-pub(super) const WORD_BITS_MAX: usize = 56;
+pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
+/// So many triples are looked for in a group before those that were found are handed over.
+const HITS_MAX: usize = 64;
+/// Names the optional column of births.
+pub(super) const BIRTHS: u8 = 1;
 
-/// How to unpack one block.
+/// What is known of a block without reading it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct BlockHeader {
-    /// The least value and the least flags. The least key is that of the block's first entry.
-    pub value_base: u64,
-    pub flags_base: u8,
-    pub shifts: [u8; 3],
-    pub widths: [u8; 3],
     pub entries: u16,
-    /// The length of the list of values, or 0 if there is none.
-    pub listed: u8,
-    pub birth_base: u32,
-    pub birth_width: u8,
+    /// The width of the distance from its first key to its last.
+    pub key_bits: u8,
+    /// Every flag that some entry has, and perhaps more.
+    pub possible_flags: Flags,
     /// The sum of [`Entry::weight`] over this block and all before it.
     pub weight_through: i64,
 }
 
 impl BlockHeader {
-    /// Whether a block of the right [length](Self::bytes) can be unpacked with this header, whatever is in it.
     pub fn is_sound(&self) -> bool {
-        let column_fits = |c: usize, bits| u32::from(self.widths[c]) + u32::from(self.shifts[c]) <= bits;
-        (column_fits(0, Id::BITS) && column_fits(1, Id::BITS) && column_fits(2, Flags::BITS))
-            && self.value_base <= Id::MAX.bits()
-            && (1..=BLOCK_ENTRIES).contains(&self.entries.into())
-            && u32::from(self.birth_width) <= u32::BITS
-    }
-
-    #[inline]
-    fn bytes(&self) -> usize {
-        self.list_start()
-            + (usize::from(self.listed) * usize::from(self.widths[1])).div_ceil(8)
-            + PADDING_BYTES
-    }
-
-    /// The bits of each field of a record.
-    #[inline]
-    pub fn field_widths(&self) -> [u8; 3] {
-        let place_width = self.listed.checked_sub(1).map(|last| (u8::BITS - last.leading_zeros()) as u8);
-        [self.widths[0], place_width.unwrap_or(self.widths[1]), self.widths[2]]
-    }
-
-    /// The bytes of the records and the births.
-    #[inline]
-    fn list_start(&self) -> usize {
-        let record_bits = self.field_widths().into_iter().map(usize::from).sum();
-        self.bytes_for(record_bits) + self.bytes_for(self.birth_width.into())
-    }
-
-    /// The bytes that so many `bits` for each entry take.
-    #[inline]
-    fn bytes_for(&self, bits: usize) -> usize {
-        (bits * usize::from(self.entries)).div_ceil(8)
+        (1..=BLOCK_ENTRIES).contains(&self.entries.into()) && u32::from(self.key_bits) <= Id::BITS
     }
 
     /// True only if the whole block, which begins with `first`, lies before `target`. That must not be before `first`.
     #[inline]
     pub fn ends_before(&self, first: Entry, target: Entry) -> bool {
         target.predicate() != first.predicate()
-            || (target.key().bits() - first.key().bits()) >> (self.widths[0] + self.shifts[0]) > 0
-    }
-
-    /// Every flag that some entry of the block has, and perhaps more.
-    pub fn possible_flags(&self) -> Flags {
-        let varying = if self.widths[2] == 0 { 0 } else { u8::MAX << self.shifts[2] };
-        Flags(self.flags_base | varying)
+            || (target.key().bits() - first.key().bits()) >> self.key_bits > 0
     }
 }
 
-/// One block, ready to be read.
+/// One block, ready to be read, with the group of entries that was last asked for. By default it is empty.
 #[derive(Debug, Default)]
 pub(super) struct Block<'a> {
     bytes: Cow<'a, [u8]>,
-    layout: RecordLayout,
-    pub entries: usize,
-}
-
-/// How a block's records are laid out.
-#[derive(Clone, Copy, Debug, Default)]
-struct RecordLayout {
     predicate: Id,
-    bases: [u64; 3],
-    masks: [u64; 3],
-    shifts: [u8; 3],
-    /// Where each field starts within a record.
-    offsets: [usize; 3],
-    record_bits: usize,
-    list: Option<ValueList>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct ValueList {
-    first_bit: usize,
-    last_place: u64,
-    width: usize,
-}
-
-impl RecordLayout {
-    /// The field that `bits` start with, in a block of `bytes`.
-    #[inline(always)]
-    fn field(&self, bytes: &[u8], bits: u64, column: usize) -> u64 {
-        self.bases[column] + (self.distance(bytes, bits, column) << self.shifts[column])
-    }
-
-    /// The same as it is stored.
-    #[inline(always)]
-    fn distance(&self, bytes: &[u8], bits: u64, column: usize) -> u64 {
-        let stored = bits & self.masks[column];
-        match self.list {
-            Some(ValueList { first_bit, last_place, width }) if column == 1 => {
-                bits_from(bytes, first_bit + stored.min(last_place) as usize * width) & ((1 << width) - 1)
-            }
-            _ => stored,
-        }
-    }
-}
-
-/// At least [`WORD_BITS_MAX`] of them.
-#[inline(always)]
-fn bits_from(bytes: &[u8], bit: usize) -> u64 {
-    u64::from_le_bytes(bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes")) >> (bit % 8)
+    pub entries: usize,
+    /// The keys and the values, unless it has `records`.
+    columns: [Column; 2],
+    records: Option<Records>,
+    /// That of each group, as a column's number, and then numbers above all keys.
+    first_keys: [u64; GROUPS_MAX],
+    group: Option<usize>,
+    unpacked: EntryGroup,
 }
 
 impl<'a> Block<'a> {
-    pub fn open(run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) -> Self {
-        let (header, first) = (run.headers.at(index), run.firsts.at(index));
-        let [key_bits, value_bits, flags_bits] = header.field_widths().map(usize::from);
-        let layout = RecordLayout {
-            predicate: first.predicate(),
-            bases: [first.key().bits(), header.value_base, u64::from(header.flags_base)],
-            masks: header.field_widths().map(|width| (1 << width) - 1),
-            shifts: header.shifts,
-            offsets: [0, key_bits, key_bits + value_bits],
-            record_bits: key_bits + value_bits + flags_bits,
-            list: header.listed.checked_sub(1).map(|last| ValueList {
-                first_bit: 8 * header.list_start(),
-                last_place: last.into(),
-                width: header.widths[1].into(),
-            }),
+    /// Becomes the block at `index`.
+    pub fn open(&mut self, run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) {
+        let first = run.firsts.at(index);
+        (self.predicate, self.entries) = (first.predicate(), run.headers.at(index).entries.into());
+        (self.bytes, self.group, self.records) = (run.blocks.get_next(index, ahead), None, None);
+        let fits = match &run.headers {
+            Headers::Columns(_) => dispatch!(level(), simd => self.find_columns(simd)).is_some(),
+            Headers::Records(headers) => {
+                self.records = Records::of(headers.at(index), first, &self.bytes);
+                self.records.is_some()
+            }
         };
-        let bytes = run.blocks.get_next(index, ahead);
-        if bytes.len() != header.bytes() {
+        if !fits {
             run.blocks.refuse("a block does not fit its header");
         }
-        Self { bytes, layout, entries: usize::from(header.entries) }
     }
 
     #[inline(always)]
-    fn field(&self, index: usize, column: usize) -> u64 {
-        let bit = index * self.layout.record_bits + self.layout.offsets[column];
-        self.layout.field(&self.bytes, bits_from(&self.bytes, bit), column)
+    fn find_columns<S: Simd>(&mut self, simd: S) -> Option<()> {
+        self.columns[0] = Column::at(&self.bytes, 0, self.entries)?;
+        self.columns[1] = Column::at(&self.bytes, self.columns[0].end, self.entries)?;
+        self.columns[0].firsts(simd, &self.bytes, self.entries, &mut self.first_keys);
+        Some(())
     }
 
-    #[inline(always)]
-    pub fn entry(&self, index: usize) -> Entry {
-        Entry::from_columns(
-            self.layout.predicate,
-            [self.field(index, 0), self.field(index, 1), self.field(index, 2)],
-        )
-    }
-
-    /// The birth that is stored for an entry, given the block's `header`.
+    /// Becomes empty.
     #[inline]
-    pub fn birth(&self, header: &BlockHeader, index: usize) -> u32 {
-        let bit = 8 * header.bytes_for(self.layout.record_bits) + index * usize::from(header.birth_width);
-        let distance = (bits_from(&self.bytes, bit) % (1 << header.birth_width)) as u32;
-        if distance == 0 { 0 } else { header.birth_base.saturating_add(distance) }
+    pub fn close(&mut self) {
+        (self.entries, self.group) = (0, None);
     }
 
-    pub fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {
-        // As copies they stay in registers.
-        let (bytes, layout) = (&self.bytes[..], self.layout);
-        if layout.record_bits > WORD_BITS_MAX {
-            return all.extend((from..self.entries).map(|index| self.entry(index)));
-        }
-        all.extend((from..self.entries).map(move |index| {
-            let record = bits_from(bytes, index * layout.record_bits);
-            let field = |column: usize| layout.field(bytes, record >> layout.offsets[column], column);
-            Entry::from_columns(layout.predicate, [layout.field(bytes, record, 0), field(1), field(2)])
-        }));
-    }
-
-    /// The index and the [`hash`] of each entry from `from` on.
     #[inline(always)]
-    pub fn hashes(&self, from: usize) -> impl Iterator<Item = (usize, u64)> {
-        let (bytes, layout @ RecordLayout { predicate, bases, shifts, offsets, record_bits, .. }) =
-            (&self.bytes[..], self.layout);
-        let base = hash([predicate.bits(), bases[0], bases[1]]);
-        let factors = [HASH_FACTORS[1] << shifts[0], HASH_FACTORS[2] << shifts[1]];
-        (from..self.entries).map(move |index| {
-            let record = bits_from(bytes, index * record_bits);
-            let value = match record_bits <= WORD_BITS_MAX {
-                true => record >> offsets[1],
-                false => bits_from(bytes, index * record_bits + offsets[1]),
-            };
-            let term =
-                |bits, column: usize| layout.distance(bytes, bits, column).wrapping_mul(factors[column]);
-            (index, base.wrapping_add(term(record, 0)).wrapping_add(term(value, 1)))
-        })
+    pub fn entry(&mut self, index: usize) -> Entry {
+        if self.group != Some(index / GROUP_ROWS) {
+            if let Some(records) = &self.records {
+                return records.entry(&self.bytes, index);
+            }
+            self.unpack(index / GROUP_ROWS);
+        }
+        self.unpacked.entry(self.predicate, index)
+    }
+
+    #[inline(never)]
+    fn unpack(&mut self, group: usize) {
+        self.group = Some(group);
+        dispatch!(level(), simd => self.unpacked.unpack(simd, &self.bytes, &self.columns, group));
+    }
+
+    /// Appends the entries from `from` on.
+    pub fn unpack_into(&self, from: usize, all: &mut Vec<Entry>) {
+        if let Some(records) = self.records {
+            return all.extend((from..self.entries).map(|index| records.entry(&self.bytes, index)));
+        }
+        let predicates = Column::constant(number_of(self.predicate));
+        append_entries(&self.bytes, &predicates, self.columns.each_ref(), from..self.entries, all);
+    }
+
+    /// The birth that is stored for the entry at `index`.
+    pub fn birth(&self, index: usize) -> u32 {
+        match &self.records {
+            None => self.optional(BIRTHS).map_or(NONE, |births| births.get(&self.bytes, index) as u32),
+            Some(records) => records.birth(&self.bytes, index),
+        }
+    }
+
+    /// Replaces `births` with those that are stored for all its entries.
+    pub fn unpack_births(&self, births: &mut Vec<u64>) {
+        if self.records.is_some() {
+            births.clear();
+            return births.extend((0..self.entries).map(|index| u64::from(self.birth(index))));
+        }
+        self.optional(BIRTHS).unwrap_or(Column::constant(NONE.into())).unpack(
+            &self.bytes,
+            self.entries,
+            births,
+        );
+    }
+
+    /// The optional column with this `name`, if the block has it.
+    #[inline]
+    fn optional(&self, name: u8) -> Option<Column> {
+        let mut start = self.columns[1].end;
+        loop {
+            let column = Column::at(&self.bytes, start + 1, self.entries)?;
+            if self.bytes[start] == name {
+                return Some(column);
+            }
+            start = column.end;
+        }
     }
 
     /// The first entry from `from` on that is at or after the bare `target`, which is not before the block.
     #[inline]
-    pub fn find(&self, from: usize, target: Entry) -> usize {
-        if target.predicate() != self.layout.predicate {
+    pub fn find(&mut self, from: usize, target: Entry) -> usize {
+        if target.predicate() != self.predicate || from == self.entries {
             return self.entries;
         }
-        let [key, value, _] = target.columns();
-        let RecordLayout { bases, masks, shifts, record_bits, .. } = self.layout;
-        let (bytes, packed_key) = (&self.bytes[..], (key - bases[0] + (1 << shifts[0]) - 1) >> shifts[0]);
-        let first =
-            gallop(from, self.entries, |index| bits_from(bytes, index * record_bits) & masks[0] < packed_key);
-        if value <= bases[1] {
-            return first;
+        if let Some(records) = &self.records {
+            return records.find(&self.bytes, from, target);
         }
-        gallop(first, self.entries, |index| self.field(index, 0) == key && self.field(index, 1) < value)
+        dispatch!(level(), simd => {
+            let start = self.unpack_for(simd, from, target);
+            (start + self.unpacked.place_of(simd, target)).clamp(from, self.entries)
+        })
+    }
+
+    /// Takes off the start of the sorted `wanted` those of this predicate that are before `end`, and looks for them from the
+    /// entry at `from` on. Calls `found` with each that is there, and with how many were left before it was taken. A block of
+    /// records takes none.
+    pub fn find_each(
+        &mut self,
+        from: usize,
+        end: Entry,
+        wanted: &mut &[Entry],
+        found: &mut dyn FnMut(usize, Entry),
+    ) {
+        let end = end.min(Entry::new(self.predicate, Id::MAX, Id::MAX).successor());
+        if self.records.is_some() || wanted.first().is_none_or(|&it| it >= end) {
+            return;
+        }
+        dispatch!(level(), simd => self.find_in_groups(simd, from, end, wanted, found));
+    }
+
+    #[inline(always)]
+    fn find_in_groups<S: Simd>(
+        &mut self,
+        simd: S,
+        from: usize,
+        end: Entry,
+        wanted: &mut &[Entry],
+        found: &mut dyn FnMut(usize, Entry),
+    ) {
+        let mut hits = [(0, 0); HITS_MAX];
+        while let Some(&first) = wanted.first().filter(|&&it| it < end) {
+            let start = self.unpack_for(simd, from, first);
+            let rows = GROUP_ROWS.min(self.entries - start);
+            let group_end = self.unpacked.entry(self.predicate, rows - 1).max(first).successor();
+            // Free of branches that could not be predicted.
+            let (mut count, mut taken) = (0, 0);
+            for &target in wanted.iter().take(HITS_MAX).take_while(|&&it| it < group_end) {
+                let row = self.unpacked.row_of(simd, target);
+                hits[count % HITS_MAX] = (taken as u8, row as u8);
+                count += usize::from(row < rows);
+                taken += 1;
+            }
+            for &(place, row) in &hits[..count] {
+                found(wanted.len() - usize::from(place), self.unpacked.entry(self.predicate, row.into()));
+            }
+            *wanted = &wanted[taken.max(1)..];
+        }
+    }
+
+    /// Unpacks the last group that begins at or before `target`, but none before that of `from`. Returns its first index.
+    #[inline(always)]
+    fn unpack_for<S: Simd>(&mut self, simd: S, from: usize, target: Entry) -> usize {
+        let key = number_of(target.key());
+        let mut begun = count_below(simd, &self.first_keys, key).max(from / GROUP_ROWS + 1);
+        if self.first_keys.get(begun) == Some(&key) {
+            begun = self.groups_begun(begun, target);
+        }
+        if self.group != Some(begun - 1) {
+            self.unpack(begun - 1);
+        }
+        (begun - 1) * GROUP_ROWS
+    }
+
+    /// How many groups begin at or before `target`, given that so many are `known` to. It is for those that begin with its key.
+    #[inline(never)]
+    fn groups_begun(&self, known: usize, target: Entry) -> usize {
+        let (key, value) = (number_of(target.key()), number_of(target.value()) | FLAG_BITS);
+        let unpacked = self.group.filter(|_| self.unpacked.entry(self.predicate, 0) <= target);
+        gallop(known.max(unpacked.map_or(0, |it| it + 1)), GROUPS_MAX, |group| {
+            self.first_keys[group] == key && self.columns[1].get(&self.bytes, group * GROUP_ROWS) <= value
+        })
     }
 }
 

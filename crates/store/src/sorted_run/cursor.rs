@@ -1,14 +1,11 @@
-//! Finds entries in a sorted run without unpacking its blocks.
+//! Finds entries in a sorted run, unpacking as little as it can.
 
 use super::{
     SortedRun,
     block::{BLOCK_ENTRIES, Block, gallop},
-    wanted::WantedTriples,
 };
 use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
-/// One search takes as long as it does to hash about this many entries.
-const HASHES_PER_SEARCH: usize = 16;
 /// Fewer entries than this are not worth counting without reading them.
 const FEW_ENTRIES: usize = 128;
 
@@ -79,8 +76,11 @@ impl<'a> Cursor<'a> {
     fn enter(&mut self, blocks_begun: usize, is_wanted: bool) {
         let wanted = blocks_begun
             .checked_sub(1)
-            .filter(|&last| is_wanted && passes(self.run.headers.at(last).possible_flags(), self.needed));
-        self.block = wanted.map(|last| Block::open(self.run, last, &mut self.ahead)).unwrap_or_default();
+            .filter(|&last| is_wanted && passes(self.run.headers.at(last).possible_flags, self.needed));
+        match wanted {
+            Some(last) => self.block.open(self.run, last, &mut self.ahead),
+            None => self.block.close(),
+        }
         (self.blocks_begun, self.index) = (blocks_begun, 0);
         self.block_end = self.horizon(0);
     }
@@ -102,30 +102,29 @@ impl<'a> Cursor<'a> {
         (is_read && self.head.bare() == target && passes(self.head.flags(), self.needed)).then_some(self.head)
     }
 
-    /// Calls `found` with the position and the stored entry of each of the `wanted` triples that the run has.
-    pub fn get_each(&mut self, wanted: &mut WantedTriples, mut found: impl FnMut(usize, Entry)) {
-        let (entries, needed, mut position) = (wanted.entries, self.needed, 0);
-        while let Some(entry) = entries.get(position) {
-            let (mut next, block_end) = (self.seek(entry.bare()).bare(), self.block_end);
-            let enough = position + 2 + (self.block.entries - self.index) / HASHES_PER_SEARCH;
-            if next < block_end && entries.get(enough).is_some_and(|&entry| entry < block_end) {
-                wanted.find_in(&self.block, self.index, |position, stored| {
+    /// Calls `found` with the position and the stored entry of each of the sorted `wanted` whose triple the run has.
+    pub fn get_each(&mut self, all: &[Entry], mut found: impl FnMut(usize, Entry)) {
+        let (mut wanted, needed) = (all, self.needed);
+        while let Some(target) = wanted.split_off_first() {
+            if let Some(stored) = self.get(target.bare()) {
+                found(all.len() - wanted.len() - 1, stored);
+            }
+            if self.index < self.block.entries {
+                self.block.find_each(self.index, self.block_end, &mut wanted, &mut |left, stored| {
                     if passes(stored.flags(), needed) {
-                        found(position, stored);
+                        found(all.len() - left, stored);
                     }
                 });
-                (position, next) = (enough, block_end);
-            } else if next == entry.bare() {
-                self.get(next).into_iter().for_each(|stored| found(position, stored));
+            } else {
+                wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it] < self.block_end)..];
             }
-            position = gallop(position + 1, entries.len(), |position| entries[position] < next);
         }
     }
 
     /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.
     #[inline]
     pub fn stored_birth(&self) -> Option<u32> {
-        self.run.has_births.then(|| self.block.birth(&self.run.headers.at(self.blocks_begun - 1), self.index))
+        self.run.has_births.then(|| self.block.birth(self.index))
     }
 
     /// Appends the entries before the bare `end` to `all`, moving past them.
@@ -160,10 +159,10 @@ impl<'a> Cursor<'a> {
     pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.seek(span.start);
         let begun = self.run.firsts.partition_point_from(self.blocks_begun, |first| first < span.end);
-        let is_inside = |index| self.block.entry(index) < span.end;
         let entries = match (begun - self.blocks_begun).checked_sub(1) {
             Some(whole_blocks) => self.block.entries + whole_blocks * BLOCK_ENTRIES,
-            None => gallop(self.index + FEW_ENTRIES - 1, self.block.entries, is_inside),
+            None if self.block.entries < self.index + FEW_ENTRIES || self.head >= span.end => return 0,
+            None => self.block.find(self.index + FEW_ENTRIES - 1, span.end),
         } - self.index;
         if entries < FEW_ENTRIES { 0 } else { entries }
     }

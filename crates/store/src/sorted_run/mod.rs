@@ -1,18 +1,18 @@
-//! Sorted entries, bit-packed so that any one can be read without unpacking its neighbours.
+//! Sorted entries, packed so that any one can be found by unpacking only a few of its neighbours.
 
 pub(crate) mod births;
 mod block;
 mod cursor;
-mod wanted;
+mod format_9;
 mod writer;
 
 use std::{io, path::Path};
 
-use self::block::{Block, BlockHeader};
+pub(crate) use self::cursor::Cursor;
 pub use self::{block::gallop, writer::SortedRunWriter};
-pub(crate) use self::{
-    cursor::Cursor,
-    wanted::{WANTED_MAX, WantedTriples},
+use self::{
+    block::{Block, BlockHeader},
+    format_9::RecordsHeader,
 };
 use crate::{
     Entry, Error, Id, Table,
@@ -25,7 +25,7 @@ use crate::{
 pub struct SortedRun {
     /// The first entry of each block, without flags.
     firsts: Table<Entry>,
-    headers: Table<BlockHeader>,
+    headers: Headers,
     entries: u64,
     amendments: u64,
     /// Whether its blocks end with [`births`].
@@ -35,20 +35,56 @@ pub struct SortedRun {
     pub(crate) predicate_sizes: Option<Table<(Id, u64)>>,
 }
 
+/// One for each block, of a type that depends on how the blocks are coded.
+#[derive(Clone, Debug)]
+enum Headers {
+    Columns(Table<BlockHeader>),
+    Records(Table<RecordsHeader>),
+}
+
+impl Default for Headers {
+    fn default() -> Self {
+        Self::Columns(Table::default())
+    }
+}
+
+impl Headers {
+    #[inline]
+    fn at(&self, index: usize) -> BlockHeader {
+        match self {
+            Self::Columns(headers) => headers.at(index),
+            Self::Records(headers) => headers.at(index).summary(),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Columns(headers) => headers.len(),
+            Self::Records(headers) => headers.len(),
+        }
+    }
+}
+
 impl SortedRun {
     pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
-        out.coding(0);
+        out.coding(matches!(self.headers, Headers::Columns(_)).into());
         out.table(&self.firsts)?;
-        out.table(&self.headers)?;
+        match &self.headers {
+            Headers::Columns(headers) => out.table(headers)?,
+            Headers::Records(headers) => out.table(headers)?,
+        }
         out.value(&(self.entries, self.amendments, self.has_births));
         out.blocks(&self.blocks)
     }
 
     pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
-        contents.coding(0)?;
+        let coding = contents.coding(1)?;
         Some(Self {
             firsts: contents.table(|firsts| firsts.is_sorted_by(|a, b| a < b))?,
-            headers: contents.table(|headers| headers.iter().all(BlockHeader::is_sound))?,
+            headers: match coding {
+                0 => Headers::Records(contents.table(|it| it.iter().all(RecordsHeader::is_sound))?),
+                _ => Headers::Columns(contents.table(|it| it.iter().all(BlockHeader::is_sound))?),
+            },
             entries: contents.value()?,
             amendments: contents.value()?,
             has_births: contents.value()?,
@@ -108,18 +144,20 @@ impl SortedRun {
 
     /// The predicate and the number of entries of each block from `start` on.
     fn block_sizes(&self, start: usize) -> impl Iterator<Item = (Id, u64)> {
-        let blocks = self.firsts.iter_from(start).zip(self.headers.iter_from(start));
-        blocks.map(|(first, header)| (first.predicate(), header.entries.into()))
+        let blocks = self.firsts.iter_from(start).zip(start..);
+        blocks.map(|(first, index)| (first.predicate(), self.headers.at(index).entries.into()))
     }
 
     /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`
     /// how many to pass over in the next run.
     pub fn sample(&self, predicate: Id, stride: u64, skip: &mut u64, sample: &mut Vec<Entry>) {
         let start = self.firsts.partition_point(|first| first.predicate() < predicate);
+        let mut block = Block::default();
         for (index, (_, entries)) in (start..).zip(self.block_sizes(start).take_while(|it| it.0 == predicate))
         {
             while *skip < entries {
-                sample.push(Block::open(self, index, &mut ReadAhead::default()).entry(*skip as usize));
+                block.open(self, index, &mut ReadAhead::default());
+                sample.push(block.entry(*skip as usize));
                 *skip += stride;
             }
             *skip -= entries;
