@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
 use crate::{
-    algorithms::{Set, Sets, hash, sort_by_bits},
+    algorithms::{Set, Sets, hash, sort_numbers},
     dataflow::Address,
     plan::{Merge, RowLayout},
 };
@@ -141,7 +141,7 @@ pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u
 pub(crate) fn sort(cells: &mut Vec<u128>, width: usize) {
     match width {
         1 => {
-            sort_by_bits(cells, |&cell| cell);
+            sort_numbers(cells);
             cells.dedup();
         }
         2 => {

@@ -97,7 +97,7 @@ pub(super) fn read<S: Simd, const N: usize>(
     for (number, vector) in vectors.iter_mut().enumerate() {
         let bytes = &bytes[number * width..][..64];
         // Only a processor that has vectors of this size moves bytes across them in one step.
-        let words = if S::u64s::LEN == LANES {
+        let words = if const { S::u64s::LEN == LANES } {
             u8x64::from_slice(simd, bytes).swizzle_dyn(u8x64::from_slice(simd, of_all))
         } else {
             let mut pairs = [u8x16::splat(simd, 0); 4];

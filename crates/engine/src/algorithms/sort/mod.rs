@@ -1,12 +1,18 @@
 //! Sorts candidates, which brings duplicates together.
 //!
 //! Ids are dense, so a few of an entry's bits nearly decide its place. A radix sort on those is quicker than comparing,
-//! as long as the list fits in a core's own cache. Longer lists are first split in place, as in quicksort.
+//! as long as the list fits in a core's own cache. Longer lists are first split in place, as in quicksort. Where the
+//! processor has vectors of 512 bits, plain numbers are sorted more quickly still in their [`narrow`] form.
 
-use std::mem;
+mod narrow;
+mod words;
 
+use std::{hint::select_unpredictable, mem};
+
+use bytemuck::Pod;
+use fearless_simd::{Level, dispatch, prelude::*};
 use hashbrown::HashMap;
-use tessera_store::Entry;
+use tessera_store::{Entry, Flags};
 
 /// Beyond this many entries, duplicates are dropped while a partition's messages are still being opened.
 pub(crate) const UNCONSOLIDATED_ENTRIES_MAX: usize = 8 << 20;
@@ -23,14 +29,18 @@ const PIVOT_SAMPLES: usize = 31;
 
 /// Sorts `entries` and leaves one for each triple, with the flags of all.
 pub(crate) fn consolidate(entries: &mut Vec<Entry>) {
-    sort_by_bits(entries, |entry| entry.bits());
-    entries.dedup_by(|later, kept| {
-        let same = later.bare() == kept.bare();
-        if same {
-            *kept = kept.with(later.flags());
-        }
-        same
-    });
+    sort_numbers(entries);
+    let Some(mut kept) = entries.windows(2).position(|pair| pair[0].bare() == pair[1].bare()) else { return };
+    // Free of branches, which could not be predicted.
+    let mut last = entries[kept];
+    for position in kept + 1..entries.len() {
+        let entry = entries[position];
+        let is_same = entry.bare() == last.bare();
+        last = entry.with(select_unpredictable(is_same, last.flags(), Flags::NONE));
+        kept += usize::from(!is_same);
+        entries[kept] = last;
+    }
+    entries.truncate(kept + 1);
 }
 
 /// A counting sort that turns sorted entries by subject into sorted entries by object. It suits many entries with few objects.
@@ -63,20 +73,47 @@ impl ObjectCounts {
     }
 }
 
+/// Sorts `items` that are each one `u128`, and are in the order of those.
+pub(crate) fn sort_numbers<T: Pod>(items: &mut [T]) {
+    keeping_start(bytemuck::cast_slice_mut(items), |&number| number, sort_plain);
+}
+
+fn sort_plain(numbers: &mut [u128]) {
+    /// Shorter vectors are slower than the radix sort.
+    #[inline(always)]
+    fn sort<S: Simd>(simd: S, numbers: &mut [u128]) {
+        if const { S::u64s::LEN == words::LANES } {
+            narrow::sort(simd, numbers)
+        } else {
+            by_radix(numbers, |&it| it)
+        }
+    }
+    dispatch!(Level::new(), simd => sort(simd, numbers));
+}
+
 /// Does what `sort_unstable_by_key` does.
 pub(crate) fn sort_by_bits<T: Copy>(items: &mut [T], bits: impl Fn(&T) -> u128 + Copy) {
+    keeping_start(items, bits, |items| by_radix(items, bits));
+}
+
+/// Has `sort` sort `items`, less a long stretch at their start that is in order already.
+fn keeping_start<T>(items: &mut [T], bits: impl Fn(&T) -> u128 + Copy, sort: impl Fn(&mut [T])) {
     if items.len() < RADIX_ITEMS_MIN {
         return items.sort_unstable_by_key(bits);
     }
     let Some(sorted) = items.windows(2).position(|pair| bits(&pair[0]) > bits(&pair[1])) else { return };
     if sorted >= items.len() / SORTED_SHARE {
-        sort_by_bits(&mut items[sorted + 1..], bits);
+        keeping_start(&mut items[sorted + 1..], bits, sort);
         // The stable sort merges the two sorted stretches.
         items.sort_by_key(bits);
     } else {
-        let mut spare = items[..items.len().min(RADIX_BYTES_MAX / size_of::<T>())].to_vec();
-        split(items, &mut spare, bits);
+        sort(items);
     }
+}
+
+fn by_radix<T: Copy>(items: &mut [T], bits: impl Fn(&T) -> u128 + Copy) {
+    let mut spare = items[..items.len().min(RADIX_BYTES_MAX / size_of::<T>())].to_vec();
+    split(items, &mut spare, bits);
 }
 
 /// Splits `items` until they fit in `spare`.
@@ -157,7 +194,7 @@ fn deal<T: Copy>(from: &[T], to: &mut [T], digit_bits: u32, digit: impl Fn(&T) -
 #[test]
 fn sorts_as_the_standard_sort_does() {
     let random = |number: usize| xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
-    let shapes: [(&str, &dyn Fn(usize) -> u128); 8] = [
+    let shapes: [(&str, &dyn Fn(usize) -> u128); 13] = [
         ("a few sorted stretches", &|number| (number % 60_001) as u128),
         ("random", &random),
         ("falling", &|number| !(number as u128)),
@@ -165,15 +202,36 @@ fn sorts_as_the_standard_sort_does() {
         ("a flood of the least", &|number| if number % 9 == 0 { random(number) } else { 0 }),
         ("across the words", &|number| random(number) & 0xffff_ffff << 40),
         ("fields with gaps", &|number| random(number) & (7 << 120 | 0xfff << 58 | 3 << 44 | 0xfffff << 5)),
+        ("a whole word", &|number| random(number) & (u128::from(u64::MAX) << 64)),
+        ("a flood of the greatest", &|number| if number % 9 == 0 { random(number) } else { u128::MAX }),
+        ("a flood of the greatest word", &|number| {
+            u128::from(if number % 9 == 0 { random(number) as u64 } else { u64::MAX })
+        }),
+        ("every other bit", &|number| random(number) & (u128::MAX / 3)),
+        ("one bit too many", &|number| random(number) & (u128::MAX >> 63 << 30)),
         ("every magnitude", &|number| random(number) >> (number % 128)),
     ];
     for (shape, item) in shapes {
-        for length in [0, 1, 63, 64, 1000, 32_768, 32_769, 200_000] {
+        for length in (0..300).chain([1000, 32_768, 32_769, 200_000]) {
             let mut items = Vec::from_iter((0..length).map(item));
             let mut expected = items.clone();
             expected.sort_unstable();
-            sort_by_bits(&mut items, |&item| item);
-            assert!(items == expected, "{length} items, {shape}");
+            let mut by_bits = items.clone();
+            sort_by_bits(&mut by_bits, |&item| item);
+            sort_numbers(&mut items);
+            assert!(items == expected && by_bits == expected, "{length} items, {shape}");
         }
     }
+}
+
+#[test]
+fn duplicates_leave_one_entry_with_all_their_flags() {
+    use tessera_store::Id;
+    let entry = |number: u64| Entry::new(Id::MIN, Id::from_bits(number), Id::MIN);
+    let flags = [Flags::NONE, Flags::ASSERTED, Flags::KEPT];
+    let copies = |number: u64| flags[..=number as usize % 3].iter().map(move |&it| entry(number).with(it));
+    let mut entries = Vec::from_iter((0..500).rev().flat_map(copies));
+    consolidate(&mut entries);
+    let all = |number| copies(number).fold(entry(number), |all, it| all.with(it.flags()));
+    assert_eq!(entries, Vec::from_iter((0..500).map(all)));
 }

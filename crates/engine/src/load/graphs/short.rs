@@ -5,10 +5,11 @@
 
 use std::hash::Hash;
 
+use bytemuck::{Pod, Zeroable};
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Quad, Stamp};
 
-use crate::algorithms::sort_by_bits;
+use crate::algorithms::sort_numbers;
 
 const PLACE_BITS: u32 = (u128::BITS - 2 * Id::BITS) / 2;
 const SUBJECT_SHIFT: u32 = PLACE_BITS + Id::BITS;
@@ -19,7 +20,8 @@ const PLACES_MAX: usize = 1 << PLACE_BITS;
 /// With the room that a list and its hash table keep for growing.
 const PLACE_BYTES: usize = 96;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
 pub(super) struct ShortQuad(u128);
 
 impl ShortQuad {
@@ -37,7 +39,7 @@ impl ShortQuad {
 
     /// Puts the quads of each predicate together, in the order of their triples.
     pub fn group(quads: &mut [Self]) {
-        sort_by_bits(quads, |quad| quad.0);
+        sort_numbers(quads);
     }
 }
 
