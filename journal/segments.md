@@ -8,6 +8,8 @@ Identifying a term by a 128-bit hash would have spared reading text to confirm a
 takes about 5, and "exact" would have had a footnote. Confirming costs a night less than a second at 3 billion.
 
 ## Fixed-width records rather than a column library
+These were [later replaced](narrow-tuples.md) by delta-coded columns.
+
 Most reads are probes, not scans: is this candidate known, what does this key have. A block stores each entry as a record of fixed
 width relative to the block's least, so a probe searches the packed bytes and unpacks nothing else. Delta coding would save perhaps a
 byte an entry (not measured). The result is 11.6 bytes a fact for both orders and the dictionary, at 3 billion (d40335b).
