@@ -74,9 +74,9 @@ pub(crate) async fn update(
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
     let reader = Arc::new(reads.versions.open(None).await?);
     let _stop = reader.stop_on_drop();
-    let outline = reads.queries.outline(reader.clone(), request.clone()).await?;
-    let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let sender = Caller::of(head).principal();
+    let outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;
+    let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let update = Update { node, reads, updates, write: &write, sender, request, outline };
     let batch = if let Some(read) = &update.outline.reads {
         drop(reader);

@@ -1,7 +1,7 @@
 //! Typed calls between nodes.
 //!
-//! A connection carries one call at a time, so no call queues behind a file, and a
-//! call that is given up takes only its own connection with it. A request is sent at most once:
+//! A connection carries one call at a time, so no call queues behind a file. A
+//! call that is given up leaves its connection to the next, once the reply has come. A request is sent at most once:
 //! whether to retry is the caller's decision. A handler runs to its end even if the caller has
 //! gone.
 
@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
@@ -75,7 +75,7 @@ pub struct Network {
     pub throttle: Arc<Throttle>,
     pub(crate) runtimes: Runtimes,
     /// One for each lane.
-    pools: Arc<[Pool; 2]>,
+    pools: [Pool; 2],
     pub(crate) handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     pub(crate) quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
     is_own_name: Arc<RwLock<Option<NameCheck>>>,
@@ -256,10 +256,11 @@ impl Network {
             Some(connection) => connection,
             None => self.dial(address, lane).await?,
         };
-        let mut watched = Watched(&mut connection, progress);
-        self.write_frame(&mut watched, &frame, lane).await?;
+        self.write_frame(&mut Watched(&mut connection, progress), &frame, lane).await?;
         drop(frame);
-        let reply = wire::read_frame(&mut watched).await?;
+        let (first, mut connection) = pool.await_reply(address, connection).await?;
+        progress.note_now();
+        let reply = wire::read_frame(&mut [first].chain(Watched(&mut connection, progress))).await?;
         pool.give_back(address, connection);
         Ok(reply)
     }

@@ -27,9 +27,13 @@ impl Progress {
         }
     }
 
+    pub fn note_now(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
         if poll.is_ready() {
-            *self.0.lock() = Instant::now();
+            self.note_now();
         }
         poll
     }

@@ -258,3 +258,31 @@ async fn a_transfer_outlasts_its_limit_for_as_long_as_it_makes_progress() {
     assert_eq!(caller.transfer(&slow.address, &request, limit).await.unwrap(), request.0);
     assert!(matches!(caller.transfer(&slow.address, &Hang, limit / 50).await, Err(PeerError::TimedOut)));
 }
+
+#[tokio::test]
+async fn a_call_that_is_cancelled_leaves_its_connection_to_the_next() {
+    let (server, client, (listener, proxy)) = (network(Some("one")), network(Some("one")), listen().await);
+    let served = tessera_peer::offset_port(&echoing(&server).await.address, 1).unwrap();
+    let (dialled, connections) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        while let (Ok((mut asked, _)), Ok(())) = (listener.accept().await, dialled.send(())) {
+            let mut answering = tokio::net::TcpStream::connect(&served).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut asked, &mut answering).await });
+        }
+    });
+    let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    server.handle(move |Hang| {
+        let (answer, answered) = tokio::sync::oneshot::channel::<()>();
+        arrived.send(answer).unwrap();
+        async { _ = answered.await }
+    });
+    for _ in 0..50 {
+        tokio::select! {
+            early = client.call(&proxy, &Hang, PATIENCE) => panic!("answered: {early:?}"),
+            _answered_when_dropped = arrivals.recv() => {}
+        }
+    }
+    let request = Echo(vec![7; 100].into());
+    assert_eq!(client.call(&proxy, &request, PATIENCE).await.unwrap(), request.0);
+    assert!(connections.try_iter().count() < 25);
+}

@@ -9,6 +9,11 @@ use crate::error::Result;
 
 /// The nodes that can work for one query.
 pub trait Cluster {
+    /// Says that the query is about to cost much. Returns when it may go on, and fails if there are too many such.
+    fn expect_heavy(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Has each of the stage's tasks done. An earlier stage is given up.
     fn start(&self, stage: Stage) -> Result<()>;
 

@@ -1,9 +1,8 @@
 //! Keeps heavy reads from starving look-ups and the run.
 //!
-//! What a query will cost cannot be told from its text. So each starts as a look-up, and one that turns out
-//! not to be gives its permit back and waits for one of a few heavy ones. Its requests then also queue apart at
-//! the owners, where they get at most half of the cores, and those at the priority of a run. Its tasks may have
-//! every core, at that priority too.
+//! Each query starts as a look-up. One that its plan or its cost so far shows to be heavy gives that place back, and waits for one of a few heavy
+//! ones. Its requests then also queue apart at the owners, where they get at most half of the cores, and those at the priority of a run. Its tasks may have
+//! every core, at that priority too. The places of look-ups, heavy queries and tasks are [shared fairly](crate::gate) among the tokens.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +14,17 @@ use tessera_sandbox::Pool;
 use tokio::sync::{OwnedSemaphorePermit as Permit, Semaphore};
 use tokio::time::timeout;
 
+use crate::gate::{Gate, Place, SenderId};
+
 /// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
 const LOOK_UPS_MAX: usize = 128;
 const LOOK_UP_BYTES: usize = 4 << 20;
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
+/// A heavy query that passed for a look-up has had its first moments at their priority. If there was then no place for it, its sender
+/// has few look-ups at once for this long. Otherwise a stream of such queries would take every core.
+const RESTRAINT: Duration = Duration::from_secs(1);
 const EXPORTS_MAX: usize = 8;
-const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
+pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 /// After this, a task goes back to its query, which may have another place for it.
 const TASK_QUEUE_TIME_MAX: Duration = Duration::from_millis(250);
 /// What a task usually takes at most.
@@ -41,10 +45,10 @@ pub(crate) enum Weight {
 }
 
 pub(crate) struct Admission {
-    look_ups: Arc<Semaphore>,
-    pub heavy_queries: Arc<Semaphore>,
-    pub heavy_queue: Arc<Semaphore>,
-    tasks: Arc<Semaphore>,
+    look_ups: Gate,
+    restrained_look_ups: usize,
+    heavy_queries: Gate,
+    tasks: Gate,
     exports: Arc<Semaphore>,
     export_threads: Arc<Semaphore>,
     /// In KiB.
@@ -55,7 +59,7 @@ pub(crate) struct Admission {
     audits: Arc<Semaphore>,
     /// For answering as an owner: one for each [`Weight`].
     owner_permits: [Arc<Semaphore>; 5],
-    /// Together, the heavy queries get their share of the node's memory.
+    /// Together, the heavy queries of one sender get their share of the node's memory.
     pub query_memory_bytes: usize,
     /// For queries and updates. They hold all of these to that share, whatever they do.
     pub sandboxes: Pool,
@@ -69,10 +73,10 @@ impl Admission {
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
         let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
         Self {
-            look_ups: semaphore((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX)),
-            heavy_queries: semaphore(heavy),
-            heavy_queue: semaphore(HEAVY_QUERIES_WAITING_MAX),
-            tasks: semaphore((share_bytes / TASK_BYTES).min(task_permits(config.workers))),
+            look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX),
+            restrained_look_ups: config.workers,
+            heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
+            tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
             exports: semaphore(EXPORTS_MAX),
             export_threads: semaphore(config.memory().export_threads() as usize),
             large_proofs: semaphore(large_proofs_max),
@@ -91,16 +95,20 @@ impl Admission {
         acquire(&self.owner_permits[weight as usize]).await
     }
 
-    pub async fn task_permit(&self) -> Option<Permit> {
-        timeout(TASK_QUEUE_TIME_MAX, acquire(&self.tasks)).await.ok()
+    pub async fn task(&self, sender: SenderId) -> Option<Place> {
+        self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
     }
 
-    pub async fn look_up(&self) -> Result<Permit, Error> {
-        queue_for(&self.look_ups, 1, "queries").await
+    pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
+        self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
     }
 
-    pub async fn heavy_query(&self) -> Result<Permit, Error> {
-        queue_for(&self.heavy_queries, 1, "heavy queries").await
+    pub async fn heavy_query(&self, sender: SenderId, patience: Duration) -> Result<Place, Error> {
+        self.heavy_queries.enter(sender, patience).await.ok_or_else(|| too_many("heavy queries"))
+    }
+
+    pub fn restrain(&self, sender: SenderId) {
+        self.look_ups.restrain(sender, self.restrained_look_ups, RESTRAINT);
     }
 
     pub async fn export(&self) -> Result<Permit, Error> {
@@ -133,7 +141,11 @@ impl Admission {
 
 async fn queue_for(permits: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {
     let permit = timeout(QUEUE_TIME_MAX, permits.clone().acquire_many_owned(count)).await;
-    Ok(permit.map_err(|_| Error::Unavailable(format!("too many {what} at once")))?.expect("nobody closes it"))
+    Ok(permit.map_err(|_| too_many(what))?.expect("nobody closes it"))
+}
+
+fn too_many(what: &str) -> Error {
+    Error::Unavailable(format!("too many {what} at once"))
 }
 
 /// How many heavy requests an owner works on at once.
@@ -146,6 +158,6 @@ pub(crate) fn task_permits(workers: usize) -> usize {
     2 * workers
 }
 
-pub(crate) async fn acquire(permits: &Arc<Semaphore>) -> Permit {
+async fn acquire(permits: &Arc<Semaphore>) -> Permit {
     permits.clone().acquire_owned().await.expect("nobody closes the semaphore")
 }

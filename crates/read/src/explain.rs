@@ -14,6 +14,7 @@ use tessera_sandbox::{Parent, Task};
 use tokio::task::spawn_blocking;
 
 use crate::batches::earliest_batches;
+use crate::gate::SenderId;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
 use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions};
@@ -46,7 +47,7 @@ impl Queries {
         let turn = self.versions.admission.export().await?;
         let _stop = reader.stop_on_drop();
         let rules = catalog.rules_of(&catalog.main.versions[&version]).clone();
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up(SenderId::default()).await?);
         let prove = spawn_blocking(move || {
             let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;
             supervisor.run(&ProofSearch { grant: supervisor.grant(), rules, fact }, Ok)

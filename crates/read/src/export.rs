@@ -11,7 +11,9 @@ use tessera_node::{Error, now_ms};
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
+use crate::admission::QUEUE_TIME_MAX;
 use crate::change_log::NetChanges;
+use crate::gate::SenderId;
 use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions, find_version};
 
@@ -55,7 +57,8 @@ impl Versions {
         let readers = readers.collect::<Result<_, _>>()?;
         let same_ids = ends.is_some_and(|[from, to]| catalog.have_same_ids(from, to));
         // Adding up many steps takes as much memory as a heavy query.
-        let permit = if steps.is_empty() { None } else { Some(self.admission.heavy_query().await?) };
+        let place = self.admission.heavy_query(SenderId::default(), QUEUE_TIME_MAX);
+        let permit = if steps.is_empty() { None } else { Some(place.await?) };
         let output = self.stream(readers, move |closures, threads, out| {
             let (mut changes, _until_done) = (NetChanges::new(&steps, form, is_reversed, out)?, permit);
             if let Some([from, to]) = ends {

@@ -9,6 +9,7 @@ use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, Structures};
 
 use crate::batches::{batches_in, with_chunk};
+use crate::gate::SenderId;
 use crate::versions::{VersionReader, Versions};
 
 const LISTED_MAX: usize = 10_000;
@@ -106,7 +107,7 @@ impl Versions {
 impl VersionReader {
     /// Whether a named graph, or the unnamed one, holds anything.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
-        let _permit = self.replicas.versions.admission.look_up().await?;
+        let _permit = self.replicas.versions.admission.look_up(SenderId::default()).await?;
         self.run(move |closure| closure.holds_any_in(graph.as_deref())).await
     }
 }

@@ -10,6 +10,7 @@ mod batches;
 mod change_log;
 mod explain;
 mod export;
+mod gate;
 mod graphs;
 mod queries;
 mod reports;

@@ -3,6 +3,7 @@
 mod as_sent;
 mod clients;
 mod endpoint;
+mod fairness;
 mod first_questions;
 mod kept_changes;
 mod long_reads;

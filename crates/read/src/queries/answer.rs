@@ -53,7 +53,7 @@ impl Queries {
         sender: Principal,
     ) -> Result<QueryOutput, tessera_node::Error> {
         self.versions.node.network.throttle.note_query();
-        let permit = self.versions.admission.look_up().await?;
+        let permit = self.versions.admission.look_up(sender.id()).await?;
         let (listed, media_type) =
             (self.running.add(sender, &reader, &request.text), Arc::new(OnceLock::new()));
         let (queries, chosen) = (self.clone(), media_type.clone());

@@ -29,6 +29,7 @@ use super::spill;
 use super::spill::SpillError;
 use super::tasks::{RunTask, TaskFailure, run};
 use crate::admission::task_permits;
+use crate::gate::SenderId;
 use crate::versions::{Replicas, too_late};
 
 const RENEW_EVERY: Duration = Duration::from_millis(500);
@@ -72,9 +73,14 @@ struct RunningStage {
 }
 
 impl<'a> Dispatch<'a> {
-    pub fn of_query(queries: &'a Arc<Queries>, replicas: &'a Replicas, time_limit: Duration) -> Self {
+    pub fn of_query(
+        queries: &'a Arc<Queries>,
+        replicas: &'a Replicas,
+        sender: SenderId,
+        time_limit: Duration,
+    ) -> Self {
         let (id, version) = (fastrand::u64(..), replicas.version.number);
-        let query = QueryInfo { id, version, time_limit, elapsed: Duration::ZERO };
+        let query = QueryInfo { id, sender, version, time_limit, elapsed: Duration::ZERO };
         Self { workers: Some(RefCell::default()), ..Self::of_task(queries, replicas, query) }
     }
 
@@ -98,6 +104,10 @@ impl<'a> Dispatch<'a> {
     /// Fails if the query's time is up.
     pub fn check_time(&self) -> Result<(), Error> {
         if self.elapsed() > self.time_limit() { Err(too_late(self.time_limit())) } else { Ok(()) }
+    }
+
+    pub fn sender(&self) -> SenderId {
+        self.clock.0.sender
     }
 
     pub fn time_limit(&self) -> Duration {

@@ -16,6 +16,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::gate::SenderId;
+
 const LEASE_TIME: Duration = Duration::from_secs(5);
 const EXPIRE_EVERY: Duration = Duration::from_millis(250);
 
@@ -24,6 +26,7 @@ const EXPIRE_EVERY: Duration = Duration::from_millis(250);
 pub(crate) struct QueryInfo {
     /// Random.
     pub id: u64,
+    pub sender: SenderId,
     pub version: u64,
     pub time_limit: Duration,
     /// When this was sent.

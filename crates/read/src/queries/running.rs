@@ -4,6 +4,7 @@
 //! kept only in memory and only while its query runs, and is no longer shown once a purge has dropped the version that it reads.
 
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use tessera_node::{Error, Node, shortened};
 use tessera_peer::Call;
 use tokio_util::sync::CancellationToken;
 
+use crate::gate::SenderId;
 use crate::versions::VersionReader;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -28,6 +30,15 @@ pub struct Principal {
     pub name: Option<String>,
     /// Whether it may see and cancel the queries of others.
     pub is_admin: bool,
+}
+
+impl Principal {
+    /// The same for all tokens of one name. Without a name, it goes by the client's address.
+    pub(crate) fn id(&self) -> SenderId {
+        let mut hasher = DefaultHasher::new();
+        self.name.as_ref().unwrap_or(&self.description).hash(&mut hasher);
+        SenderId(hasher.finish())
+    }
 }
 
 /// The queries and updates that are being evaluated on one node.

@@ -27,6 +27,7 @@ pub(crate) enum SandboxCall<P = ()> {
     NamedGraphs,
     Estimates(View, Vec<Pattern>),
     Ask(Vec<(usize, Request)>),
+    ExpectHeavy,
     Start(Stage),
     Next,
     Spill(ByteBuf),
@@ -45,6 +46,7 @@ pub(crate) enum SandboxReply<'a> {
     NamedGraphs(&'a [Id]),
     Estimates(Vec<Estimate>),
     Ask(Vec<Reply>),
+    ExpectHeavy(Result<(), Error>),
     Start(()),
     Next(ByteBuf),
     Spill(SpillExtent),
@@ -69,6 +71,7 @@ impl<P> SandboxCall<P> {
                 SandboxReply::Estimates(closure.fetch_estimates(view, &patterns)?)
             }
             Self::Ask(requests) => SandboxReply::Ask(closure.ask(requests)?),
+            Self::ExpectHeavy => SandboxReply::ExpectHeavy(cluster.expect_heavy()),
             Self::Start(stage) => SandboxReply::Start(cluster.start(stage)?),
             Self::Next => SandboxReply::Next(cluster.next()?),
             Self::Spill(bytes) => SandboxReply::Spill(cluster.spill(bytes)?),
@@ -139,6 +142,10 @@ impl Shards for ParentNode {
 }
 
 impl Cluster for ParentNode {
+    fn expect_heavy(&self) -> Result<(), Error> {
+        self.0.call(&<SandboxCall>::ExpectHeavy)
+    }
+
     fn start(&self, stage: Stage) -> Result<(), Error> {
         self.0.call::<()>(&<SandboxCall>::Start(stage));
         Ok(())

@@ -11,14 +11,12 @@ use tessera_node::Error as NodeError;
 use tessera_query::Error;
 use tessera_sandbox::{Lease, Task, Usage};
 use tokio::runtime::Handle;
-use tokio::sync::OwnedSemaphorePermit as Permit;
-use tokio::time::timeout;
 
 use super::dispatch::Dispatch;
 use super::leases::QueryInfo;
 use super::sandboxed::{ReadGrant, SandboxCall, SandboxReply};
 use super::shared::Queries;
-use crate::admission::acquire;
+use crate::gate::Place;
 use crate::stream::{OutputWriter, QUEUED_BYTES_MAX, STALL_TIME_MAX};
 use crate::versions::VersionReader;
 
@@ -40,17 +38,18 @@ pub(crate) struct Supervisor<'a> {
     cpu_time: Cell<Duration>,
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
-    permit: Cell<Option<Permit>>,
+    permit: Cell<Option<Place>>,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(
         queries: &'a Arc<Queries>,
         reader: &'a VersionReader,
-        permit: Permit,
+        permit: Place,
         time_limit: Duration,
     ) -> Result<Self, NodeError> {
-        Self::with(queries, reader, Dispatch::of_query(queries, &reader.replicas, time_limit), Some(permit))
+        let dispatch = Dispatch::of_query(queries, &reader.replicas, permit.sender(), time_limit);
+        Self::with(queries, reader, dispatch, Some(permit))
     }
 
     /// For a task of a query that has its permit on some node.
@@ -66,7 +65,7 @@ impl<'a> Supervisor<'a> {
         queries: &'a Queries,
         reader: &'a VersionReader,
         dispatch: Dispatch<'a>,
-        permit: Option<Permit>,
+        permit: Option<Place>,
     ) -> Result<Self, NodeError> {
         let (sandbox, heavy) = (queries.versions.admission.sandboxes.lease()?, Cell::new(permit.is_none()));
         Ok(Self {
@@ -98,6 +97,14 @@ impl<'a> Supervisor<'a> {
         };
         let mut open = None;
         let answer = |call: SandboxCall<P>| {
+            // A refusal is a reply, so that the sandbox need not be killed, and another started.
+            if matches!(call, SandboxCall::ExpectHeavy) {
+                return Ok(SandboxReply::ExpectHeavy(if self.heavy.get() {
+                    Ok(())
+                } else {
+                    self.make_heavy()
+                }));
+            }
             self.proceed()?;
             let is_heavy = match &call {
                 SandboxCall::Start(_) | SandboxCall::Spill(_) => true,
@@ -125,7 +132,14 @@ impl<'a> Supervisor<'a> {
             return Err(Error::Cancelled);
         }
         self.dispatch.check_time()?;
-        if !self.heavy.get() && self.has_become_heavy() { self.make_heavy() } else { Ok(()) }
+        if self.heavy.get() || !self.has_become_heavy() {
+            return Ok(());
+        }
+        let outcome = self.make_heavy();
+        if matches!(outcome, Err(Error::Unavailable(_))) && self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX {
+            self.queries.versions.admission.restrain(self.dispatch.sender());
+        }
+        outcome
     }
 
     /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
@@ -143,7 +157,7 @@ impl<'a> Supervisor<'a> {
         self.permit.set(None);
         let resume = self.reader.replicas.cancelled.run_until_cancelled(async {
             out.room(STALL_TIME_MAX).await?;
-            self.permit.set(Some(acquire(&self.queries.versions.admission.heavy_queries).await));
+            self.wait_for_place(self.dispatch.time_limit()).await.map_err(io::Error::other)?;
             io::Result::Ok(())
         });
         self.sandbox.while_waiting(|| Handle::current().block_on(resume)).transpose()?;
@@ -157,15 +171,16 @@ impl<'a> Supervisor<'a> {
     }
 
     async fn promote(&self) -> Result<(), Error> {
-        let busy = || Error::Unavailable("too many heavy queries at once".to_owned());
-        let admission = &self.queries.versions.admission;
         self.heavy.set(true);
         self.permit.set(None);
-        let _queueing = admission.heavy_queue.try_acquire().map_err(|_| busy())?;
-        let patience = (self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed());
-        let permit = timeout(patience, acquire(&admission.heavy_queries)).await.map_err(|_| busy())?;
-        self.permit.set(Some(permit));
+        self.wait_for_place((self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed())).await?;
         self.reader.mark_heavy();
+        Ok(())
+    }
+
+    async fn wait_for_place(&self, patience: Duration) -> Result<(), Error> {
+        let admission = &self.queries.versions.admission;
+        self.permit.set(Some(admission.heavy_query(self.dispatch.sender(), patience).await?));
         Ok(())
     }
 }

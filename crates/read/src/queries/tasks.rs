@@ -54,7 +54,7 @@ pub(super) async fn run(
     catch_up(&versions.node, query.version).await.map_err(TaskFailure::Interrupted)?;
     let lease_ended = queries.leases.begin(query);
     let permit = match needs_permit {
-        true => Some(versions.admission.task_permit().await.ok_or(TaskFailure::Busy)?),
+        true => Some(versions.admission.task(query.sender).await.ok_or(TaskFailure::Busy)?),
         false => None,
     };
     let reader = versions.open_in(&versions.node.consensus.local(), Some(query.version));

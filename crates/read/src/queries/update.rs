@@ -88,8 +88,9 @@ impl Queries {
         self: &Arc<Self>,
         reader: Arc<VersionReader>,
         request: Arc<UpdateRequest>,
+        sender: &Principal,
     ) -> Result<Outline, NodeError> {
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up(sender.id()).await?);
         let outline = spawn_blocking(move || {
             Supervisor::new(&queries, &reader, permit, request.time_limit)?
                 .run(&OutlineEvaluation(request), Ok)
@@ -106,8 +107,8 @@ impl Queries {
         sender: Principal,
         scope: Scope,
     ) -> Result<impl Iterator<Item = Result<Chunk, NodeError>> + use<>, NodeError> {
-        let listed = self.running.add(sender, &reader, &request.text);
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up().await?);
+        let (id, listed) = (sender.id(), self.running.add(sender, &reader, &request.text));
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up(id).await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
         spawn_blocking(move || {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);

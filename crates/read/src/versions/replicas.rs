@@ -220,7 +220,7 @@ impl Replicas {
                 }
             }
         }
-        // A call that is dropped takes its connection with it, and the next read would have to dial.
+        // Until the loser of a hedge has answered, it counts as owing a reply.
         if weight == Weight::Light && !calls.is_empty() {
             self.runtime.spawn(calls.count());
         }

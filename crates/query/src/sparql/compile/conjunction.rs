@@ -6,7 +6,7 @@ use spargebra::algebra::{Expression, GraphPattern};
 
 use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::{Needed, PlanBuilder};
-use super::cost::{CHEAP, MANY_ROWS};
+use super::cost::{CHEAP, HEAVY, MANY_ROWS};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
 use super::rewrite::is_marker;
 use super::{ActiveGraph, Compiler};
@@ -27,6 +27,8 @@ impl Compiler<'_> {
     ) -> Result<()> {
         let atoms = self.atoms(plan, pattern, tests);
         let order = self.order(plan, &atoms)?;
+        // The count of one pattern is read from headers, and an EXISTS stops at its first match.
+        self.is_heavy |= order.cost > HEAVY && atoms.len() > 1 && !plan.has_input && !self.wants_first_rows;
         if order.cost > CHEAP {
             self.has_cliques = self.statistics.closure.aliases()?.all > 0;
         }

@@ -29,6 +29,8 @@ const PROBE: f64 = 2.0;
 const COMPUTE: f64 = 6.0;
 /// An order that costs less is not worth improving, nor a round trip for better estimates.
 pub(super) const CHEAP: f64 = 5000.0;
+/// A join that costs a second is no look-up, even if the estimate is ten times too high.
+pub(super) const HEAVY: f64 = 4e6;
 /// With fewer rows, a step that only makes later ones cheaper does not pay.
 pub(super) const MANY_ROWS: f64 = 1000.0;
 

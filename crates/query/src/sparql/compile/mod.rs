@@ -90,6 +90,7 @@ pub(super) fn compile(
         joins: 0,
         is_shown,
         has_cliques: true,
+        is_heavy: false,
         relations: HashMap::new(),
         wants_first_rows: matches!(query, Query::Ask { .. }),
         has_refused_table: false.into(),
@@ -120,6 +121,9 @@ pub(super) fn compile(
     if compiler.names.len() > VARIABLES_MAX {
         return Err(Error::BadQuery(format!("the query has more than {VARIABLES_MAX} variables")));
     }
+    if let Some(cluster) = closure.shards.cluster().filter(|_| compiler.is_heavy && !is_shown) {
+        cluster.expect_heavy()?;
+    }
     Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names: compiler.names })
 }
 
@@ -143,6 +147,8 @@ struct Compiler<'a> {
     has_refused_table: Cell<bool>,
     /// Whether the closure may have cliques. Only for a large query is it worth asking.
     has_cliques: bool,
+    /// Whether some join is expected to cost much, and no LIMIT will cut it short.
+    is_heavy: bool,
 }
 
 impl<'a> Compiler<'a> {

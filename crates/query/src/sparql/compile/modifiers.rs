@@ -46,7 +46,9 @@ impl Compiler<'_> {
             // With the same numbers for its variables and joins, it often turns out to be the same plan.
             let width = self.names.len();
             (self.names, self.numbers, self.joins) = before;
+            let was_heavy = self.is_heavy;
             let for_all = self.window(inner, needed, PlanBuilder::default(), &[], false)?;
+            self.is_heavy &= was_heavy || limit.is_none();
             (self.names.len()..width).for_each(|_| _ = self.fresh());
             quick = Some(replace(&mut plan, for_all).steps).filter(|quick| !is_same(quick, &plan.steps));
         }

@@ -80,6 +80,7 @@ impl Evaluator<'_> {
         limit: Option<usize>,
         take: impl FnMut(Row) -> Result<()>,
     ) -> Result<()> {
+        self.cluster().expect_heavy()?;
         let (thresholds, partitions) = (self.cluster().thresholds(), self.closure.layout().partitions);
         let planner =
             StagePlanner { evaluator: self, thresholds, partitions, held: self.budget.hold(0)?.into() };
