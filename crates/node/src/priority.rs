@@ -9,17 +9,26 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// Such work gets about a tenth of a core that the node wants too.
-#[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
 /// Lowers the priority of this thread and of those that it starts, where threads have one of their own.
 pub fn lower() {
+    lower_by(NICENESS);
+}
+
+/// The same, but so far that it yields to the threads that have been [lowered](lower) too.
+pub fn lower_to_idle() {
+    lower_by(2 * NICENESS);
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn lower_by(niceness: i32) {
     #[cfg(target_os = "linux")]
     {
         use rustix::process::{getpid, getpriority_process, setpriority_process};
         // From that of the main thread, since this one's may be low already.
         let lowered =
-            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + NICENESS));
+            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + niceness));
         if let Err(error) = lowered {
             tracing::debug!(%error, "cannot lower the priority");
         }

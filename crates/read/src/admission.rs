@@ -23,6 +23,8 @@ const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query that passed for a look-up has had its first moments at their priority. If there was then no place for it, its sender
 /// has few look-ups at once for this long. Otherwise a stream of such queries would take every core.
 const RESTRAINT: Duration = Duration::from_secs(1);
+/// For so long after a token's last task, it is expected to send more.
+const RIVAL_REMEMBERED: Duration = Duration::from_secs(10);
 const EXPORTS_MAX: usize = 8;
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 /// After this, a task goes back to its query, which may have another place for it.
@@ -97,6 +99,10 @@ impl Admission {
 
     pub async fn task(&self, sender: SenderId) -> Option<Place> {
         self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
+    }
+
+    pub fn has_rival_for_tasks(&self, sender: SenderId) -> bool {
+        self.tasks.has_had_others(sender, RIVAL_REMEMBERED)
     }
 
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {

@@ -26,6 +26,8 @@ struct State {
     held: usize,
     waiting: usize,
     arrivals: u64,
+    /// The last two senders who came, the latest first, and when each last did.
+    latest: [Option<(SenderId, Instant)>; 2],
 }
 
 #[derive(Default)]
@@ -50,8 +52,15 @@ impl Gate {
     /// A sender who is alone may hold `places`, and have `queue_length` more waiting. All together may have twice that.
     pub fn new(places: usize, queue_length: usize) -> Self {
         let (places, queue_length_max) = (2 * places, queue_length.saturating_mul(2));
-        let state =
-            State { places, queue_length_max, senders: HashMap::new(), held: 0, waiting: 0, arrivals: 0 };
+        let state = State {
+            places,
+            queue_length_max,
+            senders: HashMap::new(),
+            held: 0,
+            waiting: 0,
+            arrivals: 0,
+            latest: [None; 2],
+        };
         Self(Arc::new(state.into()))
     }
 
@@ -60,6 +69,11 @@ impl Gate {
         let (arrival, admitted) = self.0.lock().arrive(sender, patience)?;
         let place = Place { state: self.0.clone(), sender, arrival };
         timeout(patience, admitted).await.is_ok().then_some(place)
+    }
+
+    /// Whether anybody but `sender` has asked for a place within this `time`.
+    pub fn has_had_others(&self, sender: SenderId, time: Duration) -> bool {
+        self.0.lock().latest.iter().flatten().any(|(who, when)| *who != sender && when.elapsed() < time)
     }
 
     /// Gives `sender` no place beyond so many for a `time`.
@@ -76,6 +90,9 @@ fn is_within_share(own: usize, taken: usize, all: usize) -> bool {
 impl State {
     fn arrive(&mut self, sender: SenderId, patience: Duration) -> Option<(u64, oneshot::Receiver<()>)> {
         let (now, (admit, admitted)) = (Instant::now(), oneshot::channel());
+        if let Some(other) = self.latest[0].replace((sender, now)).filter(|(who, _)| *who != sender) {
+            self.latest[1] = Some(other);
+        }
         let (ahead, first_since) =
             self.senders.get(&sender).map_or((0, None), |tally| (tally.waiting.len(), tally.first_since));
         let expected = first_since.map_or(Duration::ZERO, |since| (now - since) * ahead as u32);
@@ -153,6 +170,7 @@ mod tests {
         let gate = Gate::new(4, 2);
         let held = [1, 2, 3, 4, 5].map(|sender| take_all(&gate, sender));
         assert_eq!(held.each_ref().map(Vec::len), [4, 2, 1, 1, 0]);
+        assert!([1, 5].iter().all(|sender| gate.has_had_others(SenderId(*sender), PATIENCE)));
         drop(held);
         assert!(gate.0.lock().senders.is_empty());
 
@@ -175,6 +193,7 @@ mod tests {
     async fn a_queue_that_moves_too_slowly_for_a_newcomer_refuses_it_at_once() {
         let (gate, patience) = (Gate::new(1, 9), Duration::from_millis(5));
         let (_held, mut first) = (take_all(&gate, 1), Box::pin(gate.enter(SenderId(1), PATIENCE)));
+        assert!(!gate.has_had_others(SenderId(1), PATIENCE));
         assert!(timeout(2 * patience, &mut first).await.is_err());
         assert!(matches!(gate.enter(SenderId(1), patience).now_or_never(), Some(None)));
     }

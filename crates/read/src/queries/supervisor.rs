@@ -120,6 +120,9 @@ impl<'a> Supervisor<'a> {
                 SandboxCall::Service(call) => {
                     SandboxReply::Service(self.queries.services.answer(call, &mut open, || self.proceed())?)
                 }
+                SandboxCall::HasRival => SandboxReply::HasRival(
+                    self.queries.versions.admission.has_rival_for_tasks(self.dispatch.sender()),
+                ),
                 other => other.answer(&self.reader.closure, &self.dispatch, &mut take)?,
             })
         };
