@@ -54,3 +54,21 @@ The local test (`runs/busy.rs`) gives each node's runtime one thread, and blocks
 
 ## The second question for a cluster
 Does the run that never ended now end in one attempt, and what does a pause of the leader cost it? The fault needs eight partners for each node, so this takes the twelve machines of the report.
+
+**It does.** The build was a08891d4 before its last rebase, with 16 units of code generation. Such machines differ in speed by up to a factor of two from one day to the next.
+
+| | 0.3, as reported | first trial | second trial |
+|---|---|---|---|
+| pauses of the leader's process | none | 1 s | 2.5 s, and later 1 s |
+| attempts | 3, and then a fourth | 1 | 1 |
+| elections during the run | | 0 | 1, in the longer pause |
+| round 0 | 8 to 11 minutes, never recorded | 251 s | 274 s |
+| the worst `/healthz`, outside the pauses | 2.5 s | 0.36 s | 0.48 s |
+| the end | nothing in half an hour | stopped in round 9, as the disks were about to fill | **published in 715 s**: 4.25 billion triples, and 30 of 30 answers right |
+
+No node logged a warning while either run went on. In the pause of 2.5 s a new leader was elected after 2.0 s, and another member's loading went on at its usual pace, since only the node's process was paused and not its reasoning process.
+
+**What failed: 24 GB of disk are too little for 150 million triples.** Around round 8 the segments are merged, and a disk then has old and new ones together: 21.3 GB beside the chunks.
+So the second trial kept one copy of each batch, and a reserve of 64 MiB, which left 2.3 GB free at the worst moment. The segments had their two copies. That peak is a matter for the engine.
+
+These machines loaded twice as fast as those of the report, and 0.3 was not run on them again. So the first column is no comparison in turn.
