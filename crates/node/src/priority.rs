@@ -5,30 +5,36 @@
 
 use std::sync::LazyLock;
 
+use rustix::process::Pid;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// Such work gets about a tenth of a core that the node wants too.
+#[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
 /// Lowers the priority of this thread and of those that it starts, where threads have one of their own.
 pub fn lower() {
-    lower_by(NICENESS);
+    lower_thread(None);
 }
 
-/// The same, but so far that it yields to the threads that have been [lowered](lower) too.
-pub fn lower_to_idle() {
-    lower_by(2 * NICENESS);
+/// The same for all the threads that a child process has.
+pub fn lower_process(child: Pid) {
+    let threads =
+        std::fs::read_dir(format!("/proc/{}/task", child.as_raw_pid())).into_iter().flatten().flatten();
+    for thread in threads.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?)) {
+        lower_thread(Some(thread));
+    }
 }
 
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn lower_by(niceness: i32) {
+fn lower_thread(thread: Option<Pid>) {
     #[cfg(target_os = "linux")]
     {
         use rustix::process::{getpid, getpriority_process, setpriority_process};
         // From that of the main thread, since this one's may be low already.
         let lowered =
-            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + niceness));
+            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(thread, main + NICENESS));
         if let Err(error) = lowered {
             tracing::debug!(%error, "cannot lower the priority");
         }

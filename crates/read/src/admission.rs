@@ -20,11 +20,9 @@ use crate::gate::{Gate, Place, SenderId};
 const LOOK_UPS_MAX: usize = 128;
 const LOOK_UP_BYTES: usize = 4 << 20;
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
-/// A heavy query that passed for a look-up has had its first moments at their priority. If there was then no place for it, its sender
-/// has few look-ups at once for this long. Otherwise a stream of such queries would take every core.
-const RESTRAINT: Duration = Duration::from_secs(1);
-/// For so long after a token's last task, it is expected to send more.
-const RIVAL_REMEMBERED: Duration = Duration::from_secs(10);
+/// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
+/// So once one of them finds no place, its sender has few look-ups at once for this long, if others have sent any as lately.
+const RESTRAINT: Duration = Duration::from_secs(3);
 const EXPORTS_MAX: usize = 8;
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 /// After this, a task goes back to its query, which may have another place for it.
@@ -76,7 +74,7 @@ impl Admission {
         let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
         Self {
             look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX),
-            restrained_look_ups: config.workers,
+            restrained_look_ups: config.workers.div_ceil(2),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
             tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
             exports: semaphore(EXPORTS_MAX),
@@ -101,10 +99,6 @@ impl Admission {
         self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
     }
 
-    pub fn has_rival_for_tasks(&self, sender: SenderId) -> bool {
-        self.tasks.has_had_others(sender, RIVAL_REMEMBERED)
-    }
-
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
         self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
     }
@@ -114,7 +108,9 @@ impl Admission {
     }
 
     pub fn restrain(&self, sender: SenderId) {
-        self.look_ups.restrain(sender, self.restrained_look_ups, RESTRAINT);
+        if self.look_ups.has_had_others(sender, RESTRAINT) {
+            self.look_ups.restrain(sender, self.restrained_look_ups, RESTRAINT);
+        }
     }
 
     pub async fn export(&self) -> Result<Permit, Error> {

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -49,6 +50,7 @@ pub struct Lease<'a> {
     pool: &'a Pool,
     id: Pid,
     sandbox: Mutex<Option<Sandbox>>,
+    is_spoilt: AtomicBool,
 }
 
 impl Pool {
@@ -61,7 +63,12 @@ impl Pool {
     pub fn lease(&self) -> Result<Lease<'_>, Ended> {
         let sandbox = self.take_idle().map_or_else(Sandbox::start, Ok)?;
         self.members.lock().sizes.entry(sandbox.id()).or_insert((State::Working, 0));
-        Ok(Lease { pool: self, id: sandbox.id(), sandbox: Mutex::new(Some(sandbox)) })
+        Ok(Lease {
+            pool: self,
+            id: sandbox.id(),
+            sandbox: Mutex::new(Some(sandbox)),
+            is_spoilt: false.into(),
+        })
     }
 
     /// Waits for one, or for the turn to start one.
@@ -130,7 +137,7 @@ impl Lease<'_> {
         };
         // What it has kept would count against the next task.
         let bytes = sandbox.memory_bytes();
-        if bytes <= pool.task_bytes_max / 4 {
+        if bytes <= pool.task_bytes_max / 4 && !self.is_spoilt.load(Relaxed) {
             pool.note(*id, bytes);
             let mut members = pool.members.lock();
             members.set(*id, State::Idle);
@@ -141,6 +148,12 @@ impl Lease<'_> {
             pool.has_idle.notify_one();
         }
         Ok(outcome)
+    }
+
+    /// For a `watch` that makes a lasting `change` to the process, which then gets no other task.
+    pub fn spoil(&self, change: impl FnOnce(Pid)) {
+        self.is_spoilt.store(true, Relaxed);
+        change(self.id);
     }
 
     /// For a `watch` that holds the task up: during `wait`, little is lost if it is killed.

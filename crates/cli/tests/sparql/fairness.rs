@@ -48,6 +48,11 @@ fn a_token_that_has_taken_all_it_may_leaves_room_for_another() {
     wait_until("his places are taken", || cluster.tessera(&["queries", "--json"]).lines().count() >= 34);
     assert_eq!(ask(&bob, endless).status, 503);
 
+    wait_until("those that run have yielded the cores", || {
+        let family = cluster.family(0);
+        family[1..].iter().any(|child| child.niceness.iter().all(|nice| *nice > family[0].niceness[0]))
+    });
+
     let heavy = "SELECT (SUM(?a * ?b) AS ?n) { <e:s> <e:p> ?a, ?b }";
     assert_eq!(retried(|| ask(&alice, heavy)).text, "n\r\n249500250000\r\n");
     for token in [&alice, &bob] {

@@ -28,8 +28,6 @@ pub(crate) enum SandboxCall<P = ()> {
     Estimates(View, Vec<Pattern>),
     Ask(Vec<(usize, Request)>),
     ExpectHeavy,
-    /// Whether another token has tasks on this node.
-    HasRival,
     Start(Stage),
     Next,
     Spill(ByteBuf),
@@ -49,7 +47,6 @@ pub(crate) enum SandboxReply<'a> {
     Estimates(Vec<Estimate>),
     Ask(Vec<Reply>),
     ExpectHeavy(Result<(), Error>),
-    HasRival(bool),
     Start(()),
     Next(ByteBuf),
     Spill(SpillExtent),
@@ -75,7 +72,6 @@ impl<P> SandboxCall<P> {
             }
             Self::Ask(requests) => SandboxReply::Ask(closure.ask(requests)?),
             Self::ExpectHeavy => SandboxReply::ExpectHeavy(cluster.expect_heavy()),
-            Self::HasRival => SandboxReply::HasRival(false),
             Self::Start(stage) => SandboxReply::Start(cluster.start(stage)?),
             Self::Next => SandboxReply::Next(cluster.next()?),
             Self::Spill(bytes) => SandboxReply::Spill(cluster.spill(bytes)?),

@@ -3,11 +3,14 @@
 use std::cell::Cell;
 use std::io;
 use std::io::Write;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tessera_node::Error as NodeError;
+use tessera_node::priority;
 use tessera_query::Error;
 use tessera_sandbox::{Lease, Task, Usage};
 use tokio::runtime::Handle;
@@ -26,6 +29,8 @@ const STALL_TIME_WITH_PERMIT_MAX: Duration = Duration::from_secs(1);
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
+/// A sandbox that has used so much gets the priority of a run. It cannot be used again then, which costs little beside that.
+const NORMAL_PRIORITY_TIME_MAX: Duration = Duration::from_millis(250);
 /// In one reply, which the node holds on its way to the sandbox.
 const LOOK_UP_TEXT_BYTES_MAX: usize = 5 << 20;
 
@@ -91,8 +96,13 @@ impl<'a> Supervisor<'a> {
         task: &impl Task<Call = SandboxCall<P>, Outcome = Result<O, Error>>,
         mut take: impl FnMut(P) -> Result<(), Error>,
     ) -> Result<O, NodeError> {
+        // A task is heavy from the start, and lowers a thread of its own.
+        let is_task = self.heavy.get();
         let watch = |usage: Usage| {
-            self.cpu_time.set(usage.cpu_time);
+            let before = self.cpu_time.replace(usage.cpu_time);
+            if !is_task && (before..usage.cpu_time).contains(&NORMAL_PRIORITY_TIME_MAX) {
+                self.sandbox.spoil(priority::lower_process);
+            }
             Ok::<_, NodeError>(self.proceed()?)
         };
         let mut open = None;
@@ -120,9 +130,6 @@ impl<'a> Supervisor<'a> {
                 SandboxCall::Service(call) => {
                     SandboxReply::Service(self.queries.services.answer(call, &mut open, || self.proceed())?)
                 }
-                SandboxCall::HasRival => SandboxReply::HasRival(
-                    self.queries.versions.admission.has_rival_for_tasks(self.dispatch.sender()),
-                ),
                 other => other.answer(&self.reader.closure, &self.dispatch, &mut take)?,
             })
         };
@@ -135,14 +142,7 @@ impl<'a> Supervisor<'a> {
             return Err(Error::Cancelled);
         }
         self.dispatch.check_time()?;
-        if self.heavy.get() || !self.has_become_heavy() {
-            return Ok(());
-        }
-        let outcome = self.make_heavy();
-        if matches!(outcome, Err(Error::Unavailable(_))) && self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX {
-            self.queries.versions.admission.restrain(self.dispatch.sender());
-        }
-        outcome
+        if !self.heavy.get() && self.has_become_heavy() { self.make_heavy() } else { Ok(()) }
     }
 
     /// `out`, for the query's answer. A long one makes the query heavy before a slow client can block it.
@@ -173,10 +173,25 @@ impl<'a> Supervisor<'a> {
             || self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX
     }
 
+    /// More than planning does.
+    fn has_cost_much(&self) -> bool {
+        self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX / 2
+            || self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX / 20
+    }
+
     async fn promote(&self) -> Result<(), Error> {
         self.heavy.set(true);
         self.permit.set(None);
-        self.wait_for_place((self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed())).await?;
+        let patience = (self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed());
+        let mut waiting = pin!(self.wait_for_place(patience));
+        let at_once = waiting.as_mut().now_or_never();
+        if !matches!(at_once, Some(Ok(()))) && self.has_cost_much() {
+            self.queries.versions.admission.restrain(self.dispatch.sender());
+        }
+        match at_once {
+            Some(outcome) => outcome?,
+            None => waiting.await?,
+        }
         self.reader.mark_heavy();
         Ok(())
     }

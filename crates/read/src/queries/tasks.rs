@@ -1,8 +1,7 @@
 //! Runs the tasks that heavy queries send to this node, each in a sandbox and at the priority of a run.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,9 +18,6 @@ use super::shared::Queries;
 use super::supervisor::Supervisor;
 use crate::admission::Weight;
 use crate::versions::catch_up;
-
-/// A task that has run for this long leaves the cores to those of other tokens. It looks for them as often.
-const LONG_TASK: Duration = Duration::from_millis(250);
 
 /// Only a sandbox may decode the plan, since that compiles a client's expressions.
 #[derive(Serialize, Deserialize)]
@@ -101,16 +97,7 @@ impl Task for TaskEvaluation {
         self.grant.read(parent, |closure, Limits { memory_bytes, .. }| {
             let work = || {
                 priority::lower();
-                let looked_at = Cell::new(Some(Instant::now()));
-                let proceed = || {
-                    if looked_at.get().is_some_and(|it| it.elapsed() > LONG_TASK) {
-                        let has_rival: bool = parent.call(&<SandboxCall>::HasRival);
-                        looked_at.set((!has_rival).then(Instant::now));
-                        has_rival.then(priority::lower_to_idle);
-                    }
-                    Ok(())
-                };
-                let limits = Limits { memory_bytes, proceed: &proceed };
+                let limits = Limits { memory_bytes, proceed: &|| Ok(()) };
                 tessera_query::sparql::run_task(closure, limits, &self.plan, &self.share).map(Bytes::from)
             };
             // The sandbox may next be given a look-up, and there is no way back from a low priority.
