@@ -6,3 +6,42 @@ Even one a second made the other's report of 0.13 s take 10 s.
 
 ## The question for a machine of its own
 Do the other token's look-ups keep a p99 under 0.2 s, and its reports under three times their time? The machine at hand had a load average above 100, on which latencies say little. It takes one machine with seven free cores.
+
+## What was built
+- **A gate for each kind of place** (`read/gate`): look-ups, heavy queries and tasks. A token may take half of what the others leave, which is the rule for connections already. The totals were doubled, so a token
+  that is alone has what it had. Fair queues alone would not do: two endless queries hold both places until their timeout, and the next token waits for that.
+- **The planner's estimate** makes a join of over a second heavy before it reads anything. A refusal is then a reply to the sandbox, which is used again. [Earlier](query-load.md) we had refused to trust estimates, and
+  they still only ever make a query heavy sooner.
+- **A queue that moves too slowly refuses at once**: if the time that its first has been waiting, times its length, is beyond the newcomer's patience.
+- **A cancelled call keeps its connection.** The reply is read and dropped. Its gain by itself was not measured, nor that of the estimate.
+- [Threads of its own for consensus](busy-nodes.md) had come before.
+
+## Figures
+A virtual machine of 8 cores: three nodes on two cores each, and the load on a seventh. The other token sends 300 look-ups, one report and two updates a second, for 10 s. The ranges are over all runs at 25 and at 50 a second.
+A report's time is the median of 12, over that with no load in the same cluster (0.09 to 0.14 s).
+
+| | runs | look-ups that fail | their p99 | a report |
+|---|--:|--:|--:|--:|
+| 0.3, at 25 a second | 1 | 0 | 1.7 s | 10 s; 5 of 12 fail |
+| 0.3, at 50 | 1 | 67% | 7.2 s | 11 of 12 fail |
+| gates and the estimate | 4 | 0 | 41 to 57 ms | 1.9 to 2.4 times |
+| and tasks that have run for 250 ms drop to the lowest priority while another token has tasks (YIELD) | 10 | 0 | 44 to 66 ms, once 180 | 1.4 to 2.5 times |
+| **gates, the estimate and the two measures below** | 4 | 0 | 46 to 52 ms | 2.5 to 2.9 times |
+
+The slowest report of a run took up to 4.8 times the unloaded median. With YIELD, 200 cross products a second were no worse than 50. Top-ten queries at 50 a second left a p99 of 138 to 179 ms.
+
+**The estimate is easily fooled,** by the same product under `ASK`, which might stop at its first row. Each such query then has its first moments at the priority of look-ups. Our first remedy held a token back only once a
+query had been refused after 50 ms of CPU time. But they share the cores and get there slowly, and most are queued and not refused. Now a token is held to a few look-ups at once when any query that has
+cost more than planning finds no place, if other tokens are about. And a sandbox that has used 250 ms gets the priority of a run, which an unspread heavy query never had.
+
+| under `ASK`: look-ups that fail; their p99 | 25 a second | 50 | 200 |
+|---|---|---|---|
+| the first remedy, with YIELD (two runs) | 0; 0.12 and 0.25 s | 0; 1.7 and 2.6 s | 19 and 23%; 8 and 13 s |
+| now (one run) | 0; 0.11 s | 0; 0.12 s | **34%; 7 s** |
+
+Reports took 0.32 to 0.35 s then at 25 and 50, which is over three times their time.
+
+## Left
+- **200 such queries a second still make another token's look-ups fail.** Our guess is that 128 of them begin before the first has cost enough to be recognised. Charging each token for its CPU time at normal priority would be the general remedy.
+- YIELD was taken out after its first six runs, where it seemed to gain little, and because it puts two tokens' long tasks behind a rebuild. The later runs speak for it. It was not tried together with the last two measures.
+- Exports, proofs and the owners' queues do not know the token.
