@@ -25,10 +25,10 @@ A report's time is the median of 12, over that with no load in the same cluster 
 | 0.3, at 25 a second | 1 | 0 | 1.7 s | 10 s; 5 of 12 fail |
 | 0.3, at 50 | 1 | 67% | 7.2 s | 11 of 12 fail |
 | gates and the estimate | 4 | 0 | 41 to 57 ms | 1.9 to 2.4 times |
-| and tasks that have run for 250 ms drop to the lowest priority while another token has tasks (YIELD) | 10 | 0 | 44 to 66 ms, once 180 | 1.4 to 2.5 times |
+| and tasks that have run for 250 ms drop to the lowest priority while another token has tasks (e2da62a9) | 10 | 0 | 44 to 66 ms, once 180 | 1.4 to 2.5 times |
 | **gates, the estimate and the two measures below** | 4 | 0 | 46 to 52 ms | 2.5 to 2.9 times |
 
-The slowest report of a run took up to 4.8 times the unloaded median. With YIELD, 200 cross products a second were no worse than 50. Top-ten queries at 50 a second left a p99 of 138 to 179 ms.
+The slowest report of a run took up to 4.8 times the unloaded median. With e2da62a9, 200 cross products a second were no worse than 50. Top-ten queries at 50 a second left a p99 of 138 to 179 ms.
 
 **The estimate is easily fooled,** by the same product under `ASK`, which might stop at its first row. Each such query then has its first moments at the priority of look-ups. Our first remedy held a token back only once a
 query had been refused after 50 ms of CPU time. But they share the cores and get there slowly, and most are queued and not refused. Now a token is held to a few look-ups at once when any query that has
@@ -36,12 +36,12 @@ cost more than planning finds no place, if other tokens are about. And a sandbox
 
 | under `ASK`: look-ups that fail; their p99 | 25 a second | 50 | 200 |
 |---|---|---|---|
-| the first remedy, with YIELD (two runs) | 0; 0.12 and 0.25 s | 0; 1.7 and 2.6 s | 19 and 23%; 8 and 13 s |
+| the first remedy, with e2da62a9 (two runs) | 0; 0.12 and 0.25 s | 0; 1.7 and 2.6 s | 19 and 23%; 8 and 13 s |
 | now (one run) | 0; 0.11 s | 0; 0.12 s | **34%; 7 s** |
 
 Reports took 0.32 to 0.35 s then at 25 and 50, which is over three times their time.
 
 ## Left
 - **200 such queries a second still make another token's look-ups fail.** Our guess is that 128 of them begin before the first has cost enough to be recognised. Charging each token for its CPU time at normal priority would be the general remedy.
-- YIELD was taken out after its first six runs, where it seemed to gain little, and because it puts two tokens' long tasks behind a rebuild. The later runs speak for it. It was not tried together with the last two measures.
+- The yielding of long tasks (e2da62a9) was taken out after its first six runs, where it seemed to gain little, and because it puts two tokens' long tasks behind a rebuild. The later runs speak for it. It was not tried together with the last two measures.
 - Exports, proofs and the owners' queues do not know the token.
