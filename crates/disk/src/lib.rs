@@ -7,7 +7,10 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, OpenOptionsExt},
+    },
     path::Path,
     sync::{
         Arc, Mutex, PoisonError, Weak,
@@ -16,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -121,6 +124,18 @@ pub fn read_into(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> 
     pieces.try_for_each(|(piece, offset)| watched(|| file.read_exact_at(piece, offset)))
 }
 
+/// Writes all of `bytes` from `offset` on.
+pub fn write(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let mut pieces = bytes.chunks(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX));
+    pieces.try_for_each(|(piece, offset)| watched(|| file.write_all_at(piece, offset)))
+}
+
+/// Gives a name to a `file` that was made without one. Only Linux can, and not on every file system.
+pub fn name(file: &File, path: &Path) -> io::Result<()> {
+    let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+    watched(|| Ok(linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?))
+}
+
 /// A file whose writes are [`watched`].
 pub struct Watched<W>(pub W);
 
@@ -138,7 +153,7 @@ impl<W: Write> Write for Watched<W> {
 fn a_pipe_that_takes_a_name_at_any_moment_is_not_waited_for() {
     use std::sync::mpsc::{TryRecvError, channel};
 
-    use rustix::fs::{CWD, Mode, mkfifoat};
+    use rustix::fs::{Mode, mkfifoat};
 
     let folder = tempfile::tempdir().unwrap();
     let [file, pipe, next, name] = ["file", "pipe", "next", "name"].map(|name| folder.path().join(name));

@@ -6,7 +6,7 @@ use tessera_store::Segment;
 
 /// Writes a segment where [`FileStore::adopt`] will find it.
 pub(crate) fn stage(store: &FileStore, id: FileId, segment: &Segment) -> Result<Label, FileError> {
-    store.stage(id, segment.bytes(), |mut out| segment.write_to(&mut out))
+    store.stage_segment(id, segment)
 }
 
 /// A segment that turned out to be corrupt is set aside, so that a good copy is fetched.

@@ -8,21 +8,23 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use tessera_disk as disk;
 
-use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents};
+use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents, scratch};
 
 /// The most blocks that are read at a time.
 const BLOCKS_AT_ONCE: usize = 32;
 /// One call to the system costs as much as reading this many blocks in vain.
 const NEAR_BLOCKS: usize = 6;
+
+/// Blocks go to a file, and are copied from one, so many bytes at a time. A call costs as much as writing 4 KiB.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// Blocks that have been read before they were asked for. A reader gets the more of them, the longer it has kept asking
 /// for blocks that are near each other.
@@ -40,15 +42,33 @@ pub(crate) struct ReadAhead {
 pub(crate) struct OpenFile {
     pub file: File,
     pub path: PathBuf,
+    /// Where another list of blocks may begin, if this is a [scratch] file, and nobody is writing to it.
+    end: Mutex<Option<u64>>,
 }
 
 impl OpenFile {
+    pub fn new(file: File, path: &Path) -> Arc<Self> {
+        Arc::new(Self { file, path: path.to_owned(), end: Mutex::default() })
+    }
+
     pub fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
-        let path = directory.to_owned();
         match disk::watched(|| tempfile::tempfile_in(directory)) {
-            Ok(file) => Ok(Arc::new(Self { file, path })),
-            Err(source) => Err(Error::Io { path, source }),
+            Ok(file) => Ok(Self::new(file, directory)),
+            Err(source) => Err(Error::Io { path: directory.to_owned(), source }),
         }
+    }
+
+    /// The offset from which the caller alone may now write, unless someone else holds it.
+    pub fn take_end(&self) -> Option<u64> {
+        self.end.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    fn give_back_end(&self, end: u64) {
+        *self.end.lock().unwrap_or_else(PoisonError::into_inner) = Some(end);
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        disk::write(&self.file, offset, bytes).map_err(|error| self.failed(error))
     }
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
@@ -79,7 +99,12 @@ impl OpenFile {
 #[derive(Clone, Debug)]
 enum Backing {
     Memory(Vec<u8>),
-    File { source: Arc<OpenFile>, offset: u64 },
+    File {
+        source: Arc<OpenFile>,
+        offset: u64,
+        /// While the list may grow: its last blocks, which are not in the file yet.
+        unwritten: Option<Vec<u8>>,
+    },
 }
 
 impl Default for Backing {
@@ -113,10 +138,14 @@ impl Blocks {
         Self { place: Backing::Memory(Vec::with_capacity(bytes)), ..Self::default() }
     }
 
-    /// No blocks yet. With a `scratch` directory, they will go straight to a nameless file there.
+    /// No blocks yet. With a `scratch` directory, they will go to a nameless file there.
     pub fn new(scratch: Option<&Path>) -> Self {
-        let in_file = |directory| OpenFile::nameless(directory).unwrap_or_else(|error| error.raise());
-        let place = scratch.map(in_file).map(|source| Backing::File { source, offset: 0 });
+        let in_file = |directory| scratch::place_in(directory).unwrap_or_else(|error| error.raise());
+        let place = scratch.map(in_file).map(|(source, offset)| Backing::File {
+            source,
+            offset,
+            unwritten: Some(Vec::new()),
+        });
         Self { place: place.unwrap_or_default(), ..Self::default() }
     }
 
@@ -125,19 +154,35 @@ impl Blocks {
         let start = self.bytes();
         match &mut self.place {
             Backing::Memory(bytes) => bytes.extend_from_slice(block),
-            Backing::File { source, offset } => {
-                disk::watched(|| source.file.write_all_at(block, *offset + start))
-                    .unwrap_or_else(|e| source.failed(e).raise())
+            Backing::File { source, offset, unwritten } => {
+                let unwritten = unwritten.as_mut().expect("a complete list does not grow");
+                let write =
+                    |offset, bytes: &[u8]| source.write(offset, bytes).unwrap_or_else(|error| error.raise());
+                if unwritten.len() + block.len() > PIECE_BYTES {
+                    write(*offset + start - unwritten.len() as u64, unwritten);
+                    unwritten.clear();
+                }
+                match unwritten.is_empty() && block.len() >= PIECE_BYTES / 8 {
+                    true => write(*offset + start, block),
+                    false => unwritten.extend_from_slice(block),
+                }
             }
         }
         self.ends.push((start + block.len() as u64, xxh3_64(block) as u32));
     }
 
-    /// Gives back the room that was kept for more.
+    /// Says that the list is complete. This writes what is left to write, and gives back the room that was kept for more.
     pub fn shrink_to_fit(&mut self) {
         self.ends.shrink_to_fit();
-        if let Backing::Memory(bytes) = &mut self.place {
-            bytes.shrink_to_fit();
+        let bytes = self.bytes();
+        match &mut self.place {
+            Backing::Memory(bytes) => bytes.shrink_to_fit(),
+            Backing::File { source, offset, unwritten } => {
+                let Some(last) = unwritten else { return };
+                source.write(*offset + bytes - last.len() as u64, last).unwrap_or_else(|error| error.raise());
+                source.give_back_end(*offset + bytes);
+                *unwritten = None;
+            }
         }
     }
 
@@ -178,10 +223,18 @@ impl Blocks {
     }
 
     fn read_unchecked(&self, blocks: Range<usize>, bytes: &mut Vec<u8>) {
-        let Backing::File { source, offset } = &self.place else { unreachable!("the blocks are in memory") };
-        bytes.resize(self.bytes_of(blocks.clone()) as usize, 0);
-        let outcome = disk::read_into(&source.file, offset + self.start(blocks.start), bytes);
+        let Backing::File { source, offset, unwritten } = &self.place else {
+            unreachable!("the blocks are in memory")
+        };
+        let (start, end) = (self.start(blocks.start), self.start(blocks.end));
+        let unwritten = unwritten.as_deref().unwrap_or_default();
+        let written = self.bytes() - unwritten.len() as u64;
+        bytes.resize((end.min(written) - start.min(written)) as usize, 0);
+        let outcome = disk::read_into(&source.file, offset + start, bytes);
         outcome.unwrap_or_else(|error| source.unreadable(error).raise());
+        bytes.extend_from_slice(
+            &unwritten[start.saturating_sub(written) as usize..end.saturating_sub(written) as usize],
+        );
     }
 
     fn checked<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
@@ -227,7 +280,8 @@ impl Blocks {
         self.ends.len()
     }
 
-    pub(crate) fn bytes(&self) -> u64 {
+    /// Their size.
+    pub fn bytes(&self) -> u64 {
         self.ends.last().map_or(0, |(end, _)| end)
     }
 
@@ -244,9 +298,18 @@ impl Blocks {
                 assert!(self.are_sound(), "a block in memory fails its checksum");
                 out.write_all(bytes)
             }
-            Backing::File { .. } => (0..self.len()).step_by(BLOCKS_AT_ONCE).try_for_each(|first| {
-                out.write_all(&self.read(first..self.len().min(first + BLOCKS_AT_ONCE)))
-            }),
+            Backing::File { .. } => {
+                let (mut first, mut bytes) = (0, Vec::new());
+                while first < self.len() {
+                    let enough = self.start(first) + PIECE_BYTES as u64;
+                    let blocks = first..self.ends.partition_point_from(first + 1, |(end, _)| end <= enough);
+                    self.read_unchecked(blocks.clone(), &mut bytes);
+                    blocks.clone().for_each(|index| _ = self.checked(&bytes, first, index));
+                    out.write_all(&bytes)?;
+                    first = blocks.end;
+                }
+                Ok(())
+            }
         }
     }
 
@@ -256,15 +319,27 @@ impl Blocks {
 
     /// Says that the blocks are in `source`, from `offset` on.
     pub(crate) fn attach(&mut self, source: Arc<OpenFile>, offset: u64) {
-        self.place = Backing::File { source, offset };
+        self.place = Backing::File { source, offset, unwritten: None };
+    }
+
+    /// The file that has all the blocks, and their offset there, unless they are in memory or have no bytes.
+    pub(crate) fn file(&self) -> Option<(&Arc<OpenFile>, u64)> {
+        match &self.place {
+            Backing::File { source, offset, unwritten: None } if self.bytes() > 0 => Some((source, *offset)),
+            _ => None,
+        }
     }
 
     /// Moves the blocks to a nameless file in `directory`.
     pub fn spill(&mut self, directory: &Path) -> Result<(), Error> {
-        if self.memory_bytes() > 0 {
-            let source = OpenFile::nameless(directory)?;
-            self.write_to(&mut disk::Watched(&source.file)).map_err(|error| source.failed(error))?;
-            self.attach(source, 0);
+        if let Backing::Memory(bytes) = &self.place
+            && !bytes.is_empty()
+        {
+            let (source, offset) = scratch::place_in(directory)?;
+            // Each block keeps its checksum, so a bit that has flipped in memory is noticed when it is read.
+            source.write(offset, bytes)?;
+            source.give_back_end(offset + self.bytes());
+            self.attach(source, offset);
         }
         Ok(())
     }

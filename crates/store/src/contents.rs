@@ -54,11 +54,26 @@ struct Section {
 pub(crate) struct SectionWriter<'a> {
     out: PageWriter<'a>,
     sections: Vec<Section>,
+    /// The blocks that the file begins with, each with its offset.
+    leading: Vec<(&'a Blocks, u64)>,
 }
 
 impl<'a> SectionWriter<'a> {
     pub fn new(out: &'a mut dyn Write) -> Self {
-        Self { out: PageWriter { out, offset: 0 }, sections: Vec::new() }
+        Self { out: PageWriter { out, offset: 0 }, sections: Vec::new(), leading: Vec::new() }
+    }
+
+    /// Writes `blocks` now, for a section that comes later.
+    pub fn lead_with(&mut self, blocks: &'a Blocks) -> io::Result<()> {
+        let offset = self.write(blocks)?;
+        self.leading.push((blocks, offset));
+        Ok(())
+    }
+
+    fn write(&mut self, blocks: &Blocks) -> io::Result<u64> {
+        blocks.write_to(&mut self.out.out)?;
+        self.out.offset += blocks.bytes();
+        Ok(self.out.offset - blocks.bytes())
     }
 
     /// Begins a section that every reader must understand.
@@ -89,9 +104,8 @@ impl<'a> SectionWriter<'a> {
     }
 
     pub fn blocks(&mut self, blocks: &Blocks) -> io::Result<()> {
-        let offset = self.out.offset;
-        blocks.write_to(&mut self.out.out)?;
-        self.out.offset += blocks.bytes();
+        let written = self.leading.iter().find(|it| std::ptr::eq(it.0, blocks)).map(|it| Ok(it.1));
+        let offset = written.unwrap_or_else(|| self.write(blocks))?;
         self.value(&offset);
         self.table(blocks.ends())
     }

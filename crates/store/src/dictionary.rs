@@ -129,6 +129,7 @@ impl Dictionary {
             let mut ahead = ReadAhead::default();
             (0..part.text.len()).for_each(|block| whole.text.push(&part.text.get_next(block, &mut ahead)));
         }
+        whole.text.shrink_to_fit();
         let mut index = SortedRunWriter::new(scratch);
         Reader::new(parts.iter().flat_map(|part| part.whole_index()))
             .for_each(Span::ALL, |entry| index.push(entry));

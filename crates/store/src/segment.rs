@@ -13,11 +13,11 @@ use std::{
 use tessera_disk as disk;
 
 use crate::{
-    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SortedRun, SortedRunWriter,
-    Span, Table,
+    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SharedScratch, SortedRun,
+    SortedRunWriter, Span, Table,
     blocks::{Blocks, OpenFile},
     contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
-    format_9, guarded,
+    format_9, guarded, scratch,
     sorted_run::births,
     with_own_scratch,
 };
@@ -66,7 +66,7 @@ impl Segment {
     }
 
     /// One segment that can stand in for `segments`, which follow one another in a partition. If they
-    /// are more than `memory_bytes` together, it is built in nameless files in `scratch`.
+    /// are more than `memory_bytes` together, it is built in a nameless file in `scratch`.
     pub fn merge(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path) -> Self {
         Self::merge_with_pauses(segments, memory_bytes, scratch, &|| {})
     }
@@ -78,6 +78,10 @@ impl Segment {
         scratch: &Path,
         pause: &dyn Fn(),
     ) -> Self {
+        SharedScratch::default().fill(|| Self::merged(segments, memory_bytes, scratch, pause))
+    }
+
+    fn merged(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path, pause: &dyn Fn()) -> Self {
         let pause_after = |items: usize| items.is_multiple_of(ITEMS_BETWEEN_PAUSES).then(pause);
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
@@ -101,6 +105,7 @@ impl Segment {
         let mut ranges =
             SortedRunWriter::new(scratch.filter(|_| segments.iter().any(|it| !it.ranges.is_empty())));
         Reader::new(segments.iter().map(|it| &it.ranges)).for_each(Span::ALL, |entry| ranges.push(entry));
+        let ranges = ranges.finish();
         let quads = QuadReader::new(segments.iter().map(|it| &it.quads)).enumerate();
         let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
         Self {
@@ -108,7 +113,7 @@ impl Segment {
             by_object: merged(Order::ByObject),
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
             quads: QuadRun::of_sorted(quads.inspect(|it| _ = pause_after(it.0)).map(|it| it.1), scratch),
-            ranges: ranges.finish(),
+            ranges,
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,
         }
@@ -135,7 +140,16 @@ impl Segment {
         guarded(|| self.list_in(SectionWriter::new(out))).map_err(io::Error::other)?
     }
 
-    fn list_in(&self, mut out: SectionWriter) -> io::Result<()> {
+    /// A nameless file that holds the first bytes that [`Segment::write_to`] writes, and their number. Only the first caller gets
+    /// it, and may write the rest after them.
+    pub fn beginning(&self) -> Option<(&File, u64)> {
+        let leading = scratch::leading(&self.parts());
+        let (source, bytes) = (leading.first()?.file()?.0, leading.iter().map(|part| part.bytes()).sum());
+        (source.take_end()? == bytes).then_some((&source.file, bytes))
+    }
+
+    fn list_in<'a>(&'a self, mut out: SectionWriter<'a>) -> io::Result<()> {
+        scratch::leading(&self.parts()).into_iter().try_for_each(|part| out.lead_with(part))?;
         out.required(ROUND).coding(0);
         out.value(&(self.generation, self.retracts));
         for (name, run) in
@@ -171,13 +185,13 @@ impl Segment {
 
     /// The segment in the first `file_bytes` of `file`, which errors call `path`.
     pub fn from_file(file: File, path: &Path, file_bytes: u64) -> Result<Self, Error> {
-        Self::read(&Arc::new(OpenFile { file, path: path.to_owned() }), file_bytes)
+        Self::read(&OpenFile::new(file, path), file_bytes)
     }
 
     /// The segment whose file would hold `content`. It is kept in a nameless file in `scratch`.
     pub fn from_bytes(content: &[u8], scratch: &Path) -> Result<Self, Error> {
         let source = OpenFile::nameless(scratch)?;
-        disk::watched(|| (&source.file).write_all(content)).map_err(|error| source.failed(error))?;
+        disk::write(&source.file, 0, content).map_err(|error| source.failed(error))?;
         Self::read(&source, content.len() as u64)
     }
 

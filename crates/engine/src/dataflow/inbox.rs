@@ -14,25 +14,29 @@ use tessera_store::{Blocks, Entry};
 use super::message::{Address, Channel, Item, Message, MessageBody, Payload};
 use crate::algorithms::{UNCONSOLIDATED_ENTRIES_MAX, consolidate};
 
+/// A file of messages takes no more once it has this size, and a quarter of the memory for them.
+const FILE_BYTES_MIN: u64 = 16 << 20;
+
 /// Decides where a worker keeps each message.
 pub(super) struct SpillBuffer<'a> {
     directory: &'a Path,
     memory_bytes_max: usize,
     memory_bytes: Rc<Cell<usize>>,
-    /// A nameless file, which goes when the last message in it has been opened.
-    file: Weak<RefCell<Blocks>>,
+    /// The newest file for each address, and for what the worker keeps for itself. A file has no name, and goes when the last
+    /// message in it has been opened. So it is for messages that will be opened at about the same time.
+    files: BTreeMap<Option<Address>, Weak<RefCell<Blocks>>>,
 }
 
 impl<'a> SpillBuffer<'a> {
     pub fn new(directory: &'a Path, memory_bytes_max: usize) -> Self {
-        Self { directory, memory_bytes_max, memory_bytes: Rc::default(), file: Weak::new() }
+        Self { directory, memory_bytes_max, memory_bytes: Rc::default(), files: BTreeMap::new() }
     }
 
     pub fn keep<T>(&mut self, from: usize, items: usize, body: MessageBody) -> Delivery<T> {
-        Delivery { from, items, storage: self.store(body), payload: PhantomData }
+        Delivery { from, items, storage: self.store(None, body), payload: PhantomData }
     }
 
-    fn store(&mut self, body: MessageBody) -> Storage {
+    fn store(&mut self, address: Option<Address>, body: MessageBody) -> Storage {
         let bytes = body.bytes();
         if self.memory_bytes.get() + bytes <= self.memory_bytes_max {
             self.memory_bytes.update(|held| held + bytes);
@@ -41,8 +45,14 @@ impl<'a> SpillBuffer<'a> {
                 _share: Share { bytes, memory_bytes: self.memory_bytes.clone() },
             };
         }
-        let file = self.file.upgrade().unwrap_or_else(|| Rc::new(Blocks::new(Some(self.directory)).into()));
-        self.file = Rc::downgrade(&file);
+        let newest = self.files.entry(address).or_default();
+        let has_room = |file: &Rc<RefCell<Blocks>>| {
+            let is_full = file.borrow().bytes() >= FILE_BYTES_MIN.max(self.memory_bytes_max as u64 / 4);
+            is_full.then(|| file.borrow_mut().shrink_to_fit()).is_none()
+        };
+        let file = newest.upgrade().filter(has_room);
+        let file = file.unwrap_or_else(|| Rc::new(Blocks::new(Some(self.directory)).into()));
+        *newest = Rc::downgrade(&file);
         let block = file.borrow().len();
         file.borrow_mut().push(&body.into_encoded());
         Storage::File { file, block }
@@ -95,7 +105,8 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub(super) fn insert(&mut self, from: usize, message: Message, buffer: &mut SpillBuffer) {
-        let delivery = buffer.keep(from, message.items, message.body);
+        let storage = buffer.store(Some(message.address), message.body);
+        let delivery = Delivery { from, items: message.items, storage, payload: PhantomData };
         self.by_channel
             .entry(message.channel)
             .or_default()

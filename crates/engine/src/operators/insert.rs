@@ -208,7 +208,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         let of_hubs = self.send_twins(&mut entries, self.store.partitions[place].stored.index);
         self.statistics.work += (entries.len() + of_hubs.len()) as u64;
         let of_hubs = (!of_hubs.is_empty()).then(|| self.exchange.keep(of_hubs));
-        Added { by_subject: self.store.pack(&entries, &[]), of_hubs }
+        Added { by_subject: self.store.pack_beside((place, &SortedRun::default()), &entries, &[]), of_hubs }
     }
 
     /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`. Returns the twins
@@ -278,7 +278,8 @@ fn file(
         let (twins, amendments) =
             (twins.take_entries(address, Entry::flipped), amendments.take_entries(address, |entry| entry));
         statistics.work += (twins.len() + amendments.len()) as u64;
-        let by_object = store.pack(&twins, &of_hubs.map(Delivery::open).unwrap_or_default());
+        let by_object =
+            store.pack_beside((place, &by_subject), &twins, &of_hubs.map(Delivery::open).unwrap_or_default());
         let amended = store.pack(&amendments, &[]);
         let (dictionary, quads) =
             (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));

@@ -13,8 +13,8 @@ use std::{
 use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
-    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SortedRun,
-    segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SharedScratch,
+    SortedRun, segments_to_merge,
 };
 
 use super::made_terms::{MadeTerms, SPILLED_BYTES_MIN};
@@ -289,12 +289,24 @@ impl<'a> Store<'a> {
         run
     }
 
+    /// The same for the next segment of the partition at `place`, which has `other` entries already. If the run spills, it joins
+    /// that segment's other parts, in what will be its file.
+    pub fn pack_beside(
+        &mut self,
+        (place, other): (usize, &SortedRun),
+        entries: &[Entry],
+        others: &[Entry],
+    ) -> SortedRun {
+        SharedScratch::of(other, &self.partitions[place].new_quads).fill(|| self.pack(entries, others))
+    }
+
     /// Finds room in memory for a part of a segment, or has it spill.
     pub fn fit(&mut self, bytes: u64, spill: impl FnOnce(&Path) -> Result<(), tessera_store::Error>) {
         if bytes <= self.room_bytes.max(SPILLED_BYTES_MIN) {
             self.room_bytes = self.room_bytes.saturating_sub(bytes);
         } else {
-            spill(&self.execution.tuning.scratch).unwrap_or_else(|error| error.raise());
+            let spilled = SharedScratch::default().fill(|| spill(&self.execution.tuning.scratch));
+            spilled.unwrap_or_else(|error| error.raise());
         }
     }
 
@@ -396,11 +408,13 @@ impl<'a> Store<'a> {
         self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();
         let memory_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64);
         let mut merged = Segment::merge(parts, memory_bytes, &self.execution.tuning.scratch);
-        self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
-        self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
-        self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
-        self.fit(merged.ranges.memory_bytes(), |scratch| merged.ranges.spill(scratch));
-        self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
+        SharedScratch::default().fill(|| {
+            self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
+            self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
+            self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
+            self.fit(merged.ranges.memory_bytes(), |scratch| merged.ranges.spill(scratch));
+            self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
+        });
         self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
     }
 }

@@ -95,10 +95,28 @@ impl FileStore {
         bytes: u64,
         write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Label, FileError> {
-        let _writing = self.begin_writing([id])?;
+        self.stage_after(None, id, bytes, write)
+    }
+
+    /// The same for a segment. What it has in a scratch file already is not written again, if that file can be given a name.
+    pub fn stage_segment(&self, id: FileId, segment: &Segment) -> Result<Label, FileError> {
+        self.stage_after(segment.beginning(), id, segment.bytes(), |mut out| segment.write_to(&mut out))
+    }
+
+    /// A `beginning` is a nameless file, and how many of the bytes that `write` will write it holds.
+    fn stage_after(
+        &self,
+        beginning: Option<(&File, u64)>,
+        id: FileId,
+        bytes: u64,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Label, FileError> {
+        let (_writing, path) = (self.begin_writing([id])?, self.path(STAGING, id));
+        let present = beginning.filter(|(file, _)| disk::name(file, &path).is_ok()).map_or(0, |it| it.1);
+        let bytes = bytes - present;
         self.check_room(bytes)?;
-        let file = disk::watched(|| disk::create(File::options().truncate(true), &self.path(STAGING, id)))?;
-        let file = Labelling::new(id, disk::Watched(file));
+        let file = disk::watched(|| disk::create(File::options().truncate(present == 0), &path))?;
+        let file = Labelling::new(id, super::stored::Completing { file, present, offset: 0 });
         let mut out = BufWriter::with_capacity(bytes.clamp(4 << 10, 1 << 20) as usize, file);
         write(&mut out)?;
         out.flush()?;

@@ -73,6 +73,26 @@ impl<W: Write> Write for Labelling<W> {
     }
 }
 
+/// Takes all the bytes of a file, and writes those after the first few, which are `present`.
+pub(super) struct Completing {
+    pub file: File,
+    pub present: u64,
+    pub offset: u64,
+}
+
+impl Write for Completing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let known = self.present.saturating_sub(self.offset).min(bytes.len() as u64);
+        disk::write(&self.file, self.offset + known, &bytes[known as usize..])?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// The label of a file with this name and content.
 pub fn label_of(id: FileId, content: &[u8]) -> Label {
     let mut labelling = Labelling::new(id, io::sink());
