@@ -123,13 +123,6 @@ pub(crate) fn made_in(partition: &Partition, generations: impl RangeBounds<u64>)
     partition.segments.iter().filter(|segment| generations.contains(&segment.generation)).cloned().collect()
 }
 
-/// Whether these `segments` are so many that even large ones are worth merging. A look-up of triples passes over those that
-/// have only terms or quads, of which loading makes many, so they count only as open files.
-fn is_tall(segments: &[Arc<Segment>], fan_in: usize) -> bool {
-    let searched = segments.iter().filter(|it| !(it.by_subject.is_empty() && it.by_object.is_empty()));
-    searched.count() > 4 * fan_in || segments.len() > 12 * fan_in
-}
-
 /// Spills a temporary `run`, unless it is small.
 pub(crate) fn keep_briefly(mut run: SortedRun, execution: &Execution) -> SortedRun {
     if run.memory_bytes() > SPILLED_BYTES_MIN.max(execution.budget().portion_bytes as u64 / 64) {
@@ -358,7 +351,7 @@ impl<'a> Store<'a> {
     pub fn merge_delta(&mut self, place: usize) {
         let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
         let (older, delta) = self.split(&owned.stored);
-        if is_tall(delta, fan_in) {
+        if delta.len() > 4 * fan_in {
             let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
             if let Some(range) = segments_to_merge(&bytes, fan_in) {
                 self.merge(place, older.len() + range.start..older.len() + range.end);
@@ -388,7 +381,7 @@ impl<'a> Store<'a> {
         let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
         let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
         let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-        let spared = if is_tall(&older[owned.inherited..][..large], fan_in) { 0 } else { large };
+        let spared = if large > 4 * fan_in { 0 } else { large };
         if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
             self.merge(place, owned.inherited + spared + range.start..older.len());
         }
