@@ -60,7 +60,10 @@ fn a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_era
     // They share as little as two processes do.
     let [store, other] = [(); 2].map(|()| FileStore::open(directory.path(), Some(0)).unwrap());
     let (id, me, mut catalog) = (FileId { job: JobId(0), number: 0 }, NodeId(0), Catalog::default());
-    let label = store.stage(id, 0, |mut out| tessera_store::Segment::default().write_to(&mut out)).unwrap();
+    // An empty one would not keep its file open.
+    let by_subject = [tessera_store::Entry::default()].into_iter().collect();
+    let label =
+        store.stage_segment(id, &tessera_store::Segment { by_subject, ..Default::default() }).unwrap();
     store.adopt(&[label]).unwrap();
     let profile = |n: u64| Profile {
         address: n.to_string(),
