@@ -100,6 +100,40 @@ With AVX2 it loses, because that has no minimum of 64-bit lanes. So only process
 sort stays for the others, and for items that are more than a number. NEON was not timed. Narrowing happens within the list's own
 memory, so the budget for sorting is unchanged.
 
+## In the product
+The columns by themselves, without the sort, on four nodes of two workers, old and new in turn. All expected answers and counts
+agreed. The machine's load was 200 to 400, so only the bytes are firm.
+
+| | before | with columns |
+|---|--:|--:|
+| generated, 10M: blocks of one copy, bytes a triple | 30.2 | 20.7 |
+| all files of all nodes, chunks included, MB (one run) | 711 | 524 |
+| cohort, 4M: a first run, CPU s | 8.6, 7.1, 6.5 | 7.1, 6.3, 5.8 |
+| xrefs, 2M, user CPU s: a first run | 4.0, 4.3, 4.5 | 4.3, 4.1, 3.9 |
+| a night | 1.16, 0.88, 1.02 | 0.82, 0.96, 1.05 |
+| deleting 0.5% | 2.6, 2.6, 2.5 | 2.4, 2.4, 2.6 |
+| 13 counts | 0.37, 0.31, 0.34 | 0.41, 0.43, 0.35 |
+| the triples of 800 subjects | 3.4, 2.8, 2.6 | 3.0, 3.0, 2.6 |
+| `tessera reason` on the real sets, CPU s | 2.8, 2.7, 2.6 | 2.8, 2.5, 2.6 |
+
+So the gain is in bytes, and perhaps a tenth of a first run's CPU. Two results need a quiet machine. The counts were slower in all
+three pairs. Against the commit before the new container, nights with their background work took 1.35 and 1.39 s against 1.12 and
+1.03, though counts were then quicker. A profile of such a night had the new code at about 5% of the samples.
+
+**Not measured:** the sort in the product (all sorting was about a tenth of a first run, so expect 3 to 5%), bytes between
+nodes in a real run, and the speed of reading format 9, whose dense anti-join now searches for each candidate by itself.
+
+| ns an entry | the rivals' limit | gain it would be | gain reached |
+|---|--:|--:|--:|
+| pack | 1.6 | 9 | 1.9 to 2.7 |
+| scan | 0.5 | 13 | 1.4 to 1.8 |
+| a message | 2.1 | 15 | 3.4 to 4.7 |
+| dense anti-join | 2.0 | 8 | 1.0 to 1.2 |
+| sort | 13 | 3.4 | 0.9 to 2.5 |
+
+The rivals begin and end with words, and have no lists, checksums or births. We still write and read 16 bytes an entry at each of
+these steps. That is probably most of the distance.
+
 ## Not built: an asserted entry names its batch
 Quads now take 2.2 bytes of a generated triple's 20.7, and loading still sorts each triple twice as a quad.
 
