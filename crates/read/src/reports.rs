@@ -1,7 +1,7 @@
 //! Adds to the report of each published run what it changed.
 //!
 //! The catalog's leader works that out afterwards, as one more heavy reader of the two versions, so no run waits
-//! for it. It may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
+//! for it. After a rebuild it may name every member of a giant clique, which keeps a core of each node busy, so it yields to the next run.
 //! What is left to do is read off the catalog, so a new leader carries on, and doing it twice is harmless. If it would fail
 //! again, the report gets the reason in their place.
 
@@ -19,7 +19,6 @@ use tessera_rules::RuleSet;
 use crate::versions::{VersionReader, Versions};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// Also limits how many changed cliques are followed up before what was removed is estimated instead.
 const NAMES_BYTES_MAX: u64 = 2 << 20;
 
 pub(crate) async fn keep_noting(versions: Arc<Versions>) {
@@ -62,10 +61,13 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
         Err(problem) => return give_up(node, run, problem.to_string()).await,
     };
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
+    let earlier_report = catalog.reports.values().rfind(|it| it.version == since && it.has_made_version());
+    let earlier_report: Option<Changes> =
+        earlier_report.and_then(|it| serde_json::from_str(it.changes.as_ref()?).ok());
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
-        let mut changes =
-            VersionPair { from: (since, &earlier), to: (version, &later), same_ids }.changes()?;
+        let mut changes = VersionPair { from: (since, &earlier), to: (version, &later), same_ids }
+            .changes(earlier_report.as_ref())?;
         later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
         let layers = tessera_proof::layer_notes(&later, &rules)?;
         Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })

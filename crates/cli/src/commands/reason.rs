@@ -86,7 +86,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     if let Some(file) = report_file {
         let nothing = tessera_query::Closure::local(Layout::new(1), vec![Partition::new(0, vec![])]);
         let mut changes =
-            VersionPair { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes()?;
+            VersionPair { from: (0, &nothing), to: (1, &closure), same_ids: false }.changes(None)?;
         closure.name_roots(&mut changes.contradictions, &rules, CONTRADICTIONS_NAMED)?;
         report.changes = Some(Changes { ignored_constructs, layers, ..changes });
         even_if_unread(write_report(&report, file))?;

@@ -160,7 +160,7 @@ pub(super) struct Clique {
 }
 
 /// The canonical member is the first in this order. It drops the closing bracket, which would put `<a>` after `<a1>`.
-pub(super) fn precedence(text: &[u8]) -> (bool, &[u8]) {
+pub(crate) fn precedence(text: &[u8]) -> (bool, &[u8]) {
     if Kind::of(text) == Kind::Iri { (false, &text[..text.len() - 1]) } else { (true, &[]) }
 }
 

@@ -29,6 +29,12 @@ impl Closure {
         self.members_within(representatives, self.clique_bytes_max)
     }
 
+    /// The canonical member of the clique of `representative`.
+    pub(crate) fn canonical_member(&self, representative: Id) -> Result<Id> {
+        Ok(self.cliques(View::Canonical, vec![representative], usize::MAX)?[&representative]
+            .swap(representative))
+    }
+
     /// What `view` needs of each clique. Fails if those that must be fetched are too large together.
     pub(super) fn cliques(
         &self,

@@ -41,7 +41,7 @@ pub struct Closure {
     /// The most bytes of cliques that it may fetch at once.
     clique_bytes_max: usize,
     /// The most bytes of names that one call may return.
-    held_bytes_max: usize,
+    pub(crate) held_bytes_max: usize,
     /// The most bytes of names that one thread of an export may hold.
     pub(crate) names_bytes_max: usize,
     reads_named_nodes: bool,

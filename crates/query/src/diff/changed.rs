@@ -53,6 +53,14 @@ impl<'a> ChangedTriples<'a> {
         Ok(Self { here: from.1, other: to.0, form, renamed })
     }
 
+    /// The triples that are not live in the other version or mention a `renamed` term, without the records of cliques.
+    pub fn retired_or_mentioning(
+        VersionPair { from, to, .. }: VersionPair<'a>,
+        renamed: HashSet<Id>,
+    ) -> Self {
+        Self { here: from.1, other: to.0, form: Form::Expanded, renamed: Some(renamed) }
+    }
+
     pub fn are_all(&self) -> bool {
         self.renamed.is_none()
     }
@@ -107,7 +115,13 @@ impl<'a> ChangedTriples<'a> {
 
 impl Closure {
     /// Hands `take` the triples of `span` that are live in one partition here, and not in version `other`.
-    fn beyond(&self, other: u64, partition: usize, mut span: Span, take: TakeTriples) -> Result<()> {
+    pub(crate) fn beyond(
+        &self,
+        other: u64,
+        partition: usize,
+        mut span: Span,
+        take: TakeTriples,
+    ) -> Result<()> {
         while !span.is_empty() {
             let reply = self.ask_one(partition, Request::Compare(other, span))?;
             let entries;

@@ -1,7 +1,9 @@
 //! Compares two versions.
 
 mod changed;
+pub(crate) mod moves;
 mod patch;
+pub(crate) mod removed;
 
 use crate::Closure;
 

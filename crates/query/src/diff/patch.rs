@@ -10,8 +10,6 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -19,7 +17,7 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id};
 
 use super::changed::ChangedTriples;
-use crate::closure::export::{TakeLine, in_parallel, take_product, terms_of};
+use crate::closure::export::{TakeLine, take_product, terms_of};
 use crate::closure::names::SAME_AS;
 use crate::error::Result;
 use crate::{Closure, Form, Names, VersionPair};
@@ -27,9 +25,6 @@ use crate::{Closure, Form, Names, VersionPair};
 const LOOK_UPS_AT_ONCE: usize = 1 << 16;
 /// The groups of smaller cliques are cheaper to work out again than to keep.
 const CACHED_MEMBERS_MIN: usize = 16;
-/// What was removed is estimated once so many candidates have been examined.
-const EXAMINED_MAX: usize = 200_000;
-const COUNTING_THREADS: usize = 4;
 
 impl VersionPair<'_> {
     /// Writes the RDF Patch that turns one export into the other, reading `threads` partitions at once: first the
@@ -44,37 +39,6 @@ impl VersionPair<'_> {
             })?;
         }
         Ok(rows)
-    }
-
-    /// How many lines the canonical form has lost, and whether that number is only an estimate.
-    pub(crate) fn removed(self) -> Result<(u64, bool)> {
-        let (form, partitions) = (Form::Canonical, self.from.1.all_partitions());
-        let candidates = ChangedTriples::find(self, form, COUNTING_THREADS)?;
-        let stride = match candidates.are_all() {
-            true => 1 + self.from.1.count(form)? as usize / partitions.len() / EXAMINED_MAX,
-            false => 1,
-        };
-        let (missing, examined) = (MissingLines::new(self, form), AtomicUsize::new(0));
-        let counts = in_parallel(&partitions, COUNTING_THREADS, |partition| {
-            if examined.load(Relaxed) >= EXAMINED_MAX {
-                return Ok(None);
-            }
-            let (mut lines, mut position) = (0, 0);
-            candidates.for_each(partition, &mut |triples| {
-                let sampled = triples.iter().zip(position..).filter(|(_, position)| position % stride == 0);
-                let sample = Vec::from_iter(sampled.map(|(&triple, _)| triple));
-                position += triples.len();
-                examined.fetch_add(sample.len(), Relaxed);
-                missing.lines(&sample, &mut |_| {
-                    lines += stride;
-                    Ok(())
-                })
-            })?;
-            Ok(Some(lines))
-        })?;
-        let counts = Vec::from_iter(counts.into_iter().flatten());
-        let lines = counts.iter().sum::<usize>() * partitions.len() / counts.len();
-        Ok((lines as u64, stride > 1 || counts.len() < partitions.len()))
     }
 }
 
@@ -94,7 +58,7 @@ fn grouped<'a>(names: impl Iterator<Item = (Option<Id>, &'a [u8])>) -> MemberGro
 }
 
 /// Finds which lines of `here` are missing `there`.
-struct MissingLines<'a> {
+pub(super) struct MissingLines<'a> {
     here: &'a Closure,
     there: &'a Closure,
     form: Form,
@@ -103,12 +67,12 @@ struct MissingLines<'a> {
 }
 
 impl<'a> MissingLines<'a> {
-    fn new(VersionPair { from: (_, here), to: (_, there), .. }: VersionPair<'a>, form: Form) -> Self {
+    pub fn new(VersionPair { from: (_, here), to: (_, there), .. }: VersionPair<'a>, form: Form) -> Self {
         Self { here, there, form, cache: Mutex::default() }
     }
 
     /// Hands `take` the missing lines of `triples`, which may be the records of cliques in the canonical form.
-    fn lines(&self, triples: &[[Id; 3]], take: TakeLine) -> Result<()> {
+    pub fn lines(&self, triples: &[[Id; 3]], take: TakeLine) -> Result<()> {
         let keys = |range| {
             let mut keys = terms_of(&triples[range], &[0, 1, 2]);
             keys.retain(|&key| key != Id::ALIAS_OF);

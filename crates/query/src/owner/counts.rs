@@ -10,11 +10,8 @@ use crate::request::counts::{Aliases, CountedPredicates, OBJECTS_COUNTED_MAX};
 use crate::request::pattern::visible;
 use crate::{Estimate, Pattern};
 
-/// Growth and splits are looked for among about this many cliques: the largest of each partition.
-const CLIQUES_WATCHED: usize = 1 << 16;
 const STRATA: u32 = 8;
 const KEYS_SAMPLED: usize = 32;
-const CLIQUES_PER_PARTITION_MIN: usize = 10;
 
 pub(super) fn stored_counts(partition: &Partition) -> (u64, Aliases) {
     let count = |order, span| partition.reader(order).count(span);
@@ -36,8 +33,7 @@ pub(super) fn by_predicate(partition: &Partition, wanted: &CountedPredicates) ->
     predicates.into_iter().map(|predicate| (predicate, reader.count(Span::predicate(predicate)))).collect()
 }
 
-pub(super) fn largest_cliques(layout: &Layout, partition: &Partition) -> Vec<(Id, u64)> {
-    let wanted = (CLIQUES_WATCHED / layout.partitions).max(CLIQUES_PER_PARTITION_MIN);
+pub(super) fn largest_cliques(layout: &Layout, partition: &Partition, wanted: usize) -> Vec<(Id, u64)> {
     let keep_largest = |cliques: &mut Vec<(Id, u64)>| {
         cliques.sort_by_key(|&(id, aliases)| (Reverse(aliases), id));
         cliques.truncate(wanted);
@@ -46,7 +42,7 @@ pub(super) fn largest_cliques(layout: &Layout, partition: &Partition) -> Vec<(Id
     let (mut hubs, mut others) = (Vec::new(), Vec::new());
     for_each_clique(partition, |clique| {
         if layout.is_hub(clique.0) { &mut hubs } else { &mut others }.push(clique);
-        if others.len() >= 2 * wanted {
+        if others.len() / 2 >= wanted {
             keep_largest(&mut others);
         }
     });

@@ -60,6 +60,11 @@ pub fn answer(
             let kept = |id| (ids.len() > SIZES_LOOKED_UP_MAX).then(|| aliases.clique_size(partition, id))?;
             Reply::Sizes(ids.iter().map(|&id| kept(id).unwrap_or_else(|| cliques.of(id))).collect())
         }
+        Request::CountedSizes(ids) => {
+            let mut cliques = CliqueCounter::new(partition);
+            Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
+        }
+        Request::TermCount => Reply::TermCount(partition.term_count()),
         Request::HubAliases => {
             let mut cliques = CliqueCounter::new(partition);
             let counts = layout.hubs.keys().map(|&hub| (hub, cliques.of(hub) - 1));
@@ -104,7 +109,9 @@ pub fn answer(
             let (visible, aliases) = counts::stored_counts(partition);
             Reply::StoredCounts { visible, aliases }
         }
-        Request::LargestCliques => Reply::LargestCliques(counts::largest_cliques(layout, partition)),
+        &Request::LargestCliques(wanted) => {
+            Reply::LargestCliques(counts::largest_cliques(layout, partition, wanted))
+        }
         Request::PredicateCounts(wanted) => Reply::PredicateCounts(counts::by_predicate(partition, wanted)),
         Request::CountByObject(predicate) => {
             Reply::CountByObject(counts::count_by_object(partition, *predicate))
@@ -141,6 +148,8 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: u
 fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply {
     let (ours, theirs) = (&here.segments[..], there.map_or(&[][..], |there| &there.segments));
     let shared = ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count();
+    // Then what `unshared` shows as live is live in the other version, which spares most look-ups after a night.
+    let are_all_theirs = shared == ours.len();
     // Both sides count: a merge forgets a triple that came and went within the segments that it replaces.
     let [mut unshared, mut ours, mut theirs] =
         [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
@@ -150,6 +159,7 @@ fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
     while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
         examined += entries.len();
+        entries.retain(|entry| !(are_all_theirs && entry.is_live()));
         let gone = entries.iter().filter(|&&entry| !theirs.get(entry).is_some_and(Entry::is_live));
         page.extend(gone.filter_map(|&entry| ours.get(entry).filter(|entry| entry.is_live())));
     }

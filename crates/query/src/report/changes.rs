@@ -1,7 +1,8 @@
 //! Sums up the difference between two versions for a report, without reading all their triples.
 //!
-//! Each owner counts its predicates, which takes time independent of the counts, and goes once through its
-//! aliases for its largest cliques. Versions are compared by the text of terms, since a rebuild numbers them anew.
+//! Each owner counts its predicates, which takes time independent of the counts. Between versions with the same ids, the rest follows
+//! from the [`Moves`] and from the earlier version's report, and so costs what has changed. After a rebuild, which numbers terms
+//! anew, each owner goes once through its aliases for its largest cliques, and those are compared by the text of their terms.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,11 +11,15 @@ use tessera_api::{Changes, Clique, Contradictions};
 use tessera_store::Id;
 
 use super::predicates::{PredicateChanges, sums};
+use crate::diff::moves::{FROM, Moves, TO};
+use crate::diff::removed::COUNTING_THREADS;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::{Closure, Reply, Request, VersionPair, View};
 
 const CLIQUES_NAMED: usize = 10;
+/// Without the moves, growth and splits are looked for among about this many cliques: the largest of each partition.
+const CLIQUES_WATCHED: usize = 1 << 16;
 /// The size in the other version of a clique that may be named is judged by this many of its members.
 const MEMBERS_SAMPLED: usize = 256;
 
@@ -57,20 +62,106 @@ impl CliqueChange {
     fn is_sudden(&self) -> bool {
         self.excess() >= SUDDEN_MEMBERS_MIN.max(self.members_there / 10)
     }
+
+    fn is_larger(&self) -> bool {
+        self.excess() > 0
+    }
+
+    fn by_size(&self) -> (Reverse<u64>, Id) {
+        (Reverse(self.members), self.representative)
+    }
+
+    fn by_excess(&self) -> (Reverse<u64>, (Reverse<u64>, Id)) {
+        (Reverse(self.excess()), self.by_size())
+    }
+}
+
+/// The cliques that a report names. The `split` ones are those of the earlier version.
+struct NamedCliques {
+    largest: Vec<CliqueChange>,
+    grown: Vec<CliqueChange>,
+    split: Vec<CliqueChange>,
 }
 
 impl VersionPair<'_> {
-    /// What a run's report says of the difference, but for the parts that need the rules.
-    pub fn changes(self) -> Result<Changes> {
+    /// What a run's report says of the difference, but for the parts that need the rules. The `earlier_report` only saves work.
+    pub fn changes(self, earlier_report: Option<&Changes>) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
-        let (now, before) = (later.largest_cliques()?, earlier.largest_cliques()?);
         let predicates = PredicateChanges::between(earlier, later)?;
-        let (removed, removed_is_estimate) = self.removed()?;
+        let moves = Moves::find(self, COUNTING_THREADS)?;
+        let (removed, removed_is_estimate) = self.removed(moves.as_ref())?;
+        let NamedCliques { largest, grown, split } = match &moves {
+            Some(moves) => self.cliques_by_moves(moves, earlier_report, predicates.had_triples)?,
+            None => self.cliques_by_text(predicates.had_triples)?,
+        };
+        let backwards = |it: Clique| Clique { members: it.members_before, members_before: it.members, ..it };
+        Ok(Changes {
+            since,
+            removed,
+            removed_is_estimate,
+            predicates_changed: predicates.count,
+            predicates: predicates.largest,
+            largest_cliques: later.name_cliques(&largest)?,
+            grown_cliques: later.name_cliques(&grown)?,
+            contradictions: self.contradictions(Contradictions::EXAMPLES_MAX)?,
+            split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
+            ..Changes::default()
+        })
+    }
 
+    fn cliques_by_moves(
+        self,
+        moves: &Moves,
+        earlier_report: Option<&Changes>,
+        had_triples: bool,
+    ) -> Result<NamedCliques> {
+        let changed = |side: usize| {
+            moves.cliques[side].iter().filter(|(_, it)| it.size > 1).map(move |(&representative, it)| {
+                CliqueChange {
+                    representative,
+                    members: it.size,
+                    members_there: moves.size_there(side, representative),
+                }
+            })
+        };
+        let most = |side, notable: fn(&CliqueChange) -> bool| {
+            let mut cliques = Vec::from_iter(changed(side).filter(notable));
+            cliques.sort_unstable_by_key(CliqueChange::by_excess);
+            cliques.truncate(CLIQUES_NAMED);
+            cliques
+        };
+        let with_changed = |side: usize, known: &[CliqueChange]| {
+            let unchanged = known.iter().filter(|it| !moves.cliques[side].contains_key(&it.representative));
+            let unchanged = unchanged.map(|&it| CliqueChange { members_there: it.members, ..it });
+            let mut cliques = Vec::from_iter(unchanged.chain(changed(TO)));
+            cliques.sort_unstable_by_key(CliqueChange::by_size);
+            cliques.truncate(CLIQUES_NAMED);
+            cliques
+        };
+        let before = earlier_report.map(|it| self.from.1.cliques_named(&it.largest_cliques)).transpose()?;
+        let carried_on = before.flatten().and_then(|before| {
+            let (now, last) = (with_changed(FROM, &before), CLIQUES_NAMED - 1);
+            // An unchanged clique that was not named comes after the last that was.
+            let is_complete =
+                |least: &CliqueChange| now.get(last).is_some_and(|it| it.by_size() <= least.by_size());
+            before.get(last).is_none_or(is_complete).then_some(now)
+        });
+        let largest = match carried_on {
+            Some(largest) => largest,
+            None => with_changed(TO, &self.to.1.largest_cliques(0)?.cliques()),
+        };
+        let grown = if had_triples { most(TO, CliqueChange::is_sudden) } else { Vec::new() };
+        Ok(NamedCliques { largest, grown, split: most(FROM, CliqueChange::is_larger) })
+    }
+
+    fn cliques_by_text(self, had_triples: bool) -> Result<NamedCliques> {
+        let ((_, earlier), (_, later)) = (self.from, self.to);
+        let watched = if had_triples { CLIQUES_WATCHED } else { 0 };
+        let (now, before) = (later.largest_cliques(watched)?, earlier.largest_cliques(watched)?);
         let mut cliques = now.cliques();
         let largest = &cliques[..cliques.len().min(CLIQUES_NAMED)];
         let largest = later.measure_in((earlier, &before), largest, MEMBERS_SAMPLED)?;
-        if !predicates.had_triples {
+        if !had_triples {
             cliques.clear();
         }
         let mut cliques_before = before.cliques();
@@ -83,20 +174,8 @@ impl VersionPair<'_> {
             }
         }
         let grown = later.most_larger_than_in((earlier, &before), cliques, CliqueChange::is_sudden)?;
-        let split = earlier.most_larger_than_in((later, &now), cliques_before, |sizes| sizes.excess() > 0)?;
-        let backwards = |it: Clique| Clique { members: it.members_before, members_before: it.members, ..it };
-        Ok(Changes {
-            since,
-            removed,
-            removed_is_estimate,
-            predicates_changed: predicates.count,
-            predicates: predicates.largest,
-            largest_cliques: later.name_cliques(&largest)?,
-            grown_cliques: later.name_cliques(&grown)?,
-            contradictions: later.contradictions(Some(earlier), Contradictions::EXAMPLES_MAX)?,
-            split_cliques: earlier.name_cliques(&split)?.into_iter().map(backwards).collect(),
-            ..Changes::default()
-        })
+        let split = earlier.most_larger_than_in((later, &now), cliques_before, CliqueChange::is_larger)?;
+        Ok(NamedCliques { largest, grown, split })
     }
 }
 
@@ -113,14 +192,26 @@ impl Closure {
         for (sampled, kept) in [(0, 10 * CLIQUES_NAMED), (MEMBERS_SAMPLED, CLIQUES_NAMED)] {
             cliques = self.measure_in(other, &cliques, sampled)?;
             cliques.retain(notable);
-            cliques.sort_by_key(|clique| Reverse(clique.excess()));
+            cliques.sort_unstable_by_key(CliqueChange::by_excess);
             cliques.truncate(kept);
         }
         Ok(cliques)
     }
 
-    fn largest_cliques(&self) -> Result<LargestCliques> {
-        let replies = self.ask_each(self.all_partitions(), &Request::LargestCliques)?.into_iter();
+    /// The cliques of this version that its report has `named`, unless a name was shortened.
+    fn cliques_named(&self, named: &[Clique]) -> Result<Option<Vec<CliqueChange>>> {
+        let keys = self.keys(View::Stored, &Vec::from_iter(named.iter().map(|it| it.member.as_bytes())))?;
+        let clique = |(key, &Clique { members, ref member, .. }): (Option<Id>, &Clique)| {
+            let representative = key.filter(|_| !member.ends_with(super::SHORTENED))?;
+            Some(CliqueChange { representative, members, members_there: members })
+        };
+        Ok(keys.into_iter().zip(named).map(clique).collect())
+    }
+
+    /// About so many, and at least the [`CLIQUES_NAMED`] largest.
+    fn largest_cliques(&self, count: usize) -> Result<LargestCliques> {
+        let request = Request::LargestCliques((count / self.layout().partitions).max(CLIQUES_NAMED));
+        let replies = self.ask_each(self.all_partitions(), &request)?.into_iter();
         let parts = replies.map(|reply| expect_reply!(reply, Reply::LargestCliques(aliases) => aliases));
         Ok(LargestCliques { aliases: sums(parts) })
     }

@@ -4,21 +4,60 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashSet;
 use tessera_api::Contradictions;
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Span};
 
 use super::shortened;
 use crate::error::Result;
 use crate::request::counts::OBJECTS_COUNTED_MAX;
 use crate::request::expect_reply;
-use crate::{Closure, Reply, Request, View};
+use crate::{Closure, Reply, Request, VersionPair, View};
 
 const VIOLATES: &str = "<urn:tessera:violates>";
 /// So many contradictions of each rule are looked for in the earlier version.
 const COMPARED_MAX: usize = 50_000;
 
+/// For each rule, some things that violate it.
+type Violators = BTreeMap<Id, Vec<Id>>;
+
+impl VersionPair<'_> {
+    /// Those of the later version.
+    pub(super) fn contradictions(self, examples_max: usize) -> Result<Vec<Contradictions>> {
+        self.to.1.contradictions_since(Some(self.from.1), self.unshared_violators()?, examples_max)
+    }
+
+    /// Those of the facts that only the later version has stored, if they are few. No other can be new.
+    fn unshared_violators(self) -> Result<Option<Violators>> {
+        let ((since, _), (_, later)) = (self.from, self.to);
+        let Some(violates) = later.stored_key(VIOLATES)?.filter(|_| self.same_ids) else { return Ok(None) };
+        let (mut violators, mut count) = (Violators::new(), 0);
+        for partition in later.all_partitions() {
+            later.beyond(since, partition, Span::predicate(violates), &mut |facts| {
+                count += facts.len();
+                for &[violator, _, rule] in facts.iter().filter(|_| count <= COMPARED_MAX) {
+                    violators.entry(rule).or_default().push(violator);
+                }
+                Ok(())
+            })?;
+            if count > COMPARED_MAX {
+                return Ok(None);
+            }
+        }
+        Ok(Some(violators))
+    }
+}
+
 impl Closure {
     /// For each rule that is violated, how often and by what. Without an `earlier` version, all are new.
     pub fn contradictions(&self, earlier: Option<&Self>, examples_max: usize) -> Result<Vec<Contradictions>> {
+        self.contradictions_since(earlier, None, examples_max)
+    }
+
+    fn contradictions_since(
+        &self,
+        earlier: Option<&Self>,
+        mut perhaps_new: Option<Violators>,
+        examples_max: usize,
+    ) -> Result<Vec<Contradictions>> {
         let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
         let before = earlier.map(Self::violations).transpose()?.flatten();
         let mut found = Vec::new();
@@ -33,10 +72,15 @@ impl Closure {
                 known = counts.get(&rule).map(|&count| (earlier, [*violates, rule], count));
             }
             let limit = if known.is_some() { COMPARED_MAX } else { examples_max };
-            let violators =
-                self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?.remove(0);
+            let violators = match perhaps_new.as_mut().filter(|_| known.is_some()) {
+                Some(violators) => violators.remove(&rule).unwrap_or_default(),
+                None => {
+                    let facts =
+                        self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?;
+                    facts[0].iter().map(|&[violator, ..]| violator).collect()
+                }
+            };
             let (mut new, mut examples) = (0, Vec::new());
-            let violators = Vec::from_iter(violators.into_iter().map(|[violator, ..]| violator));
             self.for_each_texts(View::Stored, &violators, |_, names| {
                 let mut names = names.to_vec();
                 if let Some((earlier, violation, _)) = known {

@@ -17,6 +17,8 @@ use crate::{Closure, View};
 
 /// Reports are kept in the catalog, which must stay small however long a term is.
 const NAME_BYTES_MAX: usize = 1000;
+/// Ends a term that is longer.
+const SHORTENED: &str = "…>";
 
 static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]> = LazyLock::new(|| {
     let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
@@ -27,7 +29,7 @@ static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]>
 pub fn shortened(term: &[u8]) -> String {
     let start = String::from_utf8_lossy(&term[..term.len().min(2 * NAME_BYTES_MAX)]);
     let kept = &start[..start.floor_char_boundary(NAME_BYTES_MAX)];
-    if kept.len() < start.len() { format!("{kept}…>") } else { start.into_owned() }
+    if kept.len() < start.len() { format!("{kept}{SHORTENED}") } else { start.into_owned() }
 }
 
 impl Closure {

@@ -51,8 +51,8 @@ pub enum Request {
     GraphSizes(GraphSizes, Entry),
     /// How many live triples there are.
     StoredCounts,
-    /// Which cliques are largest.
-    LargestCliques,
+    /// Which cliques are largest, up to so many.
+    LargestCliques(usize),
     /// How many triples the first few objects of a predicate have.
     CountByObject(Id),
     /// About how many triples match a pattern.
@@ -77,6 +77,10 @@ pub enum Request {
     PredicateCounts(CountedPredicates),
     /// The matches of some patterns that have one end here, if they are few. The id is `Prefetch`'s `aliases_as`.
     FewMatches(View, Option<Id>, Vec<Pattern>),
+    /// As `Sizes`, from a reader that will not ask again, so that each is looked up and no list of all cliques is made.
+    CountedSizes(Vec<Id>),
+    /// How many terms there are.
+    TermCount,
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -162,6 +166,8 @@ pub enum Reply {
     PredicateCounts(Vec<(Id, u64)>),
     /// One for each pattern.
     FewMatches(Vec<Prefetched>),
+    /// In this partition.
+    TermCount(u32),
 }
 
 impl Reply {
@@ -185,7 +191,7 @@ impl Reply {
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
-            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) => 1,
+            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) | Self::TermCount(_) => 1,
             Self::Literals(page) => page.found.len(),
             Self::LargestCliques(items) | Self::PredicateCounts(items) => items.len(),
             Self::Search(page) => page.work,

@@ -17,7 +17,7 @@ fn changes(base: &str, night: &str) -> impl Iterator<Item = Changes> {
         let earlier = Metered::build(std::slice::from_ref(&base), 3, hub_entries_min).reader();
         [(vec![base.clone(), night.clone()], 3), (vec![whole.clone()], 5)].map(|(nights, partitions)| {
             let later = Metered::build(&nights, partitions, hub_entries_min).reader();
-            VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap()
+            VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes(None).unwrap()
         })
     })
 }
@@ -65,7 +65,7 @@ fn cliques_that_split_are_named_with_their_largest_part() {
     let links = ":a7 owl:sameAs :b7 . :x owl:sameAs :y . :c1 :p 1 .";
     let [earlier, later] = [format!("{parts}{links}"), format!("{parts} :c1 owl:sameAs :x .")]
         .map(|input| Metered::build(&[chunk(&input)], 3, usize::MAX).reader());
-    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes(None).unwrap();
     assert_eq!(sizes(&found.split_cliques)[0], (340, 300));
     assert!(found.split_cliques.iter().all(|clique| clique.members_before != 12));
     // The 40 links to `a0`, two lines for `x` and `y`, and the fact.
@@ -115,7 +115,7 @@ fn predicates_are_compared_across_pages() {
     let night = format!("{} :t :p50000 :o, :u . :p60000 owl:sameAs :p60001 .", facts(10..70_020));
     let [earlier, later] =
         [facts(0..70_000), night].map(|text| Metered::build(&[chunk(&text)], 2, usize::MAX).reader());
-    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes(None).unwrap();
     let added =
         |name: &str| found.predicates.iter().find(|it| it.predicate.ends_with(name)).map(|it| it.added);
     assert_eq!(

@@ -78,7 +78,7 @@ fn check(comparison: VersionPair, case: &str) {
         assert_eq!(sorted_lines(|out| comparison.patch(form, 2, out)), expected, "{case}, {form:?}");
         if form == Form::Canonical {
             let removed = before.difference(&after).count() as u64;
-            assert_eq!(comparison.changes().unwrap().removed, removed, "{case}");
+            assert_eq!(comparison.changes(None).unwrap().removed, removed, "{case}");
         }
     }
 }
@@ -133,7 +133,7 @@ fn cliques_that_are_not_held_whole_give_the_same_lines() {
             }
             let mut lines = Vec::from_iter(String::from_utf8(text).unwrap().lines().map(str::to_owned));
             lines.sort();
-            (lines, pair.changes().unwrap())
+            (lines, pair.changes(None).unwrap())
         });
         assert_eq!(whole, bounded, "seed {seed}");
     }
@@ -168,6 +168,6 @@ fn what_a_large_rebuild_removed_is_estimated() {
         let facts: String = numbers.map(|n| format!(":s{} :p :o{} . ", n / 500, n % 500)).collect();
         Metered::build(&[chunk(&facts)], 2, usize::MAX).reader()
     });
-    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes().unwrap();
+    let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes(None).unwrap();
     assert!(found.removed_is_estimate && (95_000..105_000).contains(&found.removed), "{found:?}");
 }
