@@ -140,8 +140,10 @@ impl PyClosure {
                 Verdict::Absent => return Err(bad_input(format!("{} does not hold", fact.join(" ")))),
             };
             let leaves = Vec::from_iter(proof.leaves().map(|fact| fact.each_ref().map(String::as_bytes)));
-            let origins =
-                closure.graphs_holding(&leaves)?.into_iter().map(|graphs| Origin { batch: None, graphs });
+            let origins = closure
+                .graphs_holding(&leaves)?
+                .into_iter()
+                .map(|held| Origin { batch: None, graphs: held.into_iter().map(|it| it.graph).collect() });
             Ok(proof.to_json(&HashMap::<Fact, _>::from_iter(proof.leaves().cloned().zip(origins))))
         })
     }

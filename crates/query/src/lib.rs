@@ -17,7 +17,12 @@ mod shards;
 pub mod sparql;
 
 pub use closure::{
-    Closure, cache::Caches, export::Form, graphs::GraphPage, mentions::Mentioned, names::Names,
+    Closure,
+    cache::Caches,
+    export::Form,
+    graphs::{GraphPage, Holding},
+    mentions::Mentioned,
+    names::Names,
 };
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;

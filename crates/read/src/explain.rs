@@ -1,19 +1,20 @@
 //! Why a fact holds. The proof is found on demand, so runs record nothing for it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::Rules;
+use tessera_api::BatchKind;
+use tessera_catalog::{Catalog, Rules};
 use tessera_node::Error;
 use tessera_proof::{Fact, Origin, Verdict, explain};
-use tessera_query::{Closure, Error as QueryError};
+use tessera_query::{Closure, Error as QueryError, Holding};
 use tessera_rules::RuleSet;
 use tessera_sandbox::{Parent, Task};
 use tokio::task::spawn_blocking;
 
-use crate::batches::earliest_batches;
+use crate::batches::batches_in;
 use crate::gate::SenderId;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
 use crate::stream::{Output, output};
@@ -21,8 +22,8 @@ use crate::versions::{VersionReader, Versions};
 
 /// With its origins, a larger proof waits until there is room for it.
 const SMALL_PROOF_BYTES: usize = 1 << 20;
-/// About what it takes to replay the batches for one leaf in one graph.
-const REPLAY_BYTES: usize = 512;
+/// About what it takes to list one graph of one leaf, beside its name.
+const HOLDING_BYTES: usize = 512;
 
 /// How a proof is written.
 #[derive(Clone, Copy)]
@@ -61,13 +62,13 @@ impl Queries {
                 };
                 let leaves = Arc::from_iter(proof.leaves().cloned());
                 let graphs = graphs_holding(&self.versions, version, leaves.clone()).await?;
-                let graph_bytes =
-                    graphs.iter().flatten().flatten().map(|iri| iri.len() + REPLAY_BYTES).sum::<usize>();
+                let iris = graphs.iter().flatten().filter_map(|it| it.graph.as_ref());
+                let graph_bytes = iris.map(|iri| iri.len() + HOLDING_BYTES).sum::<usize>();
                 if graph_bytes > SMALL_PROOF_BYTES {
                     drop(room);
                     room = Some(admission.large_proof(proof.bytes() + graph_bytes).await?);
                 }
-                let origins = origins(&self.versions, version, leaves, graphs).await?;
+                let origins = origins(&catalog, version, &leaves, graphs);
                 let is_in_the_way = room.is_some().then(|| admission.is_proof_room_wanted());
                 let written = output(self.versions.node.stopped.child_token(), move |out| {
                     let _until_done = (turn, room);
@@ -122,7 +123,7 @@ async fn graphs_holding(
     versions: &Arc<Versions>,
     version: u64,
     leaves: Arc<[Fact]>,
-) -> Result<Vec<Vec<Option<String>>>, Error> {
+) -> Result<Vec<Vec<Holding>>, Error> {
     let holding = move |closure: &Closure| {
         closure
             .graphs_holding(&Vec::from_iter(leaves.iter().map(|fact| fact.each_ref().map(String::as_bytes))))
@@ -130,15 +131,24 @@ async fn graphs_holding(
     versions.open_in(&versions.node.consensus.local(), Some(version))?.run(holding).await
 }
 
-async fn origins(
-    versions: &Versions,
+/// Names for each leaf the earliest batch whose addition of it still stands. No chunk is read for that.
+fn origins(
+    catalog: &Catalog,
     version: u64,
-    leaves: Arc<[Fact]>,
-    graphs: Vec<Vec<Option<String>>>,
-) -> Result<HashMap<Fact, Origin>, Error> {
-    let names = BTreeSet::from_iter(graphs.iter().flatten()).into_iter();
-    let names = names.map(|graph| graph.as_ref().map(|iri| format!("<{iri}>"))).collect();
-    let mut batches = earliest_batches(&versions.node, version, leaves.clone(), names).await?;
-    let origin = |(fact, graphs): (&Fact, _)| (fact.clone(), Origin { batch: batches.remove(fact), graphs });
-    Ok(leaves.iter().zip(graphs).map(origin).collect())
+    leaves: &[Fact],
+    graphs: Vec<Vec<Holding>>,
+) -> HashMap<Fact, Origin> {
+    let batches = batches_in(catalog, version);
+    // A replacement leaves no quad for a triple that it keeps, though it undoes all earlier additions to its graph.
+    let replacements = batches.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace);
+    let replaced = HashMap::<_, _>::from_iter(replacements.map(|(_, it)| (&it.source.graph, it.sequence)));
+    let origin = |(fact, held): (&Fact, Vec<Holding>)| {
+        let earliest =
+            held.iter().map(|it| it.since.max(replaced.get(&it.graph).copied().unwrap_or(0))).min();
+        let position =
+            earliest.and_then(|it| batches.binary_search_by_key(&it, |(_, batch)| batch.sequence).ok());
+        let graphs = held.into_iter().map(|it| it.graph).collect();
+        (fact.clone(), Origin { batch: position.map(|at| batches[at].0.clone()), graphs })
+    };
+    leaves.iter().zip(graphs).map(origin).collect()
 }

@@ -305,7 +305,6 @@ fn no_scratch_file_outlives_a_purge() {
         before = scratch_files();
         !before.is_empty()
     });
-    // Only now, as the summary of its chunk is a scratch file too, and rightly stays.
     save("kept");
     for batch in erased {
         site.tessera(&["withdraw", batch]);

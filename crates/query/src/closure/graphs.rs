@@ -35,9 +35,18 @@ pub struct GraphPage {
     pub next: Option<u64>,
 }
 
+/// A graph that holds some triple.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    /// Its IRI, or `None` for the unnamed graph.
+    pub graph: Option<String>,
+    /// The sequence number of the batch since which it has held the triple without a break.
+    pub since: u64,
+}
+
 impl Closure {
-    /// For each of `triples`, given as text, the IRIs of the graphs that hold it, in order. `None` is the unnamed graph.
-    pub fn graphs_holding(&self, triples: &[[&[u8]; 3]]) -> Result<Vec<Vec<Option<String>>>> {
+    /// For each of `triples`, given as text, the graphs that hold it, in order.
+    pub fn graphs_holding(&self, triples: &[[&[u8]; 3]]) -> Result<Vec<Vec<Holding>>> {
         let keys = self.keys(View::Asserted, triples.as_flattened())?;
         let patterns = keys.as_chunks().0.iter().copied().enumerate();
         let mut found = Vec::new();
@@ -50,9 +59,21 @@ impl Closure {
         let (names, mut graphs) =
             (self.names(View::Asserted, named.clone().collect())?, vec![Vec::new(); triples.len()]);
         self.check_held(named.map(|graph| names.one(graph).len()).sum())?;
-        for (position, _, graph) in found {
-            let iri = || names.iri(graph);
-            graphs[position].push((graph != Id::UNNAMED_GRAPH).then(iri));
+        let place = |&(_, [subject, predicate, object], graph): &QuadMatch| {
+            let triple = Entry::new(predicate, subject, object);
+            (self.layout().graphs_partition(triple), (triple, graph))
+        };
+        found.sort_unstable_by_key(place);
+        for found in found.chunks(FETCH_QUADS_MAX) {
+            let requests = found.chunk_by(|one, other| place(one).0 == place(other).0).map(|own| {
+                (place(&own[0]).0, Request::HeldSince(own.iter().map(|it| place(it).1).collect()))
+            });
+            let replies = self.ask(requests.collect())?.into_iter();
+            let times = replies.flat_map(|reply| expect_reply!(reply, Reply::HeldSince(times) => times));
+            for (&(position, _, graph), since) in found.iter().zip(times) {
+                let graph = (graph != Id::UNNAMED_GRAPH).then(|| names.iri(graph));
+                graphs[position].push(Holding { graph, since });
+            }
         }
         graphs.iter_mut().for_each(|graphs| graphs.sort());
         Ok(graphs)

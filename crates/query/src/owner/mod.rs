@@ -122,6 +122,7 @@ pub fn answer(
         }
         Request::Literals(request) => Reply::Literals(request.answer(partition)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
+        Request::HeldSince(held) => Reply::HeldSince(quads::held_since(partition, held)),
         Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
         Request::Labels(request) => Reply::Labels(request.answer(layout, partition)),

@@ -1,7 +1,7 @@
 //! Answers the requests that go through the quads of a partition.
 
 use tessera_rdf::Kind;
-use tessera_store::{Change, Entry, Order, Partition, Quad, Span};
+use tessera_store::{Change, Entry, Id, Order, Partition, Quad, Span};
 
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
@@ -47,6 +47,23 @@ impl QuadRequest {
         }
         page
     }
+}
+
+/// The answer to [`Request::HeldSince`](crate::Request::HeldSince).
+pub(super) fn held_since(partition: &Partition, held: &[(Entry, Id)]) -> Vec<u64> {
+    let (mut reader, mut times) = (partition.quads(), Vec::new());
+    for same in held.chunk_by(|one, other| one.0 == other.0) {
+        let mut history = reader.history(Span::triple(same[0].0)).peekable();
+        for &(_, graph) in same {
+            let mut since = None;
+            while let Some(quad) = history.next_if(|quad| quad.graph <= graph) {
+                let adds = quad.graph == graph && quad.stamp.change() == Change::Added;
+                since = adds.then(|| since.unwrap_or(quad.stamp.time()));
+            }
+            times.push(since.unwrap_or(0));
+        }
+    }
+    times
 }
 
 impl GraphSizes {

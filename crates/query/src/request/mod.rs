@@ -81,6 +81,8 @@ pub enum Request {
     CountedSizes(Vec<Id>),
     /// How many terms there are.
     TermCount,
+    /// For some sorted triples, each with a graph that holds it, the sequence number of the batch since which it has.
+    HeldSince(Vec<(Entry, Id)>),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -168,6 +170,8 @@ pub enum Reply {
     FewMatches(Vec<Prefetched>),
     /// In this partition.
     TermCount(u32),
+    /// One for each triple and graph.
+    HeldSince(Vec<u64>),
 }
 
 impl Reply {
@@ -184,7 +188,7 @@ impl Reply {
             Self::Ids(items, prefetched) => items.len() + triples(prefetched),
             Self::FewMatches(found) => triples(found),
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
-            Self::Sizes(items) => items.len(),
+            Self::Sizes(items) | Self::HeldSince(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) => items.len(),

@@ -1,4 +1,4 @@
-//! Reads that go to the batches themselves, since a version does not say who sent what.
+//! Reads that go to the batches themselves.
 
 mod additions;
 mod chunks;
@@ -10,4 +10,4 @@ mod undone;
 
 pub(crate) use self::chunks::{batches_in, check_kept, chunks, holders_up, with_chunk};
 pub use self::origins::Batches;
-pub(crate) use self::origins::{earliest_batches, replay};
+pub(crate) use self::origins::replay;
