@@ -29,6 +29,8 @@ const LOOKS_MAX: u32 = 36;
 const SYNC_LOOKS_MAX: u32 = 360;
 /// Reads and writes are cut to this size, so that a large one is not taken for one that hangs.
 const CALL_BYTES_MAX: usize = 1 << 20;
+/// The address, the offset and the length of a read around the page cache are multiples of this.
+const DIRECT_BYTES: usize = 4096;
 
 /// The [`LOOKS`] of every thread that has used the disk.
 static THREADS: Mutex<Vec<Weak<AtomicU32>>> = Mutex::new(Vec::new());
@@ -110,6 +112,37 @@ fn not_regular() -> io::Error {
 /// Without this a check would read the page cache, and not the disk. It is only advice, so a failure is no error.
 pub fn forget_cached(file: &File) {
     _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+/// Hands `take` the first `bytes` of a file, a piece at a time, as they are on the disk. What the page cache holds stays there,
+/// and nothing is added to it, unless the file system cannot read around the cache.
+pub fn read_around_cache(file: File, bytes: u64, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut memory =
+        vec![0; CALL_BYTES_MAX.min(bytes as usize).next_multiple_of(DIRECT_BYTES) + DIRECT_BYTES];
+    let start = memory.as_ptr().align_offset(DIRECT_BYTES);
+    let cached = fcntl_getfl(&file)?;
+    #[cfg(target_os = "linux")]
+    let mut is_direct = fcntl_setfl(&file, cached | OFlags::DIRECT).is_ok();
+    #[cfg(not(target_os = "linux"))]
+    let mut is_direct = false;
+    if !is_direct {
+        forget_cached(&file);
+    }
+    for offset in (0..bytes).step_by(CALL_BYTES_MAX) {
+        let wanted = CALL_BYTES_MAX.min((bytes - offset) as usize);
+        let buffer = &mut memory[start..][..wanted.next_multiple_of(DIRECT_BYTES)];
+        // Whatever goes wrong in a direct read, such as a disk that wants larger blocks, the plain one has the last word.
+        if is_direct && !watched(|| file.read_at(buffer, offset)).is_ok_and(|read| read >= wanted) {
+            is_direct = false;
+            fcntl_setfl(&file, cached)?;
+            forget_cached(&file);
+        }
+        if !is_direct {
+            read_into(&file, offset, &mut buffer[..wanted])?;
+        }
+        take(&buffer[..wanted]);
+    }
+    Ok(())
 }
 
 /// Reads exactly `bytes` from `offset` on.

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use super::FileError;
 use super::foreign::FOREIGN;
 use super::in_use::mark_open;
-use super::stored::{Labelling, Part, has_content, label_of, read_label, write_trailer};
+use super::stored::{Labelling, Part, has_content, has_content_on_disk, label_of, read_label, write_trailer};
 
 pub(super) const FILES: &str = "files";
 /// Transfers under way.
@@ -159,11 +159,9 @@ impl FileStore {
         Ok(content.into())
     }
 
-    /// Checks a whole file. A corrupt or foreign one is discarded.
+    /// Checks a whole file on the disk, and leaves the page cache as it is. A corrupt or foreign one is discarded.
     pub fn verify(&self, label: Label) -> Result<(), FileError> {
-        let file = self.open_file(label)?;
-        disk::forget_cached(&file);
-        match has_content(&file, label) {
+        match has_content_on_disk(self.open_file(label)?, label) {
             Ok(true) => {
                 self.stuck.lock().remove(&label.id);
                 Ok(())

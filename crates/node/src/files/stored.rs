@@ -109,6 +109,13 @@ pub(super) fn has_content(file: &File, label: Label) -> io::Result<bool> {
     Ok(labelling.label() == label)
 }
 
+/// The same as the disk has it, whatever is in the page cache.
+pub(super) fn has_content_on_disk(file: File, label: Label) -> io::Result<bool> {
+    let mut labelling = Labelling::new(label.id, io::sink());
+    disk::read_around_cache(file, label.bytes, |piece| labelling.add(piece))?;
+    Ok(labelling.label() == label)
+}
+
 /// The label that a file claims, going by its tail and trailer. `None` if it is not as long as the trailer says.
 pub(super) fn read_label(id: FileId, file: &File) -> io::Result<Option<Label>> {
     Ok(read_trailer(id, file)?.map(|(label, _)| label))
