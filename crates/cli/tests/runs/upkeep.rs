@@ -1,5 +1,10 @@
 //! Between runs segments are merged and moved, and no version changes.
 
+use std::collections::BTreeSet;
+use std::fs;
+
+use tessera_api::Verification;
+use tessera_rdf::Chunk;
 use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::{Site, TESSERA};
@@ -10,18 +15,40 @@ const PARTITIONS_PER_NODE: usize = 8;
 #[test]
 fn segments_do_not_pile_up() {
     let site = Site::start(1);
-    for night in 0..10 {
+    site.save_night(0);
+    site.run(false);
+    let mut lines = BTreeSet::from_iter(site.export(1));
+    for night in 1..10 {
         site.save_night(night);
         site.run(false);
     }
     (8..=10).for_each(|version| _ = site.assert_exact(version, version as usize));
 
-    // A night adds about ten segments to each partition. Only the latest version is merged, and the older ones
-    // that are kept hold on to their files, so equal versions must displace them before files can be counted.
-    // So do the versions around the last large nights, for as long as changes are kept.
+    // A night adds about ten segments to each partition. The versions that are kept for their changes hold on to
+    // theirs, so those of the latest are counted: `verify` checks them, and the chunks.
+    let chunks = site
+        .files(0)
+        .iter()
+        .filter(|path| fs::read(path).is_ok_and(|it| it.starts_with(&Chunk::MAGIC[..])))
+        .count();
+    wait_until("few segments are left", || {
+        let checked: Verification = serde_json::from_str(&site.tessera(&["verify", "--json"])).unwrap();
+        checked.copies as usize - chunks <= 7 * PARTITIONS_PER_NODE
+    });
+    site.assert_exact(10, 10);
+    for version in 2..=10 {
+        let [since, until] = [version - 1, version].map(|it| it.to_string());
+        let patch = site.tessera(&["diff", "--canonical", "--since", &since, "--version", &until]);
+        let rows = |action| patch.lines().filter_map(move |row| row.strip_prefix(action));
+        rows("D ").for_each(|line| assert!(lines.remove(line), "version {version} removes {line}"));
+        rows("A ").for_each(|line| assert!(lines.insert(line.to_owned()), "version {version} adds {line}"));
+    }
+    assert!(lines.into_iter().eq(site.export(10)));
+
+    // Once equal versions have displaced the kept ones, no other segment is left on the disk.
     site.tessera(&["admin", "keep-changes", "0s"]);
     let mut version = 10;
-    wait_until("few segments are left", || {
+    wait_until("few files are left", || {
         version = site.run_on_an_empty_batch().version;
         site.segments(0).len() <= 7 * PARTITIONS_PER_NODE
     });

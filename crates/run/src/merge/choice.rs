@@ -1,5 +1,6 @@
 //! Which segments a node should merge next. Reads nothing but the catalog.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::ops::Range;
 
@@ -17,6 +18,9 @@ const URGENT_SEGMENTS: usize = 32;
 const MERGE_BYTES_MAX: u64 = 3 << 30;
 const URGENT_BYTES_MAX: u64 = 256 << 20;
 
+/// Merges spare the disk more than the stacks unless it has this many times as much room as old versions take.
+const ROOM_OVER_OLD_VERSIONS: u64 = 4;
+
 /// How much of `bytes` may be on the disk twice for a while.
 fn spare_bytes(bytes: u64) -> u64 {
     (bytes / 8).max(1 << 20)
@@ -31,12 +35,14 @@ pub struct Merge {
 }
 
 /// The merges that shorten this node's stacks the most, as far as there is disk for them beside the
-/// `uncollected_bytes` that earlier merges have replaced.
-pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec<Merge> {
+/// `uncollected_bytes` that earlier merges have replaced. The disk has `room_bytes` free.
+pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64, room_bytes: u64) -> Vec<Merge> {
     let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let mut closures = catalog.main.closures.values().rev();
     let Some(latest) = closures.next() else { return Vec::new() };
     let older = Vec::from_iter(closures.filter(|closure| closure.layout == latest.layout));
+    // Kept changes go early once old versions take more than is free, and no merge should bring that about.
+    let is_short = LazyCell::new(|| catalog.old_version_bytes(me) > room_bytes / ROOM_OVER_OLD_VERSIONS);
     let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files[id].bytes));
     let bytes = |ids: &[FileId]| sizes(ids).iter().sum::<u64>();
     let partitions = latest.partitions.iter().zip(&catalog.layouts[&latest.layout].homes).enumerate();
@@ -45,7 +51,7 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
     let mut merges = Vec::from_iter(own.clone().filter_map(|(partition, (segments, homes))| {
         let shared = |other: &[FileId]| other.iter().zip(segments).take_while(|(a, b)| a == b).count();
         let ends = Vec::from_iter(older.iter().map(|closure| shared(&closure.partitions[partition])));
-        let range = between_versions(&sizes(segments), 0..segments.len(), &ends, bytes_max)?;
+        let range = next_merge(&sizes(segments), ends, bytes_max, || *is_short)?;
         let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
         let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
         let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
@@ -64,7 +70,7 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64) -> Vec
 ///
 /// But a node that has yet to erase waits for the merge to close its parts, and the run may be waiting for that node.
 pub fn may_go_on(catalog: &Catalog, me: NodeId) -> bool {
-    catalog.main.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0).is_empty()
+    catalog.main.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0, u64::MAX).is_empty()
 }
 
 /// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only
@@ -78,10 +84,29 @@ fn affordable(sizes: impl Iterator<Item = u64>, spare: u64, uncollected: u64, is
     fitting.count().max(usize::from(is_urgent || uncollected <= spare / 4))
 }
 
-/// What to merge `within` a stack, of which each older version has the segments up to one of `ends`.
+/// What to merge in a stack, of which each older version has the segments up to one of `ends`.
 ///
-/// A version that has only some of a merge's parts must keep those. If they are large, the two sides are merged apart, and
-/// together only once that version has been dropped.
+/// Parting the stack at the oldest end first sets the old bulk aside, and the nights are merged past the versions between them, which
+/// keep their own segments. If the disk `is_short`, each version parts its night from the next, and the stack grows with their number.
+fn next_merge(
+    sizes: &[u64],
+    mut ends: Vec<usize>,
+    bytes_max: u64,
+    is_short: impl Fn() -> bool,
+) -> Option<Range<usize>> {
+    ends.sort_unstable();
+    let range = between_versions(sizes, 0..sizes.len(), &ends, bytes_max)?;
+    if !ends.iter().any(|end| range.start < *end && *end < range.end) || !is_short() {
+        return Some(range);
+    }
+    ends.reverse();
+    between_versions(sizes, 0..sizes.len(), &ends, bytes_max)
+}
+
+/// The same `within` part of the stack.
+///
+/// A version that has only some of a merge's parts must keep those. At the first of `ends` where they are large, the two sides are
+/// merged apart, and together only once that version has been dropped.
 fn between_versions(
     sizes: &[u64],
     within: Range<usize>,
@@ -106,36 +131,47 @@ fn worth_merging(sizes: &[u64], within: Range<usize>, bytes_max: u64) -> Option<
     Some(tail.into_iter().chain(tier).min()?..end).filter(|range| range.len() > 1)
 }
 
-/// The runs begin before the first version has been merged, and three versions are kept.
+/// The runs begin before the first version has been merged.
 #[test]
-fn older_versions_add_little_to_the_disk() {
+fn older_versions_add_little_to_the_disk_and_to_the_stack() {
     const ADDED_BY_A_RUN: [u64; 5] = [9, 2, 1, 1, 1];
-    let mut sizes = vec![400 << 20, 300 << 20, 200 << 20, 50 << 20, 50 << 20];
-    let mut versions = vec![Vec::from_iter(0..sizes.len())];
-    for run in 1..=200 {
-        let new = sizes.len()..sizes.len() + ADDED_BY_A_RUN.len();
-        sizes.extend(ADDED_BY_A_RUN.map(|mebibytes| mebibytes << 20));
-        versions.insert(0, versions[0].iter().copied().chain(new).collect());
-        versions.truncate(3);
-        loop {
-            let (latest, older) = (&versions[0], &versions[1..]);
-            let stack = Vec::from_iter(latest.iter().map(|&file| sizes[file]));
-            let shared = |other: &Vec<usize>| other.iter().zip(latest).take_while(|(a, b)| a == b).count();
-            let ends = Vec::from_iter(older.iter().map(shared));
-            let Some(range) = between_versions(&stack, 0..stack.len(), &ends, u64::MAX) else { break };
-            let parts = latest[range.clone()].to_vec();
-            for version in &mut versions {
-                if let Some(start) = version.windows(parts.len()).position(|window| window == parts) {
-                    version.splice(start..start + parts.len(), [sizes.len()]);
+    // (closures kept, whether the disk is short, most bytes over those of the latest, most segments in the latest)
+    for (kept, is_short, ratio_max, segments_max) in
+        [(3, false, 1.15, 9), (8, false, 1.25, 9), (65, false, 2.1, 11), (65, true, 1.6, 70)]
+    {
+        let mut sizes = vec![400 << 20, 300 << 20, 200 << 20, 50 << 20, 50 << 20];
+        let mut versions = vec![Vec::from_iter(0..sizes.len())];
+        for run in 1..=200 {
+            let new = sizes.len()..sizes.len() + ADDED_BY_A_RUN.len();
+            sizes.extend(ADDED_BY_A_RUN.map(|mebibytes| mebibytes << 20));
+            versions.insert(0, versions[0].iter().copied().chain(new).collect());
+            versions.truncate(kept);
+            loop {
+                let (latest, older) = (&versions[0], &versions[1..]);
+                let stack = Vec::from_iter(latest.iter().map(|&file| sizes[file]));
+                let shared =
+                    |other: &Vec<usize>| other.iter().zip(latest).take_while(|(a, b)| a == b).count();
+                let ends = Vec::from_iter(older.iter().map(shared));
+                let Some(range) = next_merge(&stack, ends, u64::MAX, || is_short) else { break };
+                let parts = latest[range.clone()].to_vec();
+                for version in &mut versions {
+                    if let Some(start) = version.windows(parts.len()).position(|window| window == parts) {
+                        version.splice(start..start + parts.len(), [sizes.len()]);
+                    }
                 }
+                sizes.push(stack[range].iter().sum());
             }
-            sizes.push(stack[range].iter().sum());
+            let bytes = |files: &[usize]| {
+                std::collections::BTreeSet::from_iter(files).into_iter().map(|&it| sizes[it]).sum::<u64>()
+                    as f64
+            };
+            let ratio = bytes(&versions.concat()) / bytes(&versions[0]);
+            let latest = &versions[0];
+            assert!(
+                ratio < ratio_max && latest.len() <= segments_max,
+                "{kept} kept: run {run} takes {ratio} with {latest:?}"
+            );
         }
-        let bytes = |files: &[usize]| {
-            std::collections::BTreeSet::from_iter(files).into_iter().map(|&it| sizes[it]).sum::<u64>() as f64
-        };
-        let ratio = bytes(&versions.concat()) / bytes(&versions[0]);
-        assert!(ratio < 1.15 && versions[0].len() <= 9, "run {run} takes {ratio} with {:?}", versions[0]);
     }
 }
 

@@ -39,7 +39,8 @@ pub async fn keep_merging(node: Arc<Node>) {
         let catalog = node.consensus.local();
         let is_uncollected = |id| !catalog.files.contains_key(&id) && node.files.store.has(id);
         parts.retain(|(part, since)| since.elapsed() < COLLECTION_TIME_MAX && is_uncollected(part.id));
-        let merges = next_merges(&catalog, me, parts.iter().map(|(part, _)| part.bytes).sum());
+        let room_bytes = node.files.store.room_bytes().unwrap_or(0);
+        let merges = next_merges(&catalog, me, parts.iter().map(|(part, _)| part.bytes).sum(), room_bytes);
         if merges.is_empty() {
             sleep(LOOK_EVERY).await;
             continue;
