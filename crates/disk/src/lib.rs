@@ -210,3 +210,18 @@ fn a_pipe_that_takes_a_name_at_any_moment_is_not_waited_for() {
         fs::hard_link(source, &next).and_then(|()| fs::rename(&next, &name)).unwrap();
     }
 }
+
+#[test]
+fn a_read_around_the_cache_gives_just_the_bytes_that_are_asked_for() {
+    let content = Vec::from_iter((0..2 * CALL_BYTES_MAX + 5_000).map(|at| (at % 251) as u8));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &content).unwrap();
+    let read = |bytes: usize| {
+        let mut found = Vec::new();
+        read_around_cache(open(file.path())?, bytes as u64, |piece| found.extend(piece)).map(|()| found)
+    };
+    for bytes in [0, 1, DIRECT_BYTES, CALL_BYTES_MAX, CALL_BYTES_MAX + 1, content.len() - 16, content.len()] {
+        assert!(read(bytes).unwrap() == content[..bytes], "{bytes} bytes");
+    }
+    assert_eq!(read(content.len() + 1).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+}

@@ -406,5 +406,12 @@ async fn chunks_and_segments_are_checked_on_the_disk_and_not_in_the_cache() {
         node.store.verify(labels[0]).unwrap();
         // Not every file system has a disk, or counts what it reads.
         assert!(when_cached == at_first || read_from_disk() > when_cached, "file {id}");
+
+        // Nor does a check bring a file into the cache, where it would displace others.
+        tessera_disk::forget_cached(&fs::File::open(&path).unwrap());
+        node.store.verify(labels[0]).unwrap();
+        let when_checked = read_from_disk();
+        fs::read(&path).unwrap();
+        assert!(when_cached == at_first || read_from_disk() > when_checked, "file {id}");
     }
 }
