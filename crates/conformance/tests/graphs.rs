@@ -9,6 +9,8 @@ mod dense;
 mod limits;
 #[path = "owl_el/ontology.rs"]
 mod ontology;
+#[path = "graphs/reports.rs"]
+mod reports;
 #[path = "graphs/upper.rs"]
 mod upper;
 #[path = "graphs/waiting.rs"]
@@ -76,6 +78,7 @@ fn check_nights_under(
     let (rules, mut rng) = (case.rule_set(), Rng::with_seed(!case.seed));
     let mut history = History::new(case.triples(), case.seed);
     let mut closure = Checkpoint::empty(rng.usize(1..6));
+    let mut report = None;
     for night in 0..nights {
         change(&mut history, night, &mut rng);
         if night < 7 && rng.u8(..20) == 0 {
@@ -85,6 +88,7 @@ fn check_nights_under(
         if night % 7 == case.seed as usize % 14 {
             closure.header = Header::empty(closure.partitions.len());
         }
+        let earlier = Some(closure.clone()).filter(|it| it.header.generation > 0);
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
         let mut changesets = vec![history.changeset()];
         let setting = loop {
@@ -101,6 +105,11 @@ fn check_nights_under(
         merge_some_segments(&mut closure, &mut rng);
         assert_eq!(dataset(&closure), history.replay(), "night {night}");
         check(&asserted, &setting, &closure).map_err(|error| format!("night {night}: {error}"))?;
+        match earlier {
+            Some(earlier) => reports::check(&earlier, &closure, &mut report)
+                .map_err(|error| format!("night {night}: {error}"))?,
+            None => report = None,
+        }
     }
     Ok(())
 }

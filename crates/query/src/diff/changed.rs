@@ -9,10 +9,9 @@ use std::ops::Range;
 
 use hashbrown::HashSet;
 use parking_lot::Mutex;
-use tessera_store::{Entry, Id, Order, Span};
+use tessera_store::{Id, Order, Span};
 
 use crate::closure::export::in_parallel;
-use crate::closure::search::SearchBounds;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::visible;
@@ -79,12 +78,7 @@ impl<'a> ChangedTriples<'a> {
             terms.find(|(_, term)| renamed.contains(term)).map(|(position, _)| position)
         };
         let mut take_for = |wanted: Option<usize>, triples: &[[Id; 3]]| {
-            let is_shown = |predicate| {
-                predicate == Id::ALIAS_OF || Entry::new(predicate, Id::MIN, Id::MIN) < visible().end
-            };
-            take(&Vec::from_iter(
-                triples.iter().copied().filter(|&it| reason(it) == wanted && is_shown(it[1])),
-            ))
+            take(&Vec::from_iter(triples.iter().copied().filter(|&it| reason(it) == wanted)))
         };
         spans.try_for_each(|span| {
             self.here.beyond(self.other, partition, span, &mut |it| take_for(None, it))
@@ -93,11 +87,16 @@ impl<'a> ChangedTriples<'a> {
             return Ok(());
         }
 
-        let own = Vec::from_iter(renamed.iter().copied().filter(|term| term.partition() == partition));
-        let places = [(0, None), (2, None)].into_iter().chain(aliases.map(|_| (2, Some(Id::ALIAS_OF))));
-        for (position, predicate) in places {
-            for terms in own.chunks(TERMS_AT_ONCE) {
-                self.here.mentioning(terms, position, predicate, &mut |it| take_for(Some(position), it))?;
+        let is_here = |term: &Id| term.partition() == partition || self.here.layout().is_hub(*term);
+        let mut own = Vec::from_iter(renamed.iter().copied().filter(is_here));
+        own.sort_unstable();
+        let places = [(0, Order::BySubject, visible()), (2, Order::ByObject, visible())].into_iter();
+        for (position, order, span) in places.chain(aliases.map(|span| (2, Order::ByObject, span))) {
+            for keys in own.chunks(TERMS_AT_ONCE) {
+                let request = |span| Request::ScanKeys(order, span, keys.to_vec());
+                self.here.for_each_reply(partition, order, span, request, &mut |it| {
+                    take_for(Some(position), it)
+                })?;
             }
         }
         let mut unread = visible();
@@ -115,18 +114,24 @@ impl<'a> ChangedTriples<'a> {
 
 impl Closure {
     /// Hands `take` the triples of `span` that are live in one partition here, and not in version `other`.
-    pub(crate) fn beyond(
+    pub(crate) fn beyond(&self, other: u64, partition: usize, span: Span, take: TakeTriples) -> Result<()> {
+        self.for_each_reply(partition, Order::BySubject, span, |span| Request::Compare(other, span), take)
+    }
+
+    /// Makes a `request` for what is left of `span` until nothing is, and hands `take` the triples of each reply.
+    fn for_each_reply(
         &self,
-        other: u64,
         partition: usize,
+        order: Order,
         mut span: Span,
+        request: impl Fn(Span) -> Request,
         take: TakeTriples,
     ) -> Result<()> {
         while !span.is_empty() {
-            let reply = self.ask_one(partition, Request::Compare(other, span))?;
+            let reply = self.ask_one(partition, request(span))?;
             let entries;
             (entries, span) = expect_reply!(reply, Reply::Scan(entries, rest) => (entries, rest));
-            take(&Vec::from_iter(entries.iter().map(|entry| entry.triple(Order::BySubject))))?;
+            take(&Vec::from_iter(entries.iter().map(|entry| entry.triple(order))))?;
         }
         Ok(())
     }
@@ -165,23 +170,5 @@ impl Closure {
             )?;
         }
         Ok(renamed)
-    }
-
-    /// Hands `take` the stored triples that have one of `terms` at `position`, and `predicate` if that is given.
-    fn mentioning(
-        &self,
-        terms: &[Id],
-        position: usize,
-        predicate: Option<Id>,
-        take: TakeTriples,
-    ) -> Result<()> {
-        let pattern = |&term: &Id| {
-            let mut pattern = [None, predicate, None];
-            pattern[position] = Some(term);
-            pattern
-        };
-        self.for_each_match(View::Stored, terms.iter().map(pattern), SearchBounds::NONE, |found| {
-            take(&Vec::from_iter(found.into_iter().map(|(_, triple)| triple)))
-        })
     }
 }

@@ -81,6 +81,7 @@ pub fn answer(
             }
             Reply::Scan(page, rest)
         }
+        Request::ScanKeys(order, span, keys) => scan_keys(partition.reader(*order), *span, keys),
         Request::Compare(_, span) => compare(partition, other, *span),
         &Request::Predicates(span) => Reply::Predicates(
             partition.reader(Order::BySubject).predicates(span).take(SCAN_ENTRIES_MAX).collect(),
@@ -143,6 +144,27 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: u
         values.len() - start
     });
     Reply::Values(counts.collect(), values)
+}
+
+/// The answer to [`Request::ScanKeys`]. It goes through one predicate after another, and so reads no block twice.
+fn scan_keys(mut reader: Reader, mut rest: Span, keys: &[Id]) -> Reply {
+    let (mut page, mut entries) = (Vec::new(), Vec::new());
+    while page.len() < SCAN_ENTRIES_MAX {
+        let Some(next) = reader.first_from(rest.start).filter(|&next| next < rest.end) else {
+            return Reply::Scan(page, Span { start: rest.end, ..rest });
+        };
+        let Some(&key) = keys.get(keys.partition_point(|&key| key < next.key())) else {
+            rest.start = Span::predicate(next.predicate()).end;
+            continue;
+        };
+        let mut of_key = Span::key(next.predicate(), key);
+        of_key.start = of_key.start.max(rest.start);
+        while page.len() < SCAN_ENTRIES_MAX && reader.read(&mut of_key, &mut entries) {
+            page.extend(entries.iter().filter(|entry| entry.is_live()));
+        }
+        rest.start = if page.len() < SCAN_ENTRIES_MAX { of_key.end } else { of_key.start };
+    }
+    Reply::Scan(page, rest)
 }
 
 /// The answer to [`Request::Compare`].

@@ -79,6 +79,8 @@ pub enum Request {
     FewMatches(View, Option<Id>, Vec<Pattern>),
     /// As `Sizes`, from a reader that will not ask again, so that each is looked up and no list of all cliques is made.
     CountedSizes(Vec<Id>),
+    /// The first page of the live entries that have one of some sorted keys, under any predicate of a span.
+    ScanKeys(Order, Span, Vec<Id>),
     /// How many terms there are.
     TermCount,
     /// For some sorted triples, each with a graph that holds it, the sequence number of the batch since which it has.

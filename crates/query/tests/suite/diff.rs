@@ -163,6 +163,38 @@ fn the_cost_follows_the_change() {
 }
 
 #[test]
+fn a_report_costs_what_has_changed() {
+    let giant = (1..6_000).map(|n| format!(":m0 owl:sameAs :m{n} . "));
+    let pairs = (0..3_000).map(|n| format!(":k{n} owl:sameAs :l{n} . :k{n} :p :m7 . "));
+    let base = String::from_iter(giant.chain(pairs));
+    // (night, lines removed, the most work)
+    let cases = [
+        (":x :q :y .", 0, 200),
+        (":m3 owl:sameAs :new .", 0, 300),
+        // The pair's three lines have another subject or object.
+        (":k5 owl:sameAs :a .", 3, 300),
+        // So have all lines of the giant, though the first few thousand members do not show that.
+        (":m3 owl:sameAs :m .", 9_000, 50_000),
+        (":k5 owl:sameAs :m9 .", 9_000, 50_000),
+    ];
+    for (night, removed, work_max) in cases {
+        let work = Arc::default();
+        let versions = versions(&[String::new(), base.clone(), night.to_owned()], usize::MAX, false, &work);
+        let pair = |to: usize| VersionPair {
+            from: (to as u64 - 1, &versions[to - 1]),
+            to: (to as u64, &versions[to]),
+            same_ids: true,
+        };
+        let earlier_report = pair(1).changes(None).unwrap();
+        work.store(0, Relaxed);
+        let report = pair(2).changes(Some(&earlier_report)).unwrap();
+        assert!(work.load(Relaxed) < work_max, "{night}: {work:?}");
+        assert_eq!(report.removed, removed, "{night}");
+        assert_eq!(report, VersionPair { same_ids: false, ..pair(2) }.changes(None).unwrap(), "{night}");
+    }
+}
+
+#[test]
 fn what_a_large_rebuild_removed_is_estimated() {
     let [earlier, later] = [0..500_000, 100_000..500_000].map(|numbers| {
         let facts: String = numbers.map(|n| format!(":s{} :p :o{} . ", n / 500, n % 500)).collect();
