@@ -217,7 +217,7 @@ fn a_read_around_the_cache_gives_just_the_bytes_that_are_asked_for() {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, &content).unwrap();
     let read = |bytes: usize| {
-        let mut found = Vec::new();
+        let mut found = Vec::<u8>::new();
         read_around_cache(open(file.path())?, bytes as u64, |piece| found.extend(piece)).map(|()| found)
     };
     for bytes in [0, 1, DIRECT_BYTES, CALL_BYTES_MAX, CALL_BYTES_MAX + 1, content.len() - 16, content.len()] {

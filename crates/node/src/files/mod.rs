@@ -27,7 +27,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, FileId};
+use tessera_catalog::{Catalog, FileId, Label};
 use tessera_peer::Network;
 use tokio::sync::{Semaphore, watch};
 
@@ -84,10 +84,19 @@ impl Files {
     /// Checks a whole local file, and returns its size. A corrupt or foreign one is discarded. Only this node's own
     /// catalog can call a file foreign; one that is not on record is held against its trailer.
     fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
+        self.check_local(id, FileStore::verify)
+    }
+
+    /// The same with any `check`.
+    fn check_local(
+        &self,
+        id: FileId,
+        check: fn(&FileStore, Label) -> Result<(), FileError>,
+    ) -> impl Future<Output = Result<u64, FileError>> + use<> {
         let on_record = self.catalog.borrow().label(id);
         self.on_disk(move |store| {
             let label = on_record.map_or_else(|| store.claimed_label(id), Ok)?;
-            store.verify(label).map(|()| label.bytes)
+            check(store, label).map(|()| label.bytes)
         })
     }
 

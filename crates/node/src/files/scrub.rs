@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::FileStore;
 use crate::Node;
 
 /// A small share of one disk.
@@ -20,7 +21,7 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             let mut catalog = node.consensus.watch();
             let idle = async { drop(catalog.wait_for(|catalog| catalog.attempt().is_none()).await) };
             let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
-            if let Ok(bytes) = node.files.verify_local(id).await {
+            if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);
                 let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
                 pass += share;

@@ -159,9 +159,20 @@ impl FileStore {
         Ok(content.into())
     }
 
-    /// Checks a whole file on the disk, and leaves the page cache as it is. A corrupt or foreign one is discarded.
+    /// Checks a whole file, which is read anew, in case the damage is in the page cache. A corrupt or foreign one is discarded.
     pub fn verify(&self, label: Label) -> Result<(), FileError> {
-        match has_content_on_disk(self.open_file(label)?, label) {
+        let file = self.open_file(label)?;
+        disk::forget_cached(&file);
+        self.judge(label, has_content(&file, label))
+    }
+
+    /// The same, but that it reads around the page cache, and leaves that as it is.
+    pub(super) fn scrub(&self, label: Label) -> Result<(), FileError> {
+        self.judge(label, has_content_on_disk(self.open_file(label)?, label))
+    }
+
+    fn judge(&self, label: Label, is_sound: io::Result<bool>) -> Result<(), FileError> {
+        match is_sound {
             Ok(true) => {
                 self.stuck.lock().remove(&label.id);
                 Ok(())

@@ -407,11 +407,16 @@ async fn chunks_and_segments_are_checked_on_the_disk_and_not_in_the_cache() {
         // Not every file system has a disk, or counts what it reads.
         assert!(when_cached == at_first || read_from_disk() > when_cached, "file {id}");
 
-        // Nor does a check bring a file into the cache, where it would displace others.
+        // The scrub reads the disk too, but brings no file into the cache, where it would displace others.
+        let is_read = |work: &dyn Fn()| {
+            let before = read_from_disk();
+            work();
+            read_from_disk() > before
+        };
+        let (scrub, read) = (|| node.store.scrub(labels[0]).unwrap(), || drop(fs::read(&path).unwrap()));
+        let when_in_cache = is_read(&scrub);
         tessera_disk::forget_cached(&fs::File::open(&path).unwrap());
-        node.store.verify(labels[0]).unwrap();
-        let when_checked = read_from_disk();
-        fs::read(&path).unwrap();
-        assert!(when_cached == at_first || read_from_disk() > when_checked, "file {id}");
+        scrub();
+        assert!(when_cached == at_first || (when_in_cache && is_read(&read)), "file {id}");
     }
 }
