@@ -68,6 +68,6 @@ fn a_count_lists_no_cliques_that_have_no_room() {
 #[test]
 fn a_report_lists_only_the_largest_cliques() {
     takes_little("a_report_lists_only_the_largest_cliques", |layout, partition| {
-        assert_eq!(counts::largest_cliques(layout, partition)[..2], [(term(0), 1), (term(1), 1)]);
+        assert_eq!(counts::largest_cliques(layout, partition, 1 << 16)[..2], [(term(0), 1), (term(1), 1)]);
     });
 }
