@@ -32,7 +32,8 @@ fn segments_do_not_pile_up() {
         .filter(|path| fs::read(path).is_ok_and(|it| it.starts_with(&Chunk::MAGIC[..])))
         .count();
     wait_until("few segments are left", || {
-        let checked: Verification = serde_json::from_str(&site.tessera(&["verify", "--json"])).unwrap();
+        let checked: Verification =
+            serde_json::from_value(site.ask("POST", "/versions/10/verify?sample=1", &[])).unwrap();
         checked.copies as usize - chunks <= 7 * PARTITIONS_PER_NODE
     });
     site.assert_exact(10, 10);

@@ -87,11 +87,12 @@ impl<'a> ChangedTriples<'a> {
             return Ok(());
         }
 
-        let is_here = |term: &Id| term.partition() == partition || self.here.layout().is_hub(*term);
-        let mut own = Vec::from_iter(renamed.iter().copied().filter(is_here));
-        own.sort_unstable();
         let places = [(0, Order::BySubject, visible()), (2, Order::ByObject, visible())].into_iter();
         for (position, order, span) in places.chain(aliases.map(|span| (2, Order::ByObject, span))) {
+            let is_here =
+                |term: &Id| term.partition() == partition || self.here.layout().is_spread(order, *term);
+            let mut own = Vec::from_iter(renamed.iter().copied().filter(is_here));
+            own.sort_unstable();
             for keys in own.chunks(TERMS_AT_ONCE) {
                 let request = |span| Request::ScanKeys(order, span, keys.to_vec());
                 self.here.for_each_reply(partition, order, span, request, &mut |it| {
