@@ -278,7 +278,7 @@ fn a_purge_ends_only_when_no_erased_segment_is_open() {
     assert_eq!(site.deleted_but_open(0), [] as [PathBuf; 0]);
 }
 
-/// Tables of contents that are beyond their room have pages there.
+/// The summaries of chunks are such files. A search for the senders of a term makes them.
 #[test]
 fn no_scratch_file_outlives_a_purge() {
     let mut site = Site::start(1);
@@ -290,6 +290,8 @@ fn no_scratch_file_outlives_a_purge() {
     let erased = ["first", "second"];
     erased.into_iter().for_each(save);
     long_run(&site);
+    let search = || site.send(0, "POST", "/admin/mentions", "application/json", r#"["<x:first-1>"]"#);
+    assert_eq!(retried(search).status, 200);
     let scratch_files = || {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", site.family(0)[0].id)).unwrap().flatten();
         let is_scratch = |path: PathBuf| path.parent() == Some(&site.data(0)) && !path.exists();
@@ -305,6 +307,7 @@ fn no_scratch_file_outlives_a_purge() {
         before = scratch_files();
         !before.is_empty()
     });
+    // Only now, as the summary of its chunk would be a scratch file too, and rightly stay.
     save("kept");
     for batch in erased {
         site.tessera(&["withdraw", batch]);
