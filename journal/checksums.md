@@ -43,3 +43,9 @@ file, one more pass of xxh3 over a new segment in memory, and one short read for
 xxh3 guards against accidents, not against someone who can write to the disk. Reading back may be served by the page cache, so a
 bad write beneath it is left to the scrub. Another cluster's files whose jobs have numbers that this cluster has not reached stay
 on the disk, unread, until it does.
+
+## The scrub and the page cache
+The scrub dropped each file from the page cache and read it in again, so that it saw the disk. With a store of 1.5 times the cache, the next night then read 627 MB, against 60 to 121 otherwise.
+It now reads with `O_DIRECT`, which neither drops pages nor adds any. Where a file system refuses that, it does as before. A test counts that it reads the disk and fills no cache. The next night has not been measured again.
+
+My first version did this for every check. That was wrong: a check that follows a failed read must drop the cached pages, since they may be what is damaged, and a chunk that is checked before a run should stay in the cache.

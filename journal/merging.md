@@ -80,3 +80,27 @@ when the next begins. A partition is merged whole, so fewer workers mean a highe
 
 The price is paid only by nights in a row, which find taller stacks. In one pair of trials a node had 1,000 files instead of 750 in the last ten nights, and the reasoning
 processes took 27.0 s of CPU instead of 24.6. Those two builds also differ by a few other commits.
+
+## Past the closures that are kept for their changes
+Sixty nights in a row left 1,008 segments for 16 partitions, and 99 with `keep-changes 0s`. A merge that would leave much behind was split where an older version ends, and the *newest*
+such end was tried first. The left side then had the same trouble with the next end, and so on, so no two nights ever met. Trying the *oldest* end first sets the bulk aside at once.
+
+A model of one partition, 120 nights of 1.25% each. "Disk" is all kept closures over the latest:
+
+| | 7 nights kept: stack, mean and most | disk, mean and most | 64 kept: stack | disk |
+|---|---|---|---|---|
+| newest end first (before) | 5.5, 13 | 1.07, 1.16 | 32.5, 67 | 1.19, 1.38 |
+| ignore the closures that only changes keep | 4.2, 9 | 1.15, 2.09 | 4.2, 9 | 2.07, 3.16 |
+| heed only the oldest of those | 4.5, 7 | 1.09, 1.20 | 4.7, 9 | 1.80, 2.32 |
+| the same, but only once the stack is over 10 | 5.2, 10 | 1.07, 1.19 | 5.7, 10 | 1.78, 2.43 |
+| over 12, merge the 8 cheapest neighbours | 5.5, 12 | 1.07, 1.16 | 7.8, 12 | 1.64, 2.39 |
+| **oldest end first** | 4.7, 7 | 1.08, 1.17 | 6.0, 10 | 1.61, 1.92 |
+
+With a night a day it costs next to nothing. With 64 kept it is a real trade: each kept closure holds on to the segments that were merged past it. Kept changes go early when a disk is short, so a node
+goes back to the newest end first once old versions take a quarter of what is free. Then its stacks grow as before.
+
+`segments_do_not_pile_up` now counts the latest version's segments with the default settings, and replays all kept changes. Its data is too small for a merge to be split, so the model in
+`run/merge/choice.rs` is the test that fails with the old order.
+
+**Not done.** The closure before a rebuild still stays for a week, and the files of kept closures are not fewer. Both need large steps to be stored as patches, which [every night would pay for](kept-changes.md).
+A cheaper patch would hold ids: the entries that two stacks do not share, which is about a night's segments. Across a rebuild it has to be text.

@@ -1,0 +1,59 @@
+# A report that costs what the run changed
+
+**The problem.** A profile of 0.3 gave the [report](what-changed.md) 45% of a night's CPU on generated data and 60% of an update's, and it read up to seven
+times the run's bytes. Reading the code gave four causes:
+
+1. `removed` named every member of each changed clique, in both versions, to learn its canonical member. A giant clique that gained one member cost its whole size, several times.
+2. Each candidate line was turned into text, and looked up by its text in the other version.
+3. The triples of a renamed clique were searched for term by term, each under all predicates, so the same blocks were read again and again.
+4. Every report, even of one triple, went through all aliases of both versions, and had 65,000 cliques of each sent to the leader.
+
+## The options
+| option | why not, or why |
+|---|---|
+| Counters in the engine | This was the plan, and it cannot give `removed`. A line of the canonical form names the member with the least *text*, and the engine knows ids. A clique that gains a lesser member loses all its lines though no stored triple changes. One whose representative is replaced may lose none, though all its triples are retired. |
+| Make the representative the canonical member | The election keeps the larger clique's, so that a triple is rewritten only when its clique doubles. |
+| Count only when somebody asks | `tessera run` always asks, and the versions are gone after three runs. |
+| **Read what the engine has recorded, by ids** | Built. The others were only reasoned about. |
+
+The engine's new segments already are its account of what changed: the retired triples, and the aliases that came and went. They pass through
+checkpoints and crashes like everything else, so no counter has to.
+
+## How
+A term has *moved* if its representative differs. Terms with the same pair of representatives form a *part*, and each clique of either version is a union of parts, all but one of
+which are listed by the moves. A clique keeps its lines if the part with its canonical member also has the canonical member of its new clique.
+That takes the texts of the moved terms, and of the others only until one comes before them all: 8, then 64, 512, 4,096 and all. So a whole clique is read about only if it has
+really lost its name, and then its lines are gone too. The rest is arithmetic on ids. Two cases need care: a stored `owl:sameAs` line may become an alias's line, and the upper
+layer can keep an alias's line after a split, since it merges nothing.
+
+The moves also give grown and split cliques exactly, where 256 members were sampled before. The ten largest follow from the earlier report and the moves, unless one of them has shrunk below the tenth.
+Only contradictions that the earlier version has not stored are looked up by their text.
+
+Every random history of the engine's tests (`conformance/tests/graphs`: cliques, deletions, the upper layer, lost workers, merged segments) now holds this report against the
+one by texts, and `removed` against the two exports.
+
+## Measured
+Three nodes of one worker, 4 million triples, `owl-horst`, nights of 1.25% and a deletion of every 2,000th line, on four cores of a very busy machine. The figures are CPU seconds of the
+node processes from the publication until the report is there, least to most over two or three trials. "After" also has the segments' format 10, so this is not quite the change by itself.
+
+| | before | after |
+|---|--:|--:|
+| generated: a night | 0.61 to 0.95 | 0.15 to 0.24 |
+| generated: the deletion | 1.6 to 1.9 | 0.20 to 0.34 |
+| many cliques (`xrefs`): a night | 0.95 to 1.19 | 0.21 to 0.38 |
+| the night that joins two giants | 2.3 to 4.1 | 0.26 to 0.50 |
+| the deletion, which splits a giant | 6.4 to 7.0 | 3.0 to 3.9 |
+| one update, with its run, in the node processes: generated | 0.25 to 0.29 | 0.14 to 0.25 |
+| the same, `xrefs` | 0.32 to 0.34 | 0.15 to 0.18 |
+
+`removed` was the same wherever it had been exact. For the last deletion it is now exactly 584,349, where the samples gave 608,000 to 642,000. These times include whatever else the nodes do meanwhile, such as
+recording a small step, and we have not found out how much of that deletion's 3 s is the report's.
+
+A first version kept the search term by term, and gained nothing on that deletion. The search by predicate then missed the triples of hub *subjects*, since `is_hub` means objects alone. The random histories found that.
+
+## Not done
+- A rebuild, and a run that moves more terms than the leader has room for (120,000 for each GiB), still go by texts and samples. A night of 150 million triples will often be such a run.
+  The way on is to send the moves to their representatives' owners, and to settle the parts there.
+- A clique that has lost its name has its triples counted with one seek for each predicate. No run needs those blocks, so on a cold disk this is what is left of the report's reads.
+- An update's report still counts all predicates and the ignored constructs, which is some dozens of requests to every partition. Partitions with the same segments could be left out.
+- `diff`, and the recording of small steps, have the better search for a clique's triples, but still name all members of a changed clique.
