@@ -17,7 +17,9 @@ fn segments_do_not_pile_up() {
     let site = Site::start(1);
     site.save_night(0);
     site.run(false);
-    let mut lines = BTreeSet::from_iter(site.export(1));
+    let latest_lines =
+        || BTreeSet::from_iter(site.tessera(&["export", "--canonical"]).lines().map(str::to_owned));
+    let mut lines = latest_lines();
     for night in 1..10 {
         site.save_night(night);
         site.run(false);
@@ -44,7 +46,7 @@ fn segments_do_not_pile_up() {
         rows("D ").for_each(|line| assert!(lines.remove(line), "version {version} removes {line}"));
         rows("A ").for_each(|line| assert!(lines.insert(line.to_owned()), "version {version} adds {line}"));
     }
-    assert!(lines.into_iter().eq(site.export(10)));
+    assert!(lines == latest_lines());
 
     // Once equal versions have displaced the kept ones, no other segment is left on the disk.
     site.tessera(&["admin", "keep-changes", "0s"]);
