@@ -22,6 +22,7 @@ mod lines;
 mod opening;
 mod operation;
 mod padded;
+pub mod packing;
 mod piece;
 mod prefetch;
 mod ranking;

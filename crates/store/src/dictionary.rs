@@ -4,28 +4,32 @@
 //! numbers that may be its own. The texts are then compared, so no answer rests on hashes being distinct. The same index
 //! lists the numbers, dates and other literals that have a value, in the order of their values.
 //!
-//! In a block, each term is preceded by its length. The terms are [packed](crate::symbols) with the last table of symbols
-//! before that block, unless that table is empty.
+//! The terms of a block are read with the last [table](crate::symbols) before that block.
 
 use std::{
     io,
+    num::NonZero,
     ops::Range,
     path::Path,
     sync::{Arc, OnceLock},
 };
 
 use tessera_expression::{Value, ValueKey, ValueRange};
-use tessera_rdf::term_hash;
+use tessera_rdf::packing::PackedTerms;
 
 use crate::{
     Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, ReadAhead},
     contents::{Contents, SectionWriter},
+    frames::RecordWriter,
     id::TERMS_MAX,
-    symbols::{Packer, Unpacker},
+    symbols::Unpacker,
+    term_list::{DistinctTerms, Key},
 };
 
 const BLOCK_BYTES: usize = 2 << 10;
+/// Reading a term passes over those before it in its block.
+const BLOCK_TERMS_MAX: u32 = 128;
 /// Less text is not worth a table of symbols.
 const PACKED_BYTES_MIN: usize = 16 << 10;
 const TERMS_READ_AT_ONCE: usize = 1 << 16;
@@ -43,11 +47,6 @@ pub struct Dictionary {
     /// Release 0.2 did not list [long](Value::Long) numbers by value. If it made the index, these are their entries, which are
     /// found when they are first wanted.
     pub(crate) unlisted: Option<Arc<OnceLock<SortedRun>>>,
-}
-
-/// The key under which the index lists the terms that may be `term`.
-pub(crate) fn index_hash(term: &[u8]) -> u32 {
-    term_hash(term) as u32
 }
 
 /// The entry under which the index lists a literal by its value. Those by hash come before all these.
@@ -84,38 +83,68 @@ impl Dictionary {
         })
     }
 
-    /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
+    /// Numbers distinct `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
-        let sequences = first_sequence..first_sequence + terms.len() as u32;
-        let text_bytes = terms.iter().map(|term| term.len() + 1).sum();
-        let packer = (compress && text_bytes >= PACKED_BYTES_MIN).then(|| Packer::train(terms));
-        let mut text = Blocks::with_capacity(if compress { text_bytes / 3 } else { text_bytes });
-        text.push(&packer.as_ref().map(Packer::table).unwrap_or_default());
+        let (list, _) = DistinctTerms::of(&PackedTerms::new(terms.iter().copied(), compress));
+        assert_eq!(list.terms.len(), terms.len(), "distinct terms");
+        Self::of_listed(first_sequence, &list, |_| true, compress)
+    }
+
+    /// The same for those terms of a `list` whose position `is_new`.
+    pub fn of_listed(
+        first_sequence: u32,
+        list: &DistinctTerms,
+        is_new: impl Fn(usize) -> bool + Copy,
+        compress: bool,
+    ) -> Self {
+        let new = || list.terms.iter().enumerate().filter(move |&(position, _)| is_new(position));
+        let (mut buffer, mut text_bytes) = (Vec::new(), 0);
+        let is_large = compress
+            && new().any(|(_, term)| {
+                text_bytes += list.text(term, &mut buffer).len() + 1;
+                text_bytes >= PACKED_BYTES_MIN
+            });
+        let mut records = is_large.then(|| RecordWriter::train(list, new().map(|(_, term)| term)));
+        let mut text = Blocks::with_capacity(new().map(|(_, term)| list.body(term).len() + 2).sum());
+        text.push(&records.as_ref().map(RecordWriter::table).unwrap_or_default());
+
         let (mut firsts, mut block) = (Table::from_iter([first_sequence]), Vec::new());
-        let (mut index, mut valued) = (Vec::with_capacity(terms.len()), Vec::new());
-        for (sequence, &term) in sequences.clone().zip(terms) {
-            index.push(u64::from(index_hash(term)) << 32 | u64::from(sequence));
-            valued.extend(ValueKey::of(term).map(|key| by_value(key, sequence)));
+        let (mut sequences, mut valued) = (vec![None; list.terms.len()], Vec::new());
+        let (mut sequence, mut block_end) = (first_sequence, 0);
+        for (position, term) in new() {
             if block.is_empty() {
                 firsts.push(sequence);
+                block_end = sequence + BLOCK_TERMS_MAX;
             }
-            match packer.as_ref().map(|packer| packer.pack(term)) {
-                Some((namespace, rest)) => append([&[namespace], &rest], &mut block),
-                None => append([term, &[]], &mut block),
+            match &mut records {
+                Some(records) => records.write(term, &mut block),
+                None => append(list.text(term, &mut buffer), &mut block),
             }
-            if block.len() >= BLOCK_BYTES || sequence + 1 == sequences.end {
+            if term.is_typed {
+                valued.extend(ValueKey::of(list.text(term, &mut buffer)).map(|key| by_value(key, sequence)));
+            }
+            sequence += 1;
+            sequences[position] = NonZero::new(sequence);
+            if block.len() >= BLOCK_BYTES || sequence == block_end {
                 text.push(&block);
                 block.clear();
             }
         }
+        if !block.is_empty() {
+            text.push(&block);
+        }
         text.shrink_to_fit();
 
-        index.sort_unstable();
-        let entry =
-            |both: u64| Entry::new(Id::MIN, Id::from_bits(both >> 32), Id::from_bits(both << 32 >> 32));
+        let numbered = |key: &Key| Some((key.hash(), sequences[key.position()]?.get() - 1));
+        let mut hashed = Vec::from_iter(list.keys.iter().filter_map(numbered));
+        hashed.chunk_by_mut(|a, b| a.0 == b.0).filter(|same| same.len() > 1).for_each(<[_]>::sort_unstable);
+        let entry = |(hash, sequence): (u32, u32)| {
+            Entry::new(Id::MIN, Id::from_bits(hash.into()), Id::from_bits(sequence.into()))
+        };
         valued.sort_unstable();
-        let index = index.into_iter().map(entry).chain(valued).collect();
-        Self { sequences, firsts, tables: Table::from_iter([0]), text, index, unlisted: None }
+        let index = hashed.into_iter().map(entry).chain(valued).collect();
+        let (sequences, tables) = (first_sequence..sequence, Table::from_iter([0]));
+        Self { sequences, firsts, tables, text, index, unlisted: None }
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
@@ -215,20 +244,17 @@ impl Dictionary {
             let first_block = block_of(next);
             let later = self.tables.partition_point(|table| table <= first_block);
             let table = self.text.get(self.tables.at(later - 1));
-            let unpacker = if table.is_empty() { None } else { Some(Unpacker::new(&table)?) };
+            let unpacker = Unpacker::new(&table)?;
             let has_this_table = |&block: &usize| self.tables.get(later).is_none_or(|table| block < table);
             while let Some(block) = wanted.first().map(block_of).filter(has_this_table) {
                 let (bytes, end) = (self.text.get_next(block, &mut ahead), self.firsts.get(block + 1));
-                let (mut rest, mut stored, mut sequence) = (&bytes[..], &[][..], self.firsts.at(block));
+                let (mut rest, mut stored, mut next) = (&bytes[..], None, self.firsts.at(block));
                 while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|end| it.0 < end)) {
-                    while sequence <= term.0 {
-                        (stored, rest) = postcard::take_from_bytes(rest).ok()?;
-                        sequence += 1;
+                    if let Some(skipped) = term.0.checked_sub(next) {
+                        (stored, next) = (unpacker.take(&mut rest, skipped), term.0 + 1);
                     }
-                    match &unpacker {
-                        Some(unpacker) if unpacker.exceeds(stored, bytes_max) => {}
-                        Some(unpacker) => take(term, unpacker.unpack(stored, &mut text).map(|()| &text)?),
-                        None => take(term, stored),
+                    if !unpacker.exceeds(stored?, bytes_max) {
+                        take(term, unpacker.unpack(stored?, &mut text)?);
                     }
                     wanted = &wanted[1..];
                 }
@@ -241,11 +267,10 @@ impl Dictionary {
 /// The sequence number of a term, and its position in the caller's list.
 pub(crate) type WantedTerm = (u32, usize);
 
-/// Adds to a `block` the length of a term that comes in two `parts`, and those.
-fn append(parts: [&[u8]; 2], block: &mut Vec<u8>) {
-    let length = parts[0].len() + parts[1].len();
-    *block = postcard::to_extend(&length, std::mem::take(block)).expect("a vector takes any number");
-    parts.iter().for_each(|part| block.extend_from_slice(part));
+/// Adds to a `block` the length of a `term`, and its text.
+fn append(term: &[u8], block: &mut Vec<u8>) {
+    *block = postcard::to_extend(&term.len(), std::mem::take(block)).expect("a vector takes any number");
+    block.extend_from_slice(term);
 }
 
 #[cfg(test)]

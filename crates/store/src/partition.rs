@@ -2,11 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tessera_rdf::{Kind, Terms};
+use tessera_rdf::{Kind, Terms, packing::PackedTerms};
 
 use crate::{
-    Dictionary, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
-    dictionary::{WantedTerm, index_hash},
+    Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
+    dictionary::WantedTerm,
     id::TERMS_MAX,
 };
 
@@ -109,27 +109,32 @@ impl Partition {
 
     /// The id of each of `terms`, if this partition has it.
     pub fn ids(&self, terms: &Terms) -> Vec<Option<Id>> {
-        let mut ids = vec![None; terms.len()];
+        let (list, positions) = DistinctTerms::of(&PackedTerms::new(terms.iter(), false));
+        let ids = self.ids_of_listed(&list);
+        positions.into_iter().map(|position| ids[position as usize]).collect()
+    }
+
+    /// The same for the terms of a `list`.
+    pub fn ids_of_listed(&self, list: &DistinctTerms) -> Vec<Option<Id>> {
+        let mut ids = vec![None; list.terms.len()];
         if self.term_count() == 0 {
             return ids;
         }
-        let mut hashes = Vec::from_iter(terms.iter().map(index_hash).zip(0..));
         // Any number of terms may have one hash. So each stored one is listed once, and is then searched for among the wanted.
-        hashes.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(terms.get(b.1))));
-        let groups = Vec::from_iter(hashes.chunk_by(|a, b| a.0 == b.0));
+        let groups = Vec::from_iter(list.keys.chunk_by(|a, b| a.hash() == b.hash()));
         let mut index = self.term_index();
         let (mut candidates, mut entries) = (Vec::new(), Vec::new());
         for (number, group) in groups.iter().enumerate() {
-            let mut span = Span::key(Id::MIN, Id::from_bits(group[0].0.into()));
+            let mut span = Span::key(Id::MIN, Id::from_bits(group[0].hash().into()));
             while index.read(&mut span, &mut entries) {
                 candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, number)));
             }
         }
+        let mut buffer = Vec::new();
         self.visit_terms(candidates, usize::MAX, |(sequence, number), text| {
             let group = groups[number];
-            let first = if group.len() == 1 { 0 } else { group.partition_point(|it| terms.get(it.1) < text) };
-            for &(_, position) in group[first..].iter().take_while(|it| terms.get(it.1) == text) {
-                ids[position] = Some(Id::new(Kind::of(text), self.index, sequence));
+            if let Ok(found) = group.binary_search_by(|key| list.compare_with(key.position(), text, &mut buffer)) {
+                ids[group[found].position()] = Some(Id::new(Kind::of(text), self.index, sequence));
             }
         });
         ids

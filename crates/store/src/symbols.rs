@@ -1,118 +1,150 @@
-//! Compresses each term by itself, so that reading one does not mean unpacking its neighbours.
+//! The table that the terms in a dictionary's blocks are read with. Each term is compressed by itself, so that reading one
+//! does not mean unpacking its neighbours.
 //!
-//! A packed term is one byte for its namespace, and then the rest in [FSST](https://www.vldb.org/pvldb/vol13/p2649-boncz.pdf): a byte
-//! for each *symbol*, which is a frequent string of up to eight bytes. Both are learned from a sample of the terms.
-//!
-//! The table is a magic word, the length and eight bytes of every symbol, and the namespaces, each ended by a line feed.
-
-use std::cmp::Reverse;
+//! Text is in [FSST](https://www.vldb.org/pvldb/vol13/p2649-boncz.pdf): a byte for each *symbol*, which is a frequent string of up to
+//! eight bytes. A table has the length and eight bytes of every symbol. There are three kinds of table:
+//! - An empty one. Each term is its length and its text.
+//! - `FRAM`, the numbers of symbols and of frames, the symbols, the end of each frame, and the frames. All these numbers take
+//!   two bytes. Each term is a [record](tessera_rdf::packing::Record), whose body is in symbols if it is text.
+//! - `FSST`, 255 symbols, and namespaces that each end in a line feed. Each term is its length, a byte for its namespace, and
+//!   the rest in symbols. Releases up to 0.3 wrote this kind.
 
 use fsst::{Compressor, ESCAPE_CODE};
-use hashbrown::HashMap;
+use tessera_rdf::packing::{Alphabet, Frame, Record};
 
-const MAGIC: &[u8] = b"FSST";
-const SYMBOLS_BYTES: usize = 9 * ESCAPE_CODE as usize;
-const NAMESPACES_MAX: usize = 128;
-const NAMESPACE_BYTES_MAX: usize = 128;
-const SAMPLED_TERMS: usize = 2048;
+const FRAMES_MAGIC: &[u8] = b"FRAM";
+const NAMESPACES_MAGIC: &[u8] = b"FSST";
 
-pub(crate) struct Packer<'a> {
-    /// In the order of their codes. The first is empty.
-    namespaces: Vec<&'a [u8]>,
-    codes: HashMap<&'a [u8], u8>,
-    symbols: Compressor,
+type Symbol = [u8; 9];
+
+/// The table for records with these `symbols` and `frames`.
+pub(crate) fn table(symbols: Option<&Compressor>, frames: &[Frame]) -> Vec<u8> {
+    let symbol_count = symbols.map_or(0, Compressor::n_symbols);
+    let number = |number: usize| u16::try_from(number).expect("a small table").to_le_bytes();
+    let mut table = [FRAMES_MAGIC, &number(symbol_count), &number(frames.len())].concat();
+    let symbols = symbols.into_iter().flat_map(|it| it.symbol_table().iter().zip(it.symbol_lengths()));
+    for (symbol, &length) in symbols.take(symbol_count) {
+        table.push(length);
+        table.extend(symbol.to_u64().to_le_bytes());
+    }
+    let mut text = Vec::new();
+    for frame in frames {
+        text.extend(frame.to_bytes());
+        table.extend(number(text.len()));
+    }
+    table.extend(text);
+    table
 }
 
-impl<'a> Packer<'a> {
-    pub fn train(terms: &[&'a [u8]]) -> Self {
-        let sample = terms.iter().step_by(terms.len().div_ceil(SAMPLED_TERMS).max(1));
-        let mut sampled = Vec::from_iter(sample.clone().map(|term| namespace(term)));
-        sampled.sort_unstable();
-        let mut frequent = Vec::from_iter(sampled.chunk_by(|a, b| a == b).filter(|same| same.len() > 1));
-        frequent.sort_by_key(|same| Reverse(same.len() * same[0].len()));
-        let mut namespaces = vec![&b""[..]];
-        namespaces.extend(frequent.iter().map(|same| same[0]).take(NAMESPACES_MAX));
-        let codes = namespaces.iter().copied().zip(0..=u8::MAX).collect();
-        let symbols = Compressor::train(&sample.map(|term| split(term, &codes).1).collect());
-        Self { namespaces, codes, symbols }
-    }
-
-    /// What an [`Unpacker`] needs.
-    pub fn table(&self) -> Vec<u8> {
-        let mut table = MAGIC.to_vec();
-        for (symbol, &length) in self.symbols.symbol_table().iter().zip(self.symbols.symbol_lengths()) {
-            table.push(length);
-            table.extend(symbol.to_u64().to_le_bytes());
-        }
-        table.resize(MAGIC.len() + SYMBOLS_BYTES, 0);
-        table.extend(self.namespaces.iter().flat_map(|it| it.iter().chain(b"\n")));
-        table
-    }
-
-    /// The two parts of a packed `term`.
-    pub fn pack(&self, term: &[u8]) -> (u8, Vec<u8>) {
-        let (namespace, rest) = split(term, &self.codes);
-        (namespace, self.symbols.compress(rest))
-    }
+enum Frames<'a> {
+    None,
+    Listed { ends: &'a [[u8; 2]], text: &'a [u8] },
+    Namespaces(Vec<&'a [u8]>),
 }
 
-/// The code of the namespace of `term`, and what follows that.
-fn split<'t>(term: &'t [u8], codes: &HashMap<&[u8], u8>) -> (u8, &'t [u8]) {
-    let namespace = namespace(term);
-    // To compare two empty slices is very slow on some processors, as their addresses are not mapped.
-    let code = if namespace.is_empty() { None } else { codes.get(namespace) };
-    code.map_or((0, term), |&code| (code, &term[namespace.len()..]))
-}
-
-fn namespace(term: &[u8]) -> &[u8] {
-    let end = memchr::memrchr2(b'/', b'#', &term[..term.len().min(NAMESPACE_BYTES_MAX)]);
-    &term[..end.map_or(0, |last| last + 1)]
+/// A term as it lies in a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Stored<'a> {
+    record: Record,
+    /// The block from its body on.
+    rest: &'a [u8],
 }
 
 pub(crate) struct Unpacker<'a> {
-    namespaces: Vec<&'a [u8]>,
-    symbols: &'a [[u8; 9]],
+    frames: Frames<'a>,
+    symbols: &'a [Symbol],
 }
 
 impl<'a> Unpacker<'a> {
     /// `None` if it is no table.
     pub fn new(table: &'a [u8]) -> Option<Self> {
-        let (symbols, lines) = table.strip_prefix(MAGIC)?.split_at_checked(SYMBOLS_BYTES)?;
-        let mut start = 0;
-        let line = |end| &lines[std::mem::replace(&mut start, end + 1)..end];
-        Some(Self {
-            namespaces: memchr::memchr_iter(b'\n', lines).map(line).collect(),
-            symbols: symbols.as_chunks().0,
-        })
+        if table.is_empty() {
+            return Some(Self { frames: Frames::None, symbols: &[] });
+        }
+        let (frames, symbols) = if let Some(rest) = table.strip_prefix(FRAMES_MAGIC) {
+            let (&[a, b, c, d], rest) = rest.split_first_chunk()?;
+            let [symbols, frames] = [[a, b], [c, d]].map(|count| usize::from(u16::from_le_bytes(count)));
+            let (symbols, rest) = rest.split_at_checked(size_of::<Symbol>() * symbols)?;
+            let (ends, text) = rest.split_at_checked(2 * frames)?;
+            (Frames::Listed { ends: ends.as_chunks().0, text }, symbols)
+        } else {
+            let symbols_bytes = size_of::<Symbol>() * usize::from(ESCAPE_CODE);
+            let (symbols, lines) = table.strip_prefix(NAMESPACES_MAGIC)?.split_at_checked(symbols_bytes)?;
+            let mut start = 0;
+            let line = |end| &lines[std::mem::replace(&mut start, end + 1)..end];
+            (Frames::Namespaces(memchr::memchr_iter(b'\n', lines).map(line).collect()), symbols)
+        };
+        Some(Self { frames, symbols: symbols.as_chunks().0 })
     }
 
-    /// Whether the symbols of a `packed` term alone make more than so many `bytes`. To tell takes no memory.
+    /// Passes over so many terms of a `block`, and takes the next.
     #[inline]
-    pub fn exceeds(&self, packed: &[u8], bytes: usize) -> bool {
-        let mut codes = packed.iter().skip(1).map(|&code| usize::from(code));
+    pub fn take<'b>(&self, block: &mut &'b [u8], skipped: u32) -> Option<Stored<'b>> {
+        if let Frames::Listed { .. } = self.frames {
+            let mut take = || {
+                let stored = Stored { record: Record::read(block)?, rest: block };
+                *block = block.get(stored.record.body_bytes()..)?;
+                Some(stored)
+            };
+            (0..skipped).try_for_each(|_| take().map(drop))?;
+            return take();
+        }
+        let mut rest: &[u8] = &[];
+        for _ in 0..=skipped {
+            (rest, *block) = postcard::take_from_bytes(block).ok()?;
+        }
+        let frame = if let Frames::None = self.frames { 0 } else { *rest.split_off_first()? }.into();
+        Some(Stored { record: Record { frame, letters: rest.len() as u32, alphabet: Alphabet::Text }, rest })
+    }
+
+    /// Whether the packed body of a term alone makes more than so many `bytes`. To tell takes no memory.
+    #[inline]
+    pub fn exceeds(&self, Stored { record, rest }: Stored, bytes: usize) -> bool {
+        let letters = record.letters as usize;
+        if letters <= bytes / 8 || matches!(self.frames, Frames::None) {
+            return false;
+        }
+        if record.alphabet != Alphabet::Text {
+            return letters > bytes;
+        }
+        let mut codes = rest[..letters].iter().map(|&code| usize::from(code));
         let lengths = std::iter::from_fn(|| match self.symbols.get(codes.next()?) {
             Some([length, ..]) => Some(usize::from(*length)),
             None => codes.next().map(|_| 1),
         });
-        packed.len() > bytes / 8 && lengths.sum::<usize>() > bytes
+        lengths.sum::<usize>() > bytes
     }
 
-    /// Puts the text of a `packed` term in `text`. `None` if it makes no sense.
-    pub fn unpack(&self, packed: &[u8], text: &mut Vec<u8>) -> Option<()> {
-        let mut codes = packed.iter().map(|&code| usize::from(code));
-        text.clear();
-        text.extend_from_slice(self.namespaces.get(codes.next()?)?);
+    /// The text of a term, which may be put together in the `buffer`. `None` if it makes no sense.
+    #[inline]
+    pub fn unpack<'b>(&self, Stored { record, rest }: Stored<'b>, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+        let (number, letters) = (record.frame as usize, record.letters as usize);
+        let frame = match &self.frames {
+            Frames::None => return Some(rest),
+            Frames::Listed { ends, text } => {
+                let end = |number: usize| ends.get(number).map(|&end| usize::from(u16::from_le_bytes(end)));
+                Frame::read(text.get(number.checked_sub(1).map_or(Some(0), end)?..end(number)?)?)
+            }
+            Frames::Namespaces(namespaces) => Frame { start: namespaces.get(number)?, end: &[] },
+        };
+        if record.alphabet != Alphabet::Text {
+            return Some(frame.around(record.alphabet, letters, rest, buffer));
+        }
+        buffer.clear();
+        buffer.extend_from_slice(frame.start);
+        let mut codes = rest[..letters].iter().map(|&code| usize::from(code));
         while let Some(code) = codes.next() {
             match self.symbols.get(code) {
                 // To copy all eight and drop some again is quicker than to copy just so many.
                 Some([length, bytes @ ..]) => {
-                    let end = text.len() + usize::from(*length);
-                    text.extend_from_slice(bytes);
-                    text.truncate(end);
+                    let end = buffer.len() + usize::from(*length);
+                    buffer.extend_from_slice(bytes);
+                    buffer.truncate(end);
                 }
-                None => text.push(codes.next()? as u8),
+                None => buffer.push(codes.next()? as u8),
             }
         }
-        Some(())
+        buffer.extend_from_slice(frame.end);
+        Some(buffer)
     }
 }

@@ -7,6 +7,7 @@
 mod graphs;
 mod hubs;
 mod numbering;
+mod requests;
 
 use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;

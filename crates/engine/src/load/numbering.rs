@@ -7,22 +7,20 @@
 use std::{mem, vec};
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Chunk, Interner, Kind, Operation, Terms};
-use tessera_store::{Dictionary, Id, Layout, Segment, TERMS_MAX};
+use tessera_rdf::{Chunk, Kind, Operation, Terms, packing::PackedTerms};
+use tessera_store::{Dictionary, DistinctTerms, Id, Layout, Segment, TERMS_MAX, TermList};
 
-use super::hubs::{self, INPUT_HUBS, Sampler};
+use super::{hubs::{self, INPUT_HUBS, Sampler}, requests::{Requests, TERMS}};
 use crate::{
-    dataflow::{Address, Channel, Delivery, Exchange, Outbox, Payload},
+    dataflow::{Address, Channel, Delivery, Exchange, Payload},
     execution::Error,
     plan::Constants,
     state::Store,
 };
 
-/// What numbering a term takes beside its text.
-const TERM_BYTES: usize = 64;
+/// What numbering a term takes beside its place in the list.
+const TERM_BYTES: usize = 40;
 
-/// Terms that need ids, one to a line.
-const TERMS: Channel<Vec<u8>> = Channel::new("terms");
 const IDS: Channel<Ids> = Channel::new("ids");
 
 /// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
@@ -100,7 +98,7 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     exchange: &mut Exchange,
     work: &mut u64,
 ) -> Result<impl Iterator<Item = NumberedChunk> + use<I>, Error> {
-    let mut requests = Outbox::new(TERMS, exchange);
+    let mut requests = Requests::new(exchange);
     let of_rules = request(
         &mut requests,
         Chunk { terms: constants.terms(), ..Chunk::default() },
@@ -108,15 +106,13 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
         exchange,
     );
     let (mut waiting, mut subjects) = (Vec::new(), Sampler::new(exchange));
-    while let Some(chunk) =
-        input().inspect_err(|_| _ = [&mut requests, &mut subjects.outbox].map(Outbox::discard))?
-    {
+    while let Some(chunk) = input().inspect_err(|_| subjects.outbox.discard())? {
         subjects.sample(&chunk, &store.layout, exchange);
         waiting.push(request(&mut requests, chunk, &store.layout, exchange));
     }
 
-    let (mut requests, mut subjects) = exchange.complete((requests, subjects.outbox));
-    let mut distinct = Interner::default();
+    requests.finish(exchange);
+    let (mut requests, mut subjects) = exchange.complete((TERMS, subjects.outbox));
     for (place, (index, requests)) in requests.by_partition().enumerate() {
         let (stored, mut requests) = (&store.partitions[place].stored, requests.into_iter());
         let frequent =
@@ -125,14 +121,12 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
             exchange.broadcast(INPUT_HUBS, stored.input_hubs());
         }
         if !frequent.is_empty() {
+            let (frequent, _) = DistinctTerms::of(&PackedTerms::new(frequent.iter(), false));
             exchange.broadcast(INPUT_HUBS, number_terms(place, &frequent, store).iter().map(|it| it.0));
         }
-        let text_bytes = requests.as_slice().iter().map(|request| request.items).sum::<usize>();
-        distinct.reserve_text(text_bytes.min(exchange.budget.portion_bytes));
         // In portions, since one partition's terms may be more than fit.
         while requests.len() > 0 {
-            *work += answer_some(place, &mut requests, &mut distinct, store, exchange) as u64;
-            distinct.clear();
+            *work += answer_some(place, &mut requests, store, exchange) as u64;
         }
     }
 
@@ -149,12 +143,12 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
 
 /// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
 fn request(
-    requests: &mut Outbox<u8>,
+    requests: &mut Requests,
     chunk: Chunk,
     layout: &Layout,
     exchange: &mut Exchange,
 ) -> Delivery<PendingChunk> {
-    let owners = chunk.terms.iter().map(|term| request_id(term, requests, layout, exchange)).collect();
+    let owners = chunk.terms.iter().map(|term| requests.push(term, layout, exchange) as u16).collect();
     // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
     let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
     let mut triples = vec![0; width * positions.len() + 4];
@@ -167,50 +161,48 @@ fn request(
 /// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
 fn answer_some(
     place: usize,
-    waiting: &mut vec::IntoIter<Delivery<Vec<u8>>>,
-    distinct: &mut Interner,
+    waiting: &mut vec::IntoIter<Delivery<PackedTerms>>,
     store: &mut Store,
     exchange: &mut Exchange,
 ) -> usize {
-    let (mut requests, mut asked) = (Vec::new(), 0);
-    let held_bytes =
-        |terms: &Terms, asked| terms.text_bytes() + terms.len() * TERM_BYTES + asked * size_of::<u32>();
-    while held_bytes(distinct.terms(), asked) < exchange.budget.portion_bytes
+    let (mut requests, mut asked) = (Vec::new(), TermList::default());
+    while asked.bytes() + asked.len() * TERM_BYTES < exchange.budget.portion_bytes.min(TermList::BYTES_MAX)
         && let Some(request) = waiting.next()
     {
-        let (from, positions) = (request.from, distinct.intern_lines(&request.open()));
-        asked += positions.len();
-        requests.push((from, positions));
+        let (from, start) = (request.from, asked.len());
+        asked.append(&request.open());
+        requests.push((from, start..asked.len()));
     }
-    let numbered = number_terms(place, distinct.terms(), store);
-    for (from, positions) in requests {
-        let ids = Ids::new(positions.into_iter().map(|position| numbered[position as usize]));
+    let (distinct, positions) = asked.into_distinct();
+    let numbered = number_terms(place, &distinct, store);
+    for (from, range) in requests {
+        let ids = Ids::new(positions[range].iter().map(|&position| numbered[position as usize]));
         exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), ids);
     }
-    asked
+    positions.len()
 }
 
-/// Looks up distinct terms, and gives those that are new the next sequence numbers.
-fn number_terms(place: usize, terms: &Terms, store: &mut Store) -> Vec<Numbered> {
+/// Looks up `terms`, and gives those that are new the next sequence numbers.
+fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<Numbered> {
     let earlier_portion = mem::take(&mut store.partitions[place].new_terms);
     if !earlier_portion.sequences().is_empty() {
         store.push_loaded(place, Segment { dictionary: earlier_portion, ..Segment::default() });
     }
     let stored = &store.partitions[place].stored;
-    let known = stored.ids(terms);
+    let known = stored.ids_of_listed(terms);
     let mut representatives =
         stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
-    let (first_sequence, mut new_terms) = (stored.term_count(), Vec::with_capacity(terms.len()));
-    let number = |(term, known): (_, Option<Id>)| match known {
+    let mut sequences = stored.term_count()..;
+    let number = |(kind, known): (_, &Option<Id>)| match *known {
         Some(id) => (id, representatives.next().expect("one for each known term")),
         None => {
-            let id = Id::new(Kind::of(term), stored.index, first_sequence + new_terms.len() as u32);
-            new_terms.push(term);
+            let id = Id::new(kind, stored.index, sequences.next().expect("an endless range"));
             (id, id)
         }
     };
-    let numbered = terms.iter().zip(known).map(number).collect();
-    let mut dictionary = Dictionary::new(first_sequence, &new_terms, store.execution.tuning.compress_terms);
+    let numbered = terms.kinds().zip(&known).map(number).collect();
+    let (is_new, compress) = (|position: usize| known[position].is_none(), store.execution.tuning.compress_terms);
+    let mut dictionary = Dictionary::of_listed(stored.term_count(), terms, is_new, compress);
     store.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
     store.partitions[place].new_terms = dictionary;
     numbered
@@ -248,17 +240,6 @@ pub(crate) fn number_made_terms(terms: &Terms, store: &Store, exchange: &mut Exc
         store.make_terms(partition, &asked)
     };
     exchange.ask(questions, number).unwrap_or_default()
-}
-
-/// Sends `term` to its owner, and returns which partition that is.
-#[inline]
-fn request_id(term: &[u8], requests: &mut Outbox<u8>, layout: &Layout, exchange: &mut Exchange) -> u16 {
-    let partition = layout.partition_of(term);
-    requests.append(exchange, partition, |lines| {
-        lines.extend_from_slice(term);
-        lines.push(b'\n');
-    });
-    partition as u16
 }
 
 #[test]

@@ -1,0 +1,235 @@
+//! Bodies in a few bits for each letter, and the record that holds one. Stored data depends on all of this.
+//!
+//! A record is the number of a frame, a byte for the alphabet (three bits) and the count of letters (five), and the body.
+//! If those five bits are all set, the rest of the count follows. Numbers take seven bits of each byte, low bits first.
+
+/// How a body is written. Of those that have all its letters, the first is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Alphabet {
+    /// DNA.
+    Bases,
+    /// Numbers, dates and times.
+    Numeric,
+    /// In lower case.
+    Hex,
+    /// Accessions and proteins.
+    Capitals,
+    /// Crockford's, which ULIDs have.
+    Base32,
+    /// Digits and capitals.
+    Base36,
+    /// In lower case, with its dashes. It counts as 16 letters of a byte.
+    Uuid,
+    /// Bytes.
+    Text,
+}
+
+use Alphabet::{Base32, Base36, Bases, Capitals, Hex, Numeric, Text, Uuid};
+
+const ALPHABETS: [Alphabet; 8] = [Bases, Numeric, Hex, Capitals, Base32, Base36, Uuid, Text];
+const BITS: [usize; 8] = [2, 4, 4, 5, 5, 6, 8, 8];
+const LETTERS: [&[u8]; 6] = [
+    b"ACGT",
+    b"0123456789-.:+TZ",
+    b"0123456789abcdef",
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZ",
+    b"0123456789ABCDEFGHJKMNPQRSTVWXYZ",
+    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ",
+];
+const UUID_BYTES: usize = 36;
+/// Where its digits are.
+const UUID_GROUPS: [(usize, usize); 5] = [(0, 8), (9, 13), (14, 18), (19, 23), (24, 36)];
+const LONG: usize = 31;
+
+struct Tables {
+    /// For each byte, a bit for each alphabet that has it.
+    members: [u8; 256],
+    codes: [[u8; 256]; 6],
+    letters: [[u8; 64]; 6],
+}
+
+static TABLES: Tables = {
+    let mut tables = Tables { members: [0; 256], codes: [[0; 256]; 6], letters: [[b'?'; 64]; 6] };
+    let mut place = 0;
+    while place < 6 * 64 {
+        let (alphabet, code) = (place / 64, place % 64);
+        if code < LETTERS[alphabet].len() {
+            let letter = LETTERS[alphabet][code];
+            tables.members[letter as usize] |= 1 << alphabet;
+            tables.codes[alphabet][letter as usize] = code as u8;
+            tables.letters[alphabet][code] = letter;
+        }
+        place += 1;
+    }
+    tables
+};
+
+/// The alphabets that have all of `text`, as bits.
+#[inline]
+fn members(text: &[u8]) -> u8 {
+    text.iter().fold(u8::MAX, |all, &byte| all & TABLES.members[usize::from(byte)])
+}
+
+#[inline]
+pub(super) fn is_uuid(text: &[u8]) -> bool {
+    text.len() == UUID_BYTES
+        && UUID_GROUPS[1..].iter().all(|&(start, _)| text[start - 1] == b'-')
+        && UUID_GROUPS.iter().all(|&(start, end)| members(&text[start..end]) & 1 << Hex as u8 != 0)
+}
+
+/// How long the longest end of `text` is that one alphabet can write.
+#[inline]
+pub(super) fn code_at_end(text: &[u8]) -> usize {
+    if text.last_chunk::<UUID_BYTES>().is_some_and(|end| is_uuid(end)) {
+        return UUID_BYTES;
+    }
+    let mut all = u8::MAX;
+    let is_beyond = |&byte: &u8| {
+        all &= TABLES.members[usize::from(byte)];
+        all == 0
+    };
+    text.iter().rev().position(is_beyond).unwrap_or(text.len())
+}
+
+impl Alphabet {
+    /// The best for `body`.
+    #[inline]
+    pub fn of(body: &[u8]) -> Self {
+        let (start, rest) = body.split_at(body.len().min(4));
+        let all = members(start);
+        match if all == 0 { 0 } else { all & members(rest) } {
+            0 if is_uuid(body) => Uuid,
+            0 => Text,
+            all => ALPHABETS[all.trailing_zeros() as usize],
+        }
+    }
+
+    /// How many bytes so many letters take.
+    #[inline]
+    pub fn bytes(self, letters: usize) -> usize {
+        (letters * BITS[self as usize]).div_ceil(8)
+    }
+
+    /// Appends the record of a `body` that this alphabet can write.
+    #[inline]
+    pub(super) fn pack(self, frame: u32, body: &[u8], packed: &mut Vec<u8>) {
+        if self == Uuid {
+            self.write_head(frame, 16, packed);
+            UUID_GROUPS.iter().for_each(|&(start, end)| Hex.pack_letters(&body[start..end], packed));
+        } else {
+            self.write_head(frame, body.len(), packed);
+            self.pack_letters(body, packed);
+        }
+    }
+
+    #[inline]
+    fn pack_letters(self, body: &[u8], packed: &mut Vec<u8>) {
+        let (codes, bits) = (&TABLES.codes[self as usize], BITS[self as usize]);
+        let mut push = |letters: &[u8]| {
+            let word = letters.iter().rfold(0, |word, &it| word << bits | u64::from(codes[usize::from(it)]));
+            // To copy all eight and drop some again is quicker than to copy just so many.
+            let end = packed.len() + (letters.len() * bits).div_ceil(8);
+            packed.extend_from_slice(&word.to_le_bytes());
+            packed.truncate(end);
+        };
+        let (groups, rest) = body.as_chunks::<8>();
+        groups.iter().for_each(|group| push(group));
+        push(rest);
+    }
+
+    /// Appends the text of a body of so many `letters`. `packed` begins with it, and is read sooner if it goes on.
+    #[inline]
+    pub(super) fn unpack(self, letters: usize, packed: &[u8], text: &mut Vec<u8>) {
+        match self {
+            Text => text.extend_from_slice(&packed[..letters]),
+            Uuid => {
+                let mut rest = packed;
+                for (start, end) in UUID_GROUPS {
+                    text.extend((start > 0).then_some(b'-'));
+                    Hex.unpack_letters(end - start, rest, text);
+                    rest = rest.get((end - start) / 2..).unwrap_or_default();
+                }
+            }
+            _ => self.unpack_letters(letters, packed, text),
+        }
+    }
+
+    #[inline]
+    fn unpack_letters(self, count: usize, mut packed: &[u8], text: &mut Vec<u8>) {
+        let (letters, bits, end) = (&TABLES.letters[self as usize], BITS[self as usize], text.len() + count);
+        let mask = ((1 << bits) - 1) & 63;
+        while text.len() < end {
+            let word = match packed.first_chunk() {
+                Some(bytes) => u64::from_le_bytes(*bytes),
+                None => packed.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+            };
+            let group: [u8; 8] = std::array::from_fn(|place| letters[(word >> (place * bits)) as usize & mask]);
+            text.extend_from_slice(&group);
+            packed = packed.get(bits..).unwrap_or_default();
+        }
+        text.truncate(end);
+    }
+
+    /// Appends all of a record but its body.
+    #[inline]
+    pub fn write_head(self, frame: u32, letters: usize, packed: &mut Vec<u8>) {
+        write_number(frame as usize, packed);
+        packed.push((self as u8) << 5 | letters.min(LONG) as u8);
+        if letters >= LONG {
+            write_number(letters - LONG, packed);
+        }
+    }
+}
+
+/// What a record says before its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// The number of its frame, in the list that it is in.
+    pub frame: u32,
+    /// How many the body has.
+    pub letters: u32,
+    /// How they are written.
+    pub alphabet: Alphabet,
+}
+
+impl Record {
+    /// Takes it off the start of `packed`.
+    #[inline]
+    pub fn read(packed: &mut &[u8]) -> Option<Self> {
+        let frame = read_number(packed)?;
+        let head = *packed.split_off_first()?;
+        let mut letters = u32::from(head) & LONG as u32;
+        if letters == LONG as u32 {
+            letters = letters.checked_add(read_number(packed)?)?;
+        }
+        Some(Self { frame, letters, alphabet: ALPHABETS[usize::from(head >> 5)] })
+    }
+
+    /// How long the packed body is.
+    #[inline]
+    pub fn body_bytes(self) -> usize {
+        self.alphabet.bytes(self.letters as usize)
+    }
+}
+
+#[inline]
+pub(crate) fn write_number(mut number: usize, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
+pub(crate) fn read_number(bytes: &mut &[u8]) -> Option<u32> {
+    let mut number = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *bytes.split_off_first()?;
+        number |= u32::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}

@@ -1,0 +1,222 @@
+//! Terms on their way into a dictionary, or to be looked up in one. They stay packed as they came.
+//!
+//! Each is hashed once, and the hashes are sorted once. That brings equal terms together, and is also the order in which
+//! an index is read and written. Terms with one hash are compared, and sorted if they differ, so no input makes this slow.
+
+use std::cmp::Ordering;
+
+use tessera_rdf::{
+    Interner, Kind, Terms,
+    packing::{Alphabet, Frame, PackedTerms, Record},
+    term_hash,
+};
+
+/// Fewer keys are not worth counting.
+const COUNTED_KEYS_MIN: usize = 512;
+const DIGIT_BITS: usize = 11;
+
+/// Where a term is, and how it is written.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Listed {
+    start: u32,
+    pub letters: u32,
+    pub frame: u32,
+    pub alphabet: Alphabet,
+    kind: Kind,
+    /// Whether it is a literal with a datatype.
+    pub is_typed: bool,
+}
+
+/// A term's hash in an index, and its position in a list. Keys are ordered by their hashes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(u64);
+
+impl Key {
+    fn new(term: &[u8], position: usize) -> Self {
+        Self(term_hash(term) << 32 | position as u64)
+    }
+
+    pub fn hash(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    pub fn position(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+/// A list in which terms may repeat.
+#[derive(Debug, Default)]
+pub struct TermList {
+    frames: Interner,
+    bodies: Vec<u8>,
+    terms: Vec<Listed>,
+    keys: Vec<Key>,
+}
+
+impl TermList {
+    /// A list takes more terms only while it has fewer [bytes](Self::bytes) than this.
+    pub const BYTES_MAX: usize = 1 << 30;
+
+    /// Appends the `packed` terms.
+    pub fn append(&mut self, packed: &PackedTerms) {
+        self.try_to_append(packed).expect("terms as they were packed");
+    }
+
+    fn try_to_append(&mut self, PackedTerms { frames, text, records }: &PackedTerms) -> Option<()> {
+        let frames = Vec::from_iter(frames.iter().map(|it| (self.frames.intern(it), Frame::read(it))));
+        let mut text_start = self.bodies.len();
+        self.bodies.extend_from_slice(text);
+        let text_end = self.bodies.len();
+        self.bodies.extend_from_slice(records);
+        u32::try_from(self.bodies.len()).expect("a list within its bounds");
+        let (mut rest, mut buffer) = (&records[..], Vec::new());
+        while !rest.is_empty() {
+            let record @ Record { letters, alphabet, .. } = Record::read(&mut rest)?;
+            let start = if alphabet == Alphabet::Text {
+                text_start += record.body_bytes();
+                (text_start <= text_end).then_some(text_start - record.body_bytes())?
+            } else {
+                let start = self.bodies.len() - rest.len();
+                rest = rest.get(record.body_bytes()..)?;
+                start
+            };
+            let &(frame, parts) = frames.get(record.frame as usize)?;
+            let term = parts.around(alphabet, letters as usize, &self.bodies[start..], &mut buffer);
+            let (start, kind) = (start as u32, Kind::of(term));
+            let is_typed = kind == Kind::Literal && term.ends_with(b">");
+            self.keys.push(Key::new(term, self.terms.len()));
+            self.terms.push(Listed { start, letters, frame, alphabet, kind, is_typed });
+        }
+        Some(())
+    }
+
+    /// The number of terms.
+    pub fn len(&self) -> usize {
+        self.terms.len()
+    }
+
+    /// Whether there is no term.
+    pub fn is_empty(&self) -> bool {
+        self.terms.is_empty()
+    }
+
+    /// How much memory the list takes at most.
+    pub fn bytes(&self) -> usize {
+        let term_bytes = size_of::<Listed>() + 2 * size_of::<Key>() + size_of::<u32>();
+        self.frames.terms().text_bytes() + self.bodies.len() + self.terms.len() * term_bytes
+    }
+
+    /// Finds the terms that repeat. Also returns, for each term, the position of its like among the distinct.
+    pub fn into_distinct(self) -> (DistinctTerms, Vec<u32>) {
+        let Self { frames, bodies, terms, mut keys } = self;
+        sort_by_hash(&mut keys);
+        let mut all = DistinctTerms { frames: frames.into_terms(), bodies, terms, keys: Vec::new() };
+        let (mut firsts, mut buffers) = (Vec::from_iter(0..all.terms.len() as u32), Default::default());
+        for same in keys.chunk_by_mut(|a, b| a.hash() == b.hash()).filter(|same| same.len() > 1) {
+            let mut compare = |a: &Key, b: &Key| all.compare(a.position(), b.position(), &mut buffers);
+            if same[1..].iter().all(|key| compare(&same[0], key).is_eq()) {
+                same.iter().for_each(|key| firsts[key.position()] = same[0].position() as u32);
+                continue;
+            }
+            same.sort_by(&mut compare);
+            for equal in same.chunk_by(|a, b| compare(a, b).is_eq()) {
+                equal.iter().for_each(|key| firsts[key.position()] = equal[0].position() as u32);
+            }
+        }
+        keys.retain(|key| firsts[key.position()] as usize == key.position());
+
+        // Each first comes before its repeats, so it has its new position by the time that they ask for it.
+        let mut count = 0;
+        for position in 0..firsts.len() {
+            let (first, term) = (firsts[position] as usize, all.terms[position]);
+            all.terms[count] = term;
+            firsts[position] = count as u32;
+            firsts[position] = firsts[first];
+            count += usize::from(first == position);
+        }
+        all.terms.truncate(count);
+        keys.iter_mut().for_each(|key| key.0 = key.0 >> 32 << 32 | u64::from(firsts[key.position()]));
+        (DistinctTerms { keys, ..all }, firsts)
+    }
+}
+
+/// Sorts keys whose positions rise already.
+fn sort_by_hash(keys: &mut Vec<Key>) {
+    if keys.len() < COUNTED_KEYS_MIN {
+        return keys.sort_unstable();
+    }
+    let digit = |key: Key, pass: usize| (key.0 >> (32 + pass * DIGIT_BITS)) as usize % (1 << DIGIT_BITS);
+    let mut counts = [[0_u32; 1 << DIGIT_BITS]; 3];
+    for &key in keys.iter() {
+        (0..3).for_each(|pass| counts[pass][digit(key, pass)] += 1);
+    }
+    let mut sorted = vec![Key::default(); keys.len()];
+    for (pass, places) in counts.iter_mut().enumerate() {
+        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        for &key in keys.iter() {
+            let place = &mut places[digit(key, pass)];
+            sorted[*place as usize] = key;
+            *place += 1;
+        }
+        std::mem::swap(keys, &mut sorted);
+    }
+}
+
+/// Terms that all differ, in the order in which they first came.
+#[derive(Debug)]
+pub struct DistinctTerms {
+    pub(crate) frames: Terms,
+    bodies: Vec<u8>,
+    pub(crate) terms: Vec<Listed>,
+    /// By hash, and then by text.
+    pub(crate) keys: Vec<Key>,
+}
+
+impl DistinctTerms {
+    /// As [`TermList::into_distinct`] has it, for the `packed` terms alone.
+    pub fn of(packed: &PackedTerms) -> (Self, Vec<u32>) {
+        let mut list = TermList::default();
+        list.append(packed);
+        list.into_distinct()
+    }
+
+    /// The kind of each term.
+    pub fn kinds(&self) -> impl ExactSizeIterator<Item = Kind> {
+        self.terms.iter().map(|term| term.kind)
+    }
+
+    /// The text of a term. It may be put together in the `buffer`.
+    #[inline]
+    pub(crate) fn text<'a>(&'a self, term: &Listed, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        let body = &self.bodies[term.start as usize..];
+        self.frame(term.frame).around(term.alphabet, term.letters as usize, body, buffer)
+    }
+
+    #[inline]
+    pub(crate) fn frame(&self, number: u32) -> Frame<'_> {
+        Frame::read(self.frames.get(number as usize))
+    }
+
+    #[inline]
+    pub(crate) fn body(&self, term: &Listed) -> &[u8] {
+        &self.bodies[term.start as usize..][..term.alphabet.bytes(term.letters as usize)]
+    }
+
+    /// Whether the term at `position` is less than `text`, equal or greater.
+    #[inline]
+    pub(crate) fn compare_with(&self, position: usize, text: &[u8], buffer: &mut Vec<u8>) -> Ordering {
+        self.text(&self.terms[position], buffer).cmp(text)
+    }
+
+    #[inline]
+    fn compare(&self, one: usize, other: usize, [first, second]: &mut [Vec<u8>; 2]) -> Ordering {
+        let (a, b) = (&self.terms[one], &self.terms[other]);
+        if (a.frame, a.alphabet, a.letters) == (b.frame, b.alphabet, b.letters)
+            && (a.letters == 0 || self.body(a) == self.body(b))
+        {
+            return Ordering::Equal;
+        }
+        self.compare_with(one, self.text(b, second), first)
+    }
+}
