@@ -6,7 +6,7 @@ import re
 import signal
 from contextlib import suppress
 
-from .. import data
+from .. import data, packed_terms
 from .failpoints import has_struck, restart_all
 
 ZSTD_MAGIC = re.compile(re.escape(b"\x28\xb5\x2f\xfd"))
@@ -34,18 +34,23 @@ def expand_symbols(stored):
 
 
 def files_with(folder, words):
-    """The files that hold any of `words`: as they are, in symbols, or in a compressed frame that begins anywhere in them."""
+    """The files that hold any of `words`: as they are, in symbols, in packed terms, or in a compressed frame that begins anywhere in them."""
     zstd, unpacked = ctypes.CDLL("libzstd.so.1"), ctypes.create_string_buffer(UNPACKED_BYTES_MAX)
     zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
+
+    def decompress(frames):
+        size = zstd.ZSTD_decompress(unpacked, ctypes.c_size_t(len(unpacked)), frames, ctypes.c_size_t(len(frames)))
+        return ctypes.string_at(unpacked, max(size, 0))
 
     def texts(stored):
         yield stored
         yield from expand_symbols(stored)
+        yield b"\n".join(packed_terms.of_dictionaries(stored))
+        yield b"\n".join(packed_terms.of_chunk(stored, decompress))
         for frame in (stored[magic.start() :] for magic in ZSTD_MAGIC.finditer(stored)):
             size = zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame)))
             if size > 0:
-                size = zstd.ZSTD_decompress(unpacked, ctypes.c_size_t(len(unpacked)), frame, ctypes.c_size_t(size))
-                yield ctypes.string_at(unpacked, max(size, 0))
+                yield decompress(frame[:size])
 
     found = []
     for path in folder.rglob("*"):

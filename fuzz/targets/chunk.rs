@@ -4,10 +4,11 @@
 use tessera_rdf::Chunk;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let start = &Chunk::default().encode()[..16];
-    check(&[start, bytes].concat());
+    // A section may be stored as it is, so that these bytes are behind the compression too.
+    check(&[&Chunk::default().encode()[..16], bytes].concat());
 
-    // The same behind the compression, with counts that add up.
+    // Version 2, behind its compression and with counts that add up.
+    let start = &[&Chunk::MAGIC[..], &2_u32.to_le_bytes(), &Chunk::default().encode()[8..16]].concat()[..];
     let [terms, triples, operations, content @ ..] = bytes else { return };
     let [terms, triples, operations] = [terms, triples, operations].map(|count| u32::from(*count));
     let Some(text_bytes) = (content.len() as u32).checked_sub(4 * terms + 12 * (triples + operations)) else {

@@ -11,7 +11,7 @@ use tessera_engine::{
     Changeset, Execution, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd, Statistics, Tuning,
 };
 use tessera_query::{Closure, Form};
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, PackedChunk};
 use tessera_rules::{RuleSet, SAME_AS};
 use tessera_store::{Partition, Segment};
 
@@ -269,8 +269,16 @@ impl Host for Recorder {
         Ok(Some(opened.clone()))
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
-        Ok(self.record.lock().expect("no panic").unread.pop())
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
+        // Half come as a node would save them, and half as text.
+        let pack = |chunk: Chunk| match chunk.triples.len() % 2 {
+            0 => chunk.pack(false),
+            _ => PackedChunk {
+                position: chunk.position,
+                ..PackedChunk::decode(&chunk.encode()).expect("a sound chunk")
+            },
+        };
+        Ok(self.record.lock().expect("no panic").unread.pop().map(pack))
     }
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {

@@ -12,7 +12,7 @@ use std::{
 use tessera_engine::{
     Changeset, Error, Execution, Grid, Header, Host, HostError, Peers, RoundEnd, Stream, Tuning, run,
 };
-use tessera_rdf::Chunk;
+use tessera_rdf::PackedChunk;
 use tessera_store::Segment;
 
 struct NoInput;
@@ -26,7 +26,7 @@ impl Host for NoInput {
         Ok(None)
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
         Ok(None)
     }
 

@@ -15,7 +15,7 @@ use common::{assert_exact, owl_horst, turtle};
 use tessera_engine::{
     Changeset, Execution, Grid, Header, Hop, Host, HostError, Peers, RoundEnd, StoredClosure, Tuning, run,
 };
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, PackedChunk};
 use tessera_store::Segment;
 
 const PROCESSES: usize = 3;
@@ -36,8 +36,8 @@ impl Host for Process<'_> {
         Ok((changeset == 0).then(|| Changeset::of_one_batch(1)))
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
-        Ok(self.input.lock().unwrap().take())
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
+        Ok(self.input.lock().unwrap().take().map(|chunk| chunk.pack(true)))
     }
 
     fn round_ended(&self, end: RoundEnd) -> Result<(), HostError> {
@@ -142,7 +142,7 @@ impl Host for Failing {
         unreachable!()
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
         unreachable!()
     }
 

@@ -38,7 +38,7 @@ mod turtle;
 mod unnamed;
 
 pub use budget::{Budget, Room};
-pub use chunk::{Chunk, Corrupt};
+pub use chunk::{Chunk, Corrupt, PackedChunk, PackedTriples};
 pub use chunk_builder::ChunkBuilder;
 pub use compression::Compression;
 pub use document::Parse;

@@ -129,11 +129,16 @@ proptest! {
     #[test]
     fn forged_chunks_are_safe_to_use(chunk in chunk(), changes in vec(any::<(Index, u8)>(), 1..4)) {
         let bytes = chunk.encode();
-        let mut content = zstd::decode_all(&bytes[32..]).unwrap();
-        for (place, byte) in changes {
-            *place.get_mut(&mut content[chunk.terms.text_bytes()..]) = byte;
+        // Each section again, with its content as it is.
+        let (mut rest, mut body) = (&bytes[16..], Vec::new());
+        while !rest.is_empty() {
+            let ((tag, coding, length, stored), after): ((u8, u8, u32, &[u8]), _) = postcard::take_from_bytes(rest).unwrap();
+            let content = if coding == 0 { stored.to_vec() } else { zstd::decode_all(stored).unwrap() };
+            (body, rest) = (postcard::to_extend(&(tag, 0_u8, length, content), body).unwrap(), after);
         }
-        let body = [&bytes[16..32], &zstd::encode_all(&content[..], 1).unwrap()].concat();
+        for (place, byte) in changes {
+            *place.get_mut(&mut body) = byte;
+        }
         let forged = [&bytes[..8], &xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body].concat();
         if let Ok(forged) = Chunk::decode(&forged) {
             prop_assert_eq!(forged.iter().collect::<Vec<_>>().len(), chunk.triples.len());

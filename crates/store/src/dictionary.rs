@@ -24,7 +24,7 @@ use crate::{
     frames::RecordWriter,
     id::TERMS_MAX,
     symbols::Unpacker,
-    term_list::{DistinctTerms, Key},
+    term_list::{DistinctTerms, Key, TermList},
 };
 
 const BLOCK_BYTES: usize = 2 << 10;
@@ -83,11 +83,10 @@ impl Dictionary {
         })
     }
 
-    /// Numbers distinct `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
+    /// Numbers `terms` from `first_sequence`. Compressing pays only if the text is to leave memory.
     pub fn new(first_sequence: u32, terms: &[&[u8]], compress: bool) -> Self {
-        let (list, _) = DistinctTerms::of(&PackedTerms::new(terms.iter().copied(), compress));
-        assert_eq!(list.terms.len(), terms.len(), "distinct terms");
-        Self::of_listed(first_sequence, &list, |_| true, compress)
+        let list = TermList::from(&PackedTerms::new(terms.iter().copied(), compress));
+        Self::of_listed(first_sequence, &list.sorted(), |_| true, compress)
     }
 
     /// The same for those terms of a `list` whose position `is_new`.

@@ -1,12 +1,12 @@
 //! Chooses the frames that a dictionary keeps, and writes its terms with them.
 //!
-//! The frames that save most are kept. A term with another frame takes a shorter one, or none, and its body becomes text.
+//! The frames that save most are kept. A term with another frame takes a shorter one, or none, and is packed again.
 
 use std::cmp::Reverse;
 
-use fsst::Compressor;
+use fsst::{Compressor, ESCAPE_CODE};
 use hashbrown::HashMap;
-use tessera_rdf::packing::{Alphabet, Frame};
+use tessera_rdf::packing::{Alphabet, Frame, append};
 
 use crate::{
     symbols,
@@ -14,7 +14,9 @@ use crate::{
 };
 
 /// How much the kept frames may take, once those of each length have been chosen. Reading one term reads them all.
-const FRAMES_BYTES_MAX: [usize; 3] = [6 << 10, 10 << 10, 12 << 10];
+const FRAMES_BYTES_MAX: [usize; 4] = [4 << 10, 8 << 10, 11 << 10, 12 << 10];
+/// What a term saves, roughly, if its frame is kept with its stem.
+const STEM_SAVES_BYTES: usize = 2;
 const SAMPLED_TERMS: usize = 2048;
 
 /// What becomes of a frame of the list.
@@ -44,10 +46,10 @@ impl<'a> RecordWriter<'a> {
         let (kept, choices) = choose(list, counts);
         let mut writer = Self { list, kept, choices, symbols: None, buffer: Vec::new() };
 
-        let texts = terms.filter(|term| !writer.stays_packed(term));
-        let step = texts.clone().count().div_ceil(SAMPLED_TERMS).max(1);
-        let mut buffer = Vec::new();
-        let sample = Vec::from_iter(texts.step_by(step).map(|term| writer.text(term, &mut buffer).to_vec()));
+        let others = terms.filter(|term| !writer.stays_packed(term));
+        let (step, mut buffer) = (others.clone().count().div_ceil(SAMPLED_TERMS).max(1), Vec::new());
+        let mut sample = Vec::from_iter(others.step_by(step).map(|it| writer.text(it, &mut buffer).to_vec()));
+        sample.retain(|body| Alphabet::of(body) == Alphabet::Text);
         writer.symbols =
             (!sample.is_empty()).then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect()));
         writer
@@ -64,12 +66,22 @@ impl<'a> RecordWriter<'a> {
         let frame = self.choices[term.frame as usize].number;
         if self.stays_packed(term) {
             term.alphabet.write_head(frame, term.letters as usize, block);
-            return block.extend_from_slice(self.list.body(term));
+            return append::<32>(self.list.bodies_from(term), self.list.body(term).len(), block);
         }
         let mut buffer = std::mem::take(&mut self.buffer);
-        let codes = self.symbols.as_ref().expect("symbols for text").compress(self.text(term, &mut buffer));
-        Alphabet::Text.write_head(frame, codes.len(), block);
-        block.extend_from_slice(&codes);
+        let body = self.text(term, &mut buffer);
+        match (Alphabet::of(body), &self.symbols) {
+            (Alphabet::Text, symbols) => {
+                let escaped = || body.iter().flat_map(|&byte| [ESCAPE_CODE, byte]).collect();
+                let codes = symbols.as_ref().map_or_else(escaped, |symbols| symbols.compress(body));
+                Alphabet::Text.write_head(frame, codes.len(), block);
+                block.extend_from_slice(&codes);
+            }
+            (alphabet, _) => {
+                alphabet.write_head(frame, alphabet.letters(body), block);
+                alphabet.pack(body, block);
+            }
+        }
         self.buffer = buffer;
     }
 
@@ -85,7 +97,7 @@ impl<'a> RecordWriter<'a> {
         'a: 'b,
     {
         let rest = self.choices[term.frame as usize].rest;
-        rest.around(term.alphabet, term.letters as usize, self.list.body(term), buffer)
+        rest.around(term.alphabet, term.letters as usize, self.list.bodies_from(term), buffer)
     }
 }
 
@@ -97,8 +109,12 @@ fn choose(list: &DistinctTerms, counts: Vec<usize>) -> (Vec<Frame<'_>>, Vec<Choi
     let (mut kept, mut numbers, mut bytes) = (vec![Frame::default()], HashMap::new(), 0);
     for (length, bytes_max) in FRAMES_BYTES_MAX.into_iter().enumerate() {
         let mut wanted = HashMap::<Frame, usize>::new();
-        open.iter().for_each(|&it| *wanted.entry(frames[it].and_shorter()[length]).or_default() += counts[it]);
-        let mut wanted = Vec::from_iter(wanted.into_iter().filter(|&(_, count)| count > 1));
+        open.iter()
+            .for_each(|&it| *wanted.entry(frames[it].and_shorter()[length]).or_default() += counts[it]);
+        let pays = |&(frame, count): &(Frame, usize)| {
+            count > 1 && (length > 0 || count * STEM_SAVES_BYTES > frame.bytes())
+        };
+        let mut wanted = Vec::from_iter(wanted.into_iter().filter(pays));
         wanted.sort_unstable_by_key(|&(frame, count)| (Reverse(count), frame));
         for (frame, _) in wanted {
             if bytes + frame.bytes() + 3 <= bytes_max && !numbers.contains_key(&frame) {

@@ -5,9 +5,8 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms, packing::PackedTerms};
 
 use crate::{
-    Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span,
-    dictionary::WantedTerm,
-    id::TERMS_MAX,
+    Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, TermList,
+    dictionary::WantedTerm, id::TERMS_MAX,
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -109,7 +108,7 @@ impl Partition {
 
     /// The id of each of `terms`, if this partition has it.
     pub fn ids(&self, terms: &Terms) -> Vec<Option<Id>> {
-        let (list, positions) = DistinctTerms::of(&PackedTerms::new(terms.iter(), false));
+        let (list, positions) = TermList::from(&PackedTerms::new(terms.iter(), false)).into_distinct();
         let ids = self.ids_of_listed(&list);
         positions.into_iter().map(|position| ids[position as usize]).collect()
     }
@@ -133,7 +132,9 @@ impl Partition {
         let mut buffer = Vec::new();
         self.visit_terms(candidates, usize::MAX, |(sequence, number), text| {
             let group = groups[number];
-            if let Ok(found) = group.binary_search_by(|key| list.compare_with(key.position(), text, &mut buffer)) {
+            if let Ok(found) =
+                group.binary_search_by(|key| list.compare_with(key.position(), text, &mut buffer))
+            {
                 ids[group[found].position()] = Some(Id::new(Kind::of(text), self.index, sequence));
             }
         });

@@ -117,7 +117,11 @@ impl<'a> Unpacker<'a> {
 
     /// The text of a term, which may be put together in the `buffer`. `None` if it makes no sense.
     #[inline]
-    pub fn unpack<'b>(&self, Stored { record, rest }: Stored<'b>, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+    pub fn unpack<'b>(
+        &self,
+        Stored { record, rest }: Stored<'b>,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<&'b [u8]> {
         let (number, letters) = (record.frame as usize, record.letters as usize);
         let frame = match &self.frames {
             Frames::None => return Some(rest),
@@ -147,4 +151,14 @@ impl<'a> Unpacker<'a> {
         buffer.extend_from_slice(frame.end);
         Some(buffer)
     }
+}
+
+#[test]
+fn a_table_of_release_0_3_is_read() {
+    let mut table = b"FSST\x03abc\0\0\0\0\0\x01>\0\0\0\0\0\0\0".to_vec();
+    table.resize(4 + 255 * 9, 0);
+    table.extend(b"\n<e:x/\n");
+    let (unpacker, mut block) = (Unpacker::new(&table).unwrap(), &b"\x03\0\xff_\x05\x01\0\xffz\x01"[..]);
+    let second = unpacker.take(&mut block, 1).unwrap();
+    assert_eq!(unpacker.unpack(second, &mut Vec::new()), Some(&b"<e:x/abcz>"[..]));
 }

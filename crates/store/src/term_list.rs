@@ -54,41 +54,34 @@ pub struct TermList {
     keys: Vec<Key>,
 }
 
+impl From<&PackedTerms> for TermList {
+    fn from(packed: &PackedTerms) -> Self {
+        let mut list = Self::default();
+        list.append(packed);
+        list
+    }
+}
+
 impl TermList {
     /// A list takes more terms only while it has fewer [bytes](Self::bytes) than this.
     pub const BYTES_MAX: usize = 1 << 30;
 
     /// Appends the `packed` terms.
     pub fn append(&mut self, packed: &PackedTerms) {
-        self.try_to_append(packed).expect("terms as they were packed");
-    }
-
-    fn try_to_append(&mut self, PackedTerms { frames, text, records }: &PackedTerms) -> Option<()> {
-        let frames = Vec::from_iter(frames.iter().map(|it| (self.frames.intern(it), Frame::read(it))));
-        let mut text_start = self.bodies.len();
-        self.bodies.extend_from_slice(text);
-        let text_end = self.bodies.len();
-        self.bodies.extend_from_slice(records);
-        u32::try_from(self.bodies.len()).expect("a list within its bounds");
-        let (mut rest, mut buffer) = (&records[..], Vec::new());
-        while !rest.is_empty() {
-            let record @ Record { letters, alphabet, .. } = Record::read(&mut rest)?;
-            let start = if alphabet == Alphabet::Text {
-                text_start += record.body_bytes();
-                (text_start <= text_end).then_some(text_start - record.body_bytes())?
-            } else {
-                let start = self.bodies.len() - rest.len();
-                rest = rest.get(record.body_bytes()..)?;
-                start
-            };
-            let &(frame, parts) = frames.get(record.frame as usize)?;
-            let term = parts.around(alphabet, letters as usize, &self.bodies[start..], &mut buffer);
-            let (start, kind) = (start as u32, Kind::of(term));
-            let is_typed = kind == Kind::Literal && term.ends_with(b">");
-            self.keys.push(Key::new(term, self.terms.len()));
+        let frames = Vec::from_iter(packed.frames.iter().map(|frame| self.frames.intern(frame)));
+        let ends = [&packed.codes, &packed.text].map(|bodies| {
+            self.bodies.extend_from_slice(bodies);
+            u32::try_from(self.bodies.len()).expect("a list within its bounds")
+        });
+        let is_sound = packed.for_each_text(|term, text| {
+            let Record { frame, letters, alphabet } = term.record;
+            let start = ends[usize::from(alphabet == Alphabet::Text)] - term.rest.len() as u32;
+            let (frame, kind) = (frames[frame as usize], Kind::of(text));
+            let is_typed = (kind == Kind::Literal) & (text.last() == Some(&b'>'));
+            self.keys.push(Key::new(text, self.terms.len()));
             self.terms.push(Listed { start, letters, frame, alphabet, kind, is_typed });
-        }
-        Some(())
+        });
+        is_sound.expect("terms as they were encoded");
     }
 
     /// The number of terms.
@@ -107,11 +100,17 @@ impl TermList {
         self.frames.terms().text_bytes() + self.bodies.len() + self.terms.len() * term_bytes
     }
 
-    /// Finds the terms that repeat. Also returns, for each term, the position of its like among the distinct.
-    pub fn into_distinct(self) -> (DistinctTerms, Vec<u32>) {
+    /// For terms that are known to differ.
+    pub(crate) fn sorted(self) -> DistinctTerms {
         let Self { frames, bodies, terms, mut keys } = self;
         sort_by_hash(&mut keys);
-        let mut all = DistinctTerms { frames: frames.into_terms(), bodies, terms, keys: Vec::new() };
+        DistinctTerms { frames: frames.into_terms(), bodies, terms, keys }
+    }
+
+    /// Finds the terms that repeat. Also returns, for each term, the position of its like among the distinct.
+    pub fn into_distinct(self) -> (DistinctTerms, Vec<u32>) {
+        let mut all = self.sorted();
+        let mut keys = std::mem::take(&mut all.keys);
         let (mut firsts, mut buffers) = (Vec::from_iter(0..all.terms.len() as u32), Default::default());
         for same in keys.chunk_by_mut(|a, b| a.hash() == b.hash()).filter(|same| same.len() > 1) {
             let mut compare = |a: &Key, b: &Key| all.compare(a.position(), b.position(), &mut buffers);
@@ -169,18 +168,11 @@ pub struct DistinctTerms {
     pub(crate) frames: Terms,
     bodies: Vec<u8>,
     pub(crate) terms: Vec<Listed>,
-    /// By hash, and then by text.
+    /// By hash. Those that [`TermList::into_distinct`] gives are then in the order of their texts.
     pub(crate) keys: Vec<Key>,
 }
 
 impl DistinctTerms {
-    /// As [`TermList::into_distinct`] has it, for the `packed` terms alone.
-    pub fn of(packed: &PackedTerms) -> (Self, Vec<u32>) {
-        let mut list = TermList::default();
-        list.append(packed);
-        list.into_distinct()
-    }
-
     /// The kind of each term.
     pub fn kinds(&self) -> impl ExactSizeIterator<Item = Kind> {
         self.terms.iter().map(|term| term.kind)
@@ -189,7 +181,7 @@ impl DistinctTerms {
     /// The text of a term. It may be put together in the `buffer`.
     #[inline]
     pub(crate) fn text<'a>(&'a self, term: &Listed, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        let body = &self.bodies[term.start as usize..];
+        let body = self.bodies_from(term);
         self.frame(term.frame).around(term.alphabet, term.letters as usize, body, buffer)
     }
 
@@ -198,9 +190,15 @@ impl DistinctTerms {
         Frame::read(self.frames.get(number as usize))
     }
 
+    /// The bodies, from that of this term on.
+    #[inline]
+    pub(crate) fn bodies_from(&self, term: &Listed) -> &[u8] {
+        &self.bodies[term.start as usize..]
+    }
+
     #[inline]
     pub(crate) fn body(&self, term: &Listed) -> &[u8] {
-        &self.bodies[term.start as usize..][..term.alphabet.bytes(term.letters as usize)]
+        &self.bodies_from(term)[..term.alphabet.bytes(term.letters as usize)]
     }
 
     /// Whether the term at `position` is less than `text`, equal or greater.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tessera_api::RunState;
+use tessera_store::{Id, Partition, Segment};
 use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use super::graphs::{PATCH, QUADS};
@@ -19,7 +20,24 @@ const KEPT: &str = "consenting-donor";
 const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
-/// Whether `bytes`, or any compressed frame that begins anywhere in them, hold `word`.
+/// The terms of a chunk or a segment, which may lie in pieces in its bytes.
+fn terms_of(file: &[u8]) -> Vec<Vec<u8>> {
+    let mut terms = Vec::new();
+    // A node adds 16 bytes to a file, and a backup none.
+    for content in [file, &file[..file.len().saturating_sub(16)]] {
+        if let Ok(chunk) = tessera_rdf::Chunk::decode(content) {
+            terms.extend(chunk.terms.iter().map(<[u8]>::to_vec));
+        }
+        if let Ok(segment) = Segment::from_bytes(content, &std::env::temp_dir()) {
+            let id = |sequence| Id::new(tessera_rdf::Kind::Iri, 0, sequence);
+            let ids = Vec::from_iter(segment.dictionary.sequences().map(id));
+            Partition::new(0, vec![segment.into()]).texts(&ids, |_, text| terms.push(text.to_vec()));
+        }
+    }
+    terms
+}
+
+/// Whether `bytes`, their terms, or any compressed frame that begins anywhere in them, hold `word`.
 fn holds(bytes: &[u8], word: &str) -> bool {
     let unpacked = |at: usize| {
         let mut text = Vec::new();
@@ -29,6 +47,7 @@ fn holds(bytes: &[u8], word: &str) -> bool {
     };
     let has_word = |text: &[u8]| text.windows(word.len()).any(|window| window == word.as_bytes());
     has_word(bytes)
+        || terms_of(bytes).iter().any(|term| has_word(term))
         || (0..bytes.len()).any(|at| bytes[at..].starts_with(&ZSTD_MAGIC) && has_word(&unpacked(at)))
 }
 

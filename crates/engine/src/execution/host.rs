@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use tessera_rdf::Chunk;
+use tessera_rdf::PackedChunk;
 use tessera_store::{Id, Partition, Segment};
 
 use super::{Changeset, Header, Statistics};
@@ -24,7 +24,7 @@ pub trait Host: Sync {
 
     /// The next chunk of this process's share of the open changeset. Any process may load any chunk, in any
     /// order: their positions, which must differ unless the chunks only add, say which takes effect first.
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError>;
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError>;
 
     /// In the middle of a round: a rule has derived about so many more triples with this predicate, duplicates
     /// included. Only large numbers are told, so that a round that does not end can be put down to its cause.

@@ -4,7 +4,7 @@
 //! with the ids, and announce the subjects that are frequent in the sample. Those become [`Layout::input_hubs`]. Any
 //! quads that such a subject already has are then [moved](super::graphs::move_quads) to the partitions of their objects.
 
-use tessera_rdf::{Chunk, Interner, Terms};
+use tessera_rdf::{Interner, PackedTriples, Terms};
 use tessera_store::{Id, Layout};
 
 use crate::{
@@ -25,22 +25,38 @@ pub(super) struct Sampler {
     pub outbox: Outbox<u8>,
     /// The position in the next chunk of the next triple to sample.
     next: usize,
+    /// The positions of this chunk's sampled subjects that are yet to be sent, falling.
+    chosen: Vec<u32>,
 }
 
 impl Sampler {
     pub fn new(exchange: &Exchange) -> Self {
-        Self { outbox: Outbox::new(SUBJECTS, exchange), next: stride(exchange.execution) - 1 }
+        Self {
+            outbox: Outbox::new(SUBJECTS, exchange),
+            next: stride(exchange.execution) - 1,
+            chosen: Vec::new(),
+        }
     }
 
-    pub fn sample(&mut self, chunk: &Chunk, layout: &Layout, exchange: &mut Exchange) {
-        while let Some(&[subject, ..]) = chunk.triples.get(self.next) {
-            let subject = chunk.terms.get(subject as usize);
-            self.outbox.append(exchange, layout.partition_of(subject), |lines| {
-                lines.extend(subject.iter().chain(b"\n"));
-            });
-            self.next += stride(exchange.execution);
+    /// Takes the sample of the next chunk, which has these `triples`.
+    pub fn choose(&mut self, triples: &PackedTriples, execution: &Execution) {
+        self.chosen = triples.subjects(self.next, stride(execution)).expect("triples as they were encoded");
+        self.next = self.next + self.chosen.len() * stride(execution) - triples.len();
+        self.chosen.sort_unstable_by(|a, b| b.cmp(a));
+    }
+
+    /// Must be called with each term of that chunk in turn.
+    #[inline]
+    pub fn send_if_chosen(
+        &mut self,
+        position: usize,
+        term: &[u8],
+        partition: usize,
+        exchange: &mut Exchange,
+    ) {
+        while self.chosen.pop_if(|chosen| *chosen as usize == position).is_some() {
+            self.outbox.append(exchange, partition, |lines| lines.extend(term.iter().chain(b"\n")));
         }
-        self.next -= chunk.triples.len();
     }
 }
 

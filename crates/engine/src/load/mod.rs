@@ -9,7 +9,7 @@ mod hubs;
 mod numbering;
 mod requests;
 
-use tessera_rdf::Chunk;
+use tessera_rdf::PackedChunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, Span};
 
@@ -41,7 +41,7 @@ pub(crate) enum Loaded {
 
 /// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
 pub(crate) fn load(
-    (changeset, input): (&Changeset, impl Fn() -> Result<Option<Chunk>, Error>),
+    (changeset, input): (&Changeset, impl Fn() -> Result<Option<PackedChunk>, Error>),
     constants: &mut Constants,
     store: &mut Store,
     exchange: &mut Exchange,

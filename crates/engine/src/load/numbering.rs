@@ -7,10 +7,13 @@
 use std::{mem, vec};
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Chunk, Kind, Operation, Terms, packing::PackedTerms};
+use tessera_rdf::{Chunk, Kind, Operation, PackedChunk, PackedTriples, Terms, packing::PackedTerms};
 use tessera_store::{Dictionary, DistinctTerms, Id, Layout, Segment, TERMS_MAX, TermList};
 
-use super::{hubs::{self, INPUT_HUBS, Sampler}, requests::{Requests, TERMS}};
+use super::{
+    hubs::{self, INPUT_HUBS, Sampler},
+    requests::{Requests, TERMS},
+};
 use crate::{
     dataflow::{Address, Channel, Delivery, Exchange, Payload},
     execution::Error,
@@ -77,21 +80,19 @@ pub(crate) struct NumberedChunk {
 struct PendingChunk {
     /// The partition that each term went to.
     owners: Vec<u16>,
-    /// The triples' positions among the terms, each as narrow as it can be. Fresh memory is among the dearest parts of loading.
-    #[serde(with = "serde_bytes")]
-    triples: Vec<u8>,
+    triples: PackedTriples,
     operations: Vec<Operation>,
     position: u32,
 }
 
 impl Payload for PendingChunk {
     fn bytes(&self) -> usize {
-        size_of_val(&self.owners[..]) + self.triples.len() + size_of_val(&self.operations[..])
+        size_of_val(&self.owners[..]) + self.triples.bytes() + size_of_val(&self.operations[..])
     }
 }
 
 /// Numbers the rules' `constants`, and returns the chunks of the `input` with their ids. Takes two exchanges.
-pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
+pub(crate) fn number<I: Fn() -> Result<Option<PackedChunk>, Error>>(
     constants: &mut Constants,
     input: I,
     store: &mut Store,
@@ -99,16 +100,11 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
     work: &mut u64,
 ) -> Result<impl Iterator<Item = NumberedChunk> + use<I>, Error> {
     let mut requests = Requests::new(exchange);
-    let of_rules = request(
-        &mut requests,
-        Chunk { terms: constants.terms(), ..Chunk::default() },
-        &store.layout,
-        exchange,
-    );
     let (mut waiting, mut subjects) = (Vec::new(), Sampler::new(exchange));
+    let of_rules = Chunk { terms: constants.terms(), ..Chunk::default() }.pack(false);
+    let of_rules = request(of_rules, &mut requests, &mut subjects, &store.layout, exchange);
     while let Some(chunk) = input().inspect_err(|_| subjects.outbox.discard())? {
-        subjects.sample(&chunk, &store.layout, exchange);
-        waiting.push(request(&mut requests, chunk, &store.layout, exchange));
+        waiting.push(request(chunk, &mut requests, &mut subjects, &store.layout, exchange));
     }
 
     requests.finish(exchange);
@@ -121,7 +117,7 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
             exchange.broadcast(INPUT_HUBS, stored.input_hubs());
         }
         if !frequent.is_empty() {
-            let (frequent, _) = DistinctTerms::of(&PackedTerms::new(frequent.iter(), false));
+            let (frequent, _) = TermList::from(&PackedTerms::new(frequent.iter(), false)).into_distinct();
             exchange.broadcast(INPUT_HUBS, number_terms(place, &frequent, store).iter().map(|it| it.0));
         }
         // In portions, since one partition's terms may be more than fit.
@@ -143,19 +139,23 @@ pub(crate) fn number<I: Fn() -> Result<Option<Chunk>, Error>>(
 
 /// Sends the chunk's terms to their owners, and keeps the rest within the worker's budget.
 fn request(
+    PackedChunk { terms, triples, operations, position }: PackedChunk,
     requests: &mut Requests,
-    chunk: Chunk,
+    subjects: &mut Sampler,
     layout: &Layout,
     exchange: &mut Exchange,
 ) -> Delivery<PendingChunk> {
-    let owners = chunk.terms.iter().map(|term| requests.push(term, layout, exchange) as u16).collect();
-    // Each position is written and read as four bytes, of which the next overlaps those that are not needed.
-    let (positions, width) = (chunk.triples.as_flattened(), position_bytes(chunk.terms.len()));
-    let mut triples = vec![0; width * positions.len() + 4];
-    for (index, position) in positions.iter().enumerate() {
-        triples[width * index..][..4].copy_from_slice(&position.to_le_bytes());
-    }
-    exchange.keep(PendingChunk { owners, triples, operations: chunk.operations, position: chunk.position })
+    let mut owners = Vec::with_capacity(terms.heads.len() / 2);
+    requests.take_frames(&terms.frames);
+    subjects.choose(&triples, exchange.execution);
+    let is_sound = terms.for_each_text(|term, text| {
+        let partition = layout.partition_of(text);
+        subjects.send_if_chosen(owners.len(), text, partition, exchange);
+        requests.push(partition, term, exchange);
+        owners.push(partition as u16);
+    });
+    is_sound.expect("terms as they were packed");
+    exchange.keep(PendingChunk { owners, triples, operations, position })
 }
 
 /// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
@@ -201,7 +201,8 @@ fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<N
         }
     };
     let numbered = terms.kinds().zip(&known).map(number).collect();
-    let (is_new, compress) = (|position: usize| known[position].is_none(), store.execution.tuning.compress_terms);
+    let (is_new, compress) =
+        (|position: usize| known[position].is_none(), store.execution.tuning.compress_terms);
     let mut dictionary = Dictionary::of_listed(stored.term_count(), terms, is_new, compress);
     store.fit(dictionary.memory_bytes(), |scratch| dictionary.spill(scratch));
     store.partitions[place].new_terms = dictionary;
@@ -211,24 +212,13 @@ fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<N
 impl PendingChunk {
     fn with_ids(self, answers: &mut [impl Iterator<Item = Numbered>]) -> NumberedChunk {
         let Self { owners, triples, operations, position } = self;
-        let width = position_bytes(owners.len());
-        let at = |index: usize| {
-            let word = u32::from_le_bytes(*triples[width * index..].first_chunk().expect("four bytes"));
-            word & u32::MAX >> (32 - 8 * width)
-        };
-        let triples =
-            (0..(triples.len() - 4) / width / 3).map(|n| [at(3 * n), at(3 * n + 1), at(3 * n + 2)]).collect();
+        let triples = triples.read(owners.len()).expect("triples as they were encoded");
         let ids = owners
             .into_iter()
             .map(|owner| answers[usize::from(owner)].next().expect("an id for each term"))
             .collect();
         NumberedChunk { ids, chunk: Chunk { terms: Terms::default(), triples, operations, position } }
     }
-}
-
-/// How wide a position among so many terms is while it waits.
-fn position_bytes(term_count: usize) -> usize {
-    (term_count | 1).ilog2() as usize / 8 + 1
 }
 
 /// The ids of `terms` that rules have made. Their owners number those that are new. Takes two exchanges.

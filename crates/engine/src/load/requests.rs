@@ -1,64 +1,88 @@
-//! Packs terms for their owners. An owner compares and stores them as they come, so this is done once.
+//! Sends terms to their owners, packed as their chunks have them.
 
 use std::mem;
 
-use tessera_rdf::packing::{Cutter, PackedTerms, Packer};
-use tessera_store::Layout;
+use tessera_rdf::{
+    Interner, Terms,
+    packing::{PackedTerm, PackedTerms},
+};
 
-use crate::dataflow::{Address, Channel, Exchange, Payload, decode, encode};
+use crate::dataflow::{Address, Channel, Exchange, Payload};
+
+/// A worker that knows more frames forgets them before its next chunk, since each list has a number for each.
+const KNOWN_FRAMES_MAX: usize = 1024;
 
 /// Terms that need ids.
 pub(super) const TERMS: Channel<PackedTerms> = Channel::new("terms");
 
-/// Only frames and text are compressed. The records are as short as that would make them.
 impl Payload for PackedTerms {
     fn bytes(&self) -> usize {
         self.bytes()
     }
 
     fn encode(&mut self) -> Vec<u8> {
-        let mut bytes = mem::take(&mut self.records);
-        let records_bytes = bytes.len() as u64;
-        bytes.extend(encode(self));
-        bytes.extend(records_bytes.to_le_bytes());
-        bytes
+        self.to_bytes()
     }
 
     fn decode(bytes: &[u8]) -> Self {
-        let parts = bytes.split_last_chunk().and_then(|(rest, records_bytes)| {
-            rest.split_at_checked(u64::from_le_bytes(*records_bytes) as usize)
-        });
-        let (records, rest) = parts.expect("terms as they were encoded");
-        Self { records: records.to_vec(), ..decode(rest) }
+        Self::from_bytes(bytes).expect("terms as they were encoded")
     }
 }
 
-/// The terms that one worker has yet to send, by partition. A list leaves when it has its share of a wave.
+/// The terms for one partition.
+#[derive(Default)]
+struct List {
+    terms: PackedTerms,
+    /// For each frame that the worker knows, one more than its number here, or 0.
+    numbers: Vec<u32>,
+}
+
+/// The terms that one worker has yet to send. A list leaves when it has its share of a wave.
 pub(super) struct Requests {
-    cutter: Option<Cutter>,
-    lists: Vec<Packer>,
+    lists: Vec<List>,
     list_bytes: usize,
+    /// Chunks have much the same frames, and a list should have each once.
+    frames: Interner,
+    /// For each frame of the present chunk, its position among those.
+    of_chunk: Vec<u32>,
 }
 
 impl Requests {
     pub fn new(exchange: &Exchange) -> Self {
         let partitions = exchange.execution.owners.len();
         Self {
-            cutter: exchange.execution.tuning.compress_terms.then(Cutter::default),
-            lists: (0..partitions).map(|_| Packer::default()).collect(),
+            lists: (0..partitions).map(|_| List::default()).collect(),
             list_bytes: exchange.budget.wave_bytes / partitions,
+            frames: Interner::default(),
+            of_chunk: Vec::new(),
         }
     }
 
-    /// Sends `term` to its owner, and returns which partition that is.
+    /// Begins a chunk that has these `frames`.
+    pub fn take_frames(&mut self, frames: &Terms) {
+        if self.frames.terms().len() > KNOWN_FRAMES_MAX {
+            self.frames = Interner::default();
+            self.lists.iter_mut().for_each(|list| list.numbers.clear());
+        }
+        self.of_chunk = frames.iter().map(|frame| self.frames.intern(frame)).collect();
+    }
+
+    /// Sends a `term` of that chunk.
     #[inline]
-    pub fn push(&mut self, term: &[u8], layout: &Layout, exchange: &mut Exchange) -> usize {
-        let partition = layout.partition_of(term);
-        self.lists[partition].push(self.cutter.as_mut(), term);
-        if self.lists[partition].list().bytes() >= self.list_bytes {
+    pub fn push(&mut self, partition: usize, term: &PackedTerm, exchange: &mut Exchange) {
+        let (List { terms, numbers }, known) = (&mut self.lists[partition], self.frames.terms());
+        let frame = self.of_chunk[term.record.frame as usize] as usize;
+        if numbers.len() <= frame {
+            numbers.resize(frame + 1, 0);
+        }
+        if numbers[frame] == 0 {
+            terms.frames.push(known.get(frame));
+            numbers[frame] = terms.frames.len() as u32;
+        }
+        terms.push(numbers[frame] - 1, term);
+        if terms.bytes() >= self.list_bytes || terms.frames.len() == PackedTerms::FRAMES_MAX {
             self.send(partition, exchange);
         }
-        partition
     }
 
     /// Sends the rest.
@@ -68,11 +92,10 @@ impl Requests {
 
     #[cold]
     fn send(&mut self, partition: usize, exchange: &mut Exchange) {
-        let mut list = mem::take(&mut self.lists[partition]).finish();
-        if !list.records.is_empty() {
-            list.records.shrink_to_fit();
-            list.text.shrink_to_fit();
-            exchange.send(TERMS, Address::Partition(partition), list);
+        let List { mut terms, .. } = mem::take(&mut self.lists[partition]);
+        if !terms.heads.is_empty() {
+            [&mut terms.heads, &mut terms.codes, &mut terms.text].into_iter().for_each(Vec::shrink_to_fit);
+            exchange.send(TERMS, Address::Partition(partition), terms);
         }
     }
 }

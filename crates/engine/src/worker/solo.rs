@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, atomic::AtomicBool},
 };
 
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, PackedChunk};
 use tessera_rules::RuleSet;
 use tessera_store::{Partition, Segment};
 
@@ -61,7 +61,7 @@ impl StoredClosure {
             tuning,
         };
         let state = Mutex::new(Rounds { closure: self, report, unfinished: BTreeMap::new() });
-        let host = Solo { workers, stop, input, state };
+        let host = Solo { workers, compress_terms: execution.tuning.compress_terms, stop, input, state };
         run_alone(&execution, &host)?;
         Ok(host.state.into_inner().expect("no worker panicked").closure)
     }
@@ -69,6 +69,7 @@ impl StoredClosure {
 
 struct Solo<'a, I, R> {
     workers: usize,
+    compress_terms: bool,
     stop: &'a AtomicBool,
     input: I,
     state: Mutex<Rounds<R>>,
@@ -95,8 +96,8 @@ where
         Ok((changeset == 0).then(|| Changeset::of_one_batch(generation + 1)))
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
-        (self.input)()
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
+        Ok((self.input)()?.map(|chunk| chunk.pack(self.compress_terms)))
     }
 
     fn stop_flag(&self) -> Option<&AtomicBool> {

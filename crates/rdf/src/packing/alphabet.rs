@@ -45,11 +45,12 @@ struct Tables {
     /// For each byte, a bit for each alphabet that has it.
     members: [u8; 256],
     codes: [[u8; 256]; 6],
-    letters: [[u8; 64]; 6],
+    /// The two letters that the bits of two codes stand for.
+    pairs: [[[u8; 2]; 1 << 12]; 6],
 }
 
 static TABLES: Tables = {
-    let mut tables = Tables { members: [0; 256], codes: [[0; 256]; 6], letters: [[b'?'; 64]; 6] };
+    let mut tables = Tables { members: [0; 256], codes: [[0; 256]; 6], pairs: [[*b"??"; 1 << 12]; 6] };
     let mut place = 0;
     while place < 6 * 64 {
         let (alphabet, code) = (place / 64, place % 64);
@@ -57,7 +58,12 @@ static TABLES: Tables = {
             let letter = LETTERS[alphabet][code];
             tables.members[letter as usize] |= 1 << alphabet;
             tables.codes[alphabet][letter as usize] = code as u8;
-            tables.letters[alphabet][code] = letter;
+            let mut other = 0;
+            while other < 1 << BITS[alphabet] {
+                tables.pairs[alphabet][other << BITS[alphabet] | code][0] = letter;
+                tables.pairs[alphabet][code << BITS[alphabet] | other][1] = letter;
+                other += 1;
+            }
         }
         place += 1;
     }
@@ -110,15 +116,25 @@ impl Alphabet {
         (letters * BITS[self as usize]).div_ceil(8)
     }
 
-    /// Appends the record of a `body` that this alphabet can write.
+    /// How many letters a `body` counts as.
     #[inline]
-    pub(super) fn pack(self, frame: u32, body: &[u8], packed: &mut Vec<u8>) {
-        if self == Uuid {
-            self.write_head(frame, 16, packed);
-            UUID_GROUPS.iter().for_each(|&(start, end)| Hex.pack_letters(&body[start..end], packed));
-        } else {
-            self.write_head(frame, body.len(), packed);
-            self.pack_letters(body, packed);
+    pub fn letters(self, body: &[u8]) -> usize {
+        if self == Uuid { 16 } else { body.len() }
+    }
+
+    /// How long a body of so many `letters` is once it is unpacked.
+    #[inline]
+    pub(super) fn text_bytes(self, letters: usize) -> usize {
+        if self == Uuid { UUID_BYTES } else { letters }
+    }
+
+    /// Appends a `body` that this alphabet can write.
+    #[inline]
+    pub fn pack(self, body: &[u8], packed: &mut Vec<u8>) {
+        match self {
+            Text => packed.extend_from_slice(body),
+            Uuid => UUID_GROUPS.iter().for_each(|&(start, end)| Hex.pack_letters(&body[start..end], packed)),
+            _ => self.pack_letters(body, packed),
         }
     }
 
@@ -138,36 +154,47 @@ impl Alphabet {
     }
 
     /// Appends the text of a body of so many `letters`. `packed` begins with it, and is read sooner if it goes on.
-    #[inline]
+    #[inline(always)]
     pub(super) fn unpack(self, letters: usize, packed: &[u8], text: &mut Vec<u8>) {
         match self {
-            Text => text.extend_from_slice(&packed[..letters]),
+            Text => super::append::<64>(packed, letters, text),
             Uuid => {
-                let mut rest = packed;
-                for (start, end) in UUID_GROUPS {
-                    text.extend((start > 0).then_some(b'-'));
-                    Hex.unpack_letters(end - start, rest, text);
-                    rest = rest.get((end - start) / 2..).unwrap_or_default();
+                let mut digits = [[0; 2]; 16];
+                digits
+                    .iter_mut()
+                    .zip(packed)
+                    .for_each(|(to, &byte)| *to = TABLES.pairs[Hex as usize][usize::from(byte)]);
+                let mut uuid = [b'-'; UUID_BYTES];
+                for (dashes, (start, end)) in UUID_GROUPS.into_iter().enumerate() {
+                    uuid[start..end].copy_from_slice(&digits.as_flattened()[start - dashes..end - dashes]);
                 }
+                text.extend_from_slice(&uuid);
             }
             _ => self.unpack_letters(letters, packed, text),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn unpack_letters(self, count: usize, mut packed: &[u8], text: &mut Vec<u8>) {
-        let (letters, bits, end) = (&TABLES.letters[self as usize], BITS[self as usize], text.len() + count);
-        let mask = ((1 << bits) - 1) & 63;
-        while text.len() < end {
-            let word = match packed.first_chunk() {
-                Some(bytes) => u64::from_le_bytes(*bytes),
-                None => packed.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
-            };
-            let group: [u8; 8] = std::array::from_fn(|place| letters[(word >> (place * bits)) as usize & mask]);
-            text.extend_from_slice(&group);
-            packed = packed.get(bits..).unwrap_or_default();
+        let (pairs, bits, end) = (&TABLES.pairs[self as usize], BITS[self as usize], text.len() + count);
+        let mask = ((1 << (2 * bits)) - 1) & (pairs.len() - 1);
+        // Most bodies take one turn, so that the processor can foresee the end of the loop.
+        loop {
+            let bytes = packed.first_chunk::<16>().copied().unwrap_or_else(|| padded(packed));
+            let words =
+                [0, bits % 8].map(|at| u64::from_le_bytes(*bytes[at..].first_chunk().expect("eight bytes")));
+            let mut letters = [[0; 2]; 8];
+            for (half, mut word) in letters.as_chunks_mut::<4>().0.iter_mut().zip(words) {
+                for pair in half {
+                    (*pair, word) = (pairs[word as usize & mask], word >> (2 * bits));
+                }
+            }
+            text.extend_from_slice(letters.as_flattened());
+            if text.len() >= end {
+                return text.truncate(end);
+            }
+            packed = packed.get(2 * bits..).unwrap_or_default();
         }
-        text.truncate(end);
     }
 
     /// Appends all of a record but its body.
@@ -179,6 +206,11 @@ impl Alphabet {
             write_number(letters - LONG, packed);
         }
     }
+}
+
+#[cold]
+fn padded(bytes: &[u8]) -> [u8; 16] {
+    std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0))
 }
 
 /// What a record says before its body.
@@ -202,7 +234,8 @@ impl Record {
         if letters == LONG as u32 {
             letters = letters.checked_add(read_number(packed)?)?;
         }
-        Some(Self { frame, letters, alphabet: ALPHABETS[usize::from(head >> 5)] })
+        let alphabet = ALPHABETS[usize::from(head >> 5)];
+        (alphabet != Uuid || letters == 16).then_some(Self { frame, letters, alphabet })
     }
 
     /// How long the packed body is.

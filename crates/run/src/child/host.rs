@@ -14,7 +14,7 @@ use tessera_catalog::Label;
 use tessera_engine::{Changeset, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_node::files::{FileError, FileStore};
-use tessera_rdf::Chunk;
+use tessera_rdf::PackedChunk;
 use tessera_store::{CacheRoom, Entry, Id, Segment};
 
 use super::growth::Meter;
@@ -138,14 +138,14 @@ impl Host for ClusterHost {
         Ok(Some(opened))
     }
 
-    fn next_chunk(&self) -> Result<Option<Chunk>, HostError> {
+    fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {
         let mut input = self.input.lock();
         let Some(left) = input.chunks_left.checked_sub(1) else { return Ok(None) };
         input.chunks_left = left;
         drop(input);
         let (position, bytes) = self.parent.chunk();
         self.note_bytes(bytes.len() as u64);
-        Ok(Some(Chunk { position, ..Chunk::decode(&bytes)? }))
+        Ok(Some(PackedChunk { position, ..PackedChunk::decode(&bytes)? }))
     }
 
     fn derived(&self, rule: usize, predicate: Id, triples: u64) {

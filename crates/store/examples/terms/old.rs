@@ -68,4 +68,3 @@ fn namespace(term: &[u8]) -> &[u8] {
     let end = memchr::memrchr2(b'/', b'#', &term[..term.len().min(NAMESPACE_BYTES_MAX)]);
     &term[..end.map_or(0, |last| last + 1)]
 }
-

@@ -1,0 +1,71 @@
+//! What many terms have in common.
+
+use super::alphabet::{Alphabet, code_at_end};
+
+/// Of a beginning without its stem, and of an end.
+pub(super) const PART_BYTES_MAX: usize = 160;
+
+/// What lies around a body.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Frame<'a> {
+    /// At most 255 bytes.
+    pub start: &'a [u8],
+    /// What follows the body.
+    pub end: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// From the length of its start, the start and the end. Bytes that make no sense are the empty frame.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Self {
+        let parts = bytes.split_first().and_then(|(&length, rest)| rest.split_at_checked(length.into()));
+        parts.map_or_else(Self::default, |(start, end)| Self { start, end })
+    }
+
+    /// What [`Frame::read`] reads.
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&[self.start.len() as u8], self.start, self.end].concat()
+    }
+
+    /// How much of a term it is.
+    #[inline]
+    pub fn bytes(self) -> usize {
+        self.start.len() + self.end.len()
+    }
+
+    /// The term that has this frame and a body of so many `letters`, which `packed` begins with. It may be put together
+    /// in the `buffer`.
+    #[inline]
+    pub fn around<'b>(
+        self,
+        alphabet: Alphabet,
+        letters: usize,
+        packed: &'b [u8],
+        buffer: &'b mut Vec<u8>,
+    ) -> &'b [u8] {
+        if alphabet == Alphabet::Text && self.bytes() == 0 {
+            return &packed[..letters];
+        }
+        buffer.clear();
+        buffer.extend_from_slice(self.start);
+        alphabet.unpack(letters, packed, buffer);
+        match self.end {
+            &[byte] => buffer.push(byte),
+            end => buffer.extend_from_slice(end),
+        }
+        buffer
+    }
+
+    /// The frames that a term with this one also fits: this one, and those that end before its code, with its namespace
+    /// and after one byte.
+    pub fn and_shorter(self) -> [Self; 4] {
+        let (start, all) = (self.start, self.start.len());
+        [all, all - code_at_end(start), namespace_bytes(start), all.min(1)]
+            .map(|length| Self { start: &self.start[..length], ..self })
+    }
+}
+
+pub(super) fn namespace_bytes(text: &[u8]) -> usize {
+    let last = memchr::memrchr2(b'/', b'#', &text[..text.len().min(PART_BYTES_MAX)]);
+    last.map_or(text.len().min(1), |last| last + 1)
+}
