@@ -18,6 +18,8 @@ const FRAMES_BYTES_MAX: [usize; 4] = [4 << 10, 8 << 10, 11 << 10, 12 << 10];
 /// What a term saves, roughly, if its frame is kept with its stem.
 const STEM_SAVES_BYTES: usize = 2;
 const SAMPLED_TERMS: usize = 2048;
+/// Of each.
+const SAMPLED_BYTES_MAX: usize = 2048;
 
 /// What becomes of a frame of the list.
 #[derive(Clone, Copy)]
@@ -48,7 +50,8 @@ impl<'a> RecordWriter<'a> {
 
         let others = terms.filter(|term| !writer.stays_packed(term));
         let (step, mut buffer) = (others.clone().count().div_ceil(SAMPLED_TERMS).max(1), Vec::new());
-        let mut sample = Vec::from_iter(others.step_by(step).map(|it| writer.text(it, &mut buffer).to_vec()));
+        let start = |term| writer.text(term, &mut buffer).iter().take(SAMPLED_BYTES_MAX).copied().collect();
+        let mut sample: Vec<Vec<u8>> = others.step_by(step).map(start).collect();
         sample.retain(|body| Alphabet::of(body) == Alphabet::Text);
         writer.symbols =
             (!sample.is_empty()).then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect()));

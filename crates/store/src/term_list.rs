@@ -3,7 +3,7 @@
 //! Each is hashed once, and the hashes are sorted once. That brings equal terms together, and is also the order in which
 //! an index is read and written. Terms with one hash are compared, and sorted if they differ, so no input makes this slow.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, mem};
 
 use tessera_rdf::{
     Interner, Kind, Terms,
@@ -13,7 +13,11 @@ use tessera_rdf::{
 
 /// Fewer keys are not worth counting.
 const COUNTED_KEYS_MIN: usize = 512;
+/// So that 32 bits can say where a body is.
+const BYTES_MAX: usize = 1 << 30;
 const DIGIT_BITS: usize = 11;
+/// What a term takes beside its body, here and while it is looked up and numbered.
+const TERM_BYTES: usize = 76;
 
 /// Where a term is, and how it is written.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +29,19 @@ pub(crate) struct Listed {
     kind: Kind,
     /// Whether it is a literal with a datatype.
     pub is_typed: bool,
+}
+
+impl Listed {
+    #[inline]
+    fn body<'a>(&self, bodies: &'a [u8]) -> &'a [u8] {
+        &bodies[self.start as usize..][..self.alphabet.bytes(self.letters as usize)]
+    }
+
+    #[inline]
+    fn text<'a>(&self, frames: &Terms, bodies: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        let frame = Frame::read(frames.get(self.frame as usize));
+        frame.around(self.alphabet, self.letters as usize, &bodies[self.start as usize..], buffer)
+    }
 }
 
 /// A term's hash in an index, and its position in a list. Keys are ordered by their hashes first.
@@ -52,6 +69,10 @@ pub struct TermList {
     bodies: Vec<u8>,
     terms: Vec<Listed>,
     keys: Vec<Key>,
+    /// So many of the first terms are known to differ.
+    distinct: usize,
+    /// For each term that came before repeats were last dropped, the position of its like among those.
+    positions: Vec<u32>,
 }
 
 impl From<&PackedTerms> for TermList {
@@ -63,9 +84,6 @@ impl From<&PackedTerms> for TermList {
 }
 
 impl TermList {
-    /// A list takes more terms only while it has fewer [bytes](Self::bytes) than this.
-    pub const BYTES_MAX: usize = 1 << 30;
-
     /// Appends the `packed` terms.
     pub fn append(&mut self, packed: &PackedTerms) {
         let frames = Vec::from_iter(packed.frames.iter().map(|frame| self.frames.intern(frame)));
@@ -84,9 +102,9 @@ impl TermList {
         is_sound.expect("terms as they were encoded");
     }
 
-    /// The number of terms.
+    /// How many terms have been appended.
     pub fn len(&self) -> usize {
-        self.terms.len()
+        self.positions.len() + self.terms.len() - self.distinct
     }
 
     /// Whether there is no term.
@@ -95,25 +113,57 @@ impl TermList {
     }
 
     /// How much memory the list takes at most.
-    pub fn bytes(&self) -> usize {
-        let term_bytes = size_of::<Listed>() + 2 * size_of::<Key>() + size_of::<u32>();
-        self.frames.terms().text_bytes() + self.bodies.len() + self.terms.len() * term_bytes
+    fn bytes(&self) -> usize {
+        let text_bytes = self.frames.terms().text_bytes() + self.bodies.len();
+        text_bytes + self.terms.len() * TERM_BYTES + size_of_val(&self.positions[..])
+    }
+
+    /// Whether the list may take more terms. If it has `bytes_max`, the terms that repeat are dropped, and it may if that frees
+    /// a good part.
+    pub fn make_room(&mut self, bytes_max: usize) -> bool {
+        let bytes_max = bytes_max.min(BYTES_MAX);
+        self.bytes() < bytes_max || {
+            self.drop_repeats();
+            self.bytes() < bytes_max / 4 * 3
+        }
+    }
+
+    fn drop_repeats(&mut self) {
+        let count = self.terms.len();
+        self.find_repeats();
+        if self.terms.len() < count {
+            let all = mem::take(&mut self.bodies);
+            for term in &mut self.terms {
+                let body = term.body(&all);
+                term.start = self.bodies.len() as u32;
+                self.bodies.extend_from_slice(body);
+            }
+        }
+    }
+
+    /// Also returns, for each term that was appended, the position of its like among the distinct.
+    pub fn into_distinct(mut self) -> (DistinctTerms, Vec<u32>) {
+        self.find_repeats();
+        let Self { frames, bodies, terms, keys, positions, .. } = self;
+        (DistinctTerms { frames: frames.into_terms(), bodies, terms, keys }, positions)
     }
 
     /// For terms that are known to differ.
-    pub(crate) fn sorted(self) -> DistinctTerms {
-        let Self { frames, bodies, terms, mut keys } = self;
-        sort_by_hash(&mut keys);
-        DistinctTerms { frames: frames.into_terms(), bodies, terms, keys }
+    pub(crate) fn sorted(mut self) -> DistinctTerms {
+        sort_by_hash(&mut self.keys);
+        self.distinct = self.terms.len();
+        self.into_distinct().0
     }
 
-    /// Finds the terms that repeat. Also returns, for each term, the position of its like among the distinct.
-    pub fn into_distinct(self) -> (DistinctTerms, Vec<u32>) {
-        let mut all = self.sorted();
-        let mut keys = std::mem::take(&mut all.keys);
-        let (mut firsts, mut buffers) = (Vec::from_iter(0..all.terms.len() as u32), Default::default());
+    fn find_repeats(&mut self) {
+        if self.distinct == self.terms.len() {
+            return;
+        }
+        let mut keys = mem::take(&mut self.keys);
+        sort_by_hash(&mut keys);
+        let (mut firsts, mut buffers) = (Vec::from_iter(0..self.terms.len() as u32), Default::default());
         for same in keys.chunk_by_mut(|a, b| a.hash() == b.hash()).filter(|same| same.len() > 1) {
-            let mut compare = |a: &Key, b: &Key| all.compare(a.position(), b.position(), &mut buffers);
+            let mut compare = |a: &Key, b: &Key| self.compare(a.position(), b.position(), &mut buffers);
             if same[1..].iter().all(|key| compare(&same[0], key).is_eq()) {
                 same.iter().for_each(|key| firsts[key.position()] = same[0].position() as u32);
                 continue;
@@ -128,19 +178,31 @@ impl TermList {
         // Each first comes before its repeats, so it has its new position by the time that they ask for it.
         let mut count = 0;
         for position in 0..firsts.len() {
-            let (first, term) = (firsts[position] as usize, all.terms[position]);
-            all.terms[count] = term;
+            let first = firsts[position] as usize;
+            self.terms[count] = self.terms[position];
             firsts[position] = count as u32;
             firsts[position] = firsts[first];
             count += usize::from(first == position);
         }
-        all.terms.truncate(count);
+        self.terms.truncate(count);
         keys.iter_mut().for_each(|key| key.0 = key.0 >> 32 << 32 | u64::from(firsts[key.position()]));
-        (DistinctTerms { keys, ..all }, firsts)
+        self.positions.extend_from_slice(&firsts[self.distinct..]);
+        (self.keys, self.distinct) = (keys, count);
+    }
+
+    #[inline]
+    fn compare(&self, one: usize, other: usize, [first, second]: &mut [Vec<u8>; 2]) -> Ordering {
+        let (a, b, bodies) = (&self.terms[one], &self.terms[other], &self.bodies[..]);
+        if (a.frame, a.alphabet, a.letters) == (b.frame, b.alphabet, b.letters)
+            && (a.letters == 0 || a.body(bodies) == b.body(bodies))
+        {
+            return Ordering::Equal;
+        }
+        a.text(self.frames.terms(), bodies, first).cmp(b.text(self.frames.terms(), bodies, second))
     }
 }
 
-/// Sorts keys whose positions rise already.
+/// Of the keys of equal terms, that with the lowest position is the first before, and stays so.
 fn sort_by_hash(keys: &mut Vec<Key>) {
     if keys.len() < COUNTED_KEYS_MIN {
         return keys.sort_unstable();
@@ -152,13 +214,13 @@ fn sort_by_hash(keys: &mut Vec<Key>) {
     }
     let mut sorted = vec![Key::default(); keys.len()];
     for (pass, places) in counts.iter_mut().enumerate() {
-        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        places.iter_mut().fold(0, |start, place| start + mem::replace(place, start));
         for &key in keys.iter() {
             let place = &mut places[digit(key, pass)];
             sorted[*place as usize] = key;
             *place += 1;
         }
-        std::mem::swap(keys, &mut sorted);
+        mem::swap(keys, &mut sorted);
     }
 }
 
@@ -181,8 +243,7 @@ impl DistinctTerms {
     /// The text of a term. It may be put together in the `buffer`.
     #[inline]
     pub(crate) fn text<'a>(&'a self, term: &Listed, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        let body = self.bodies_from(term);
-        self.frame(term.frame).around(term.alphabet, term.letters as usize, body, buffer)
+        term.text(&self.frames, &self.bodies, buffer)
     }
 
     #[inline]
@@ -198,23 +259,12 @@ impl DistinctTerms {
 
     #[inline]
     pub(crate) fn body(&self, term: &Listed) -> &[u8] {
-        &self.bodies_from(term)[..term.alphabet.bytes(term.letters as usize)]
+        term.body(&self.bodies)
     }
 
     /// Whether the term at `position` is less than `text`, equal or greater.
     #[inline]
     pub(crate) fn compare_with(&self, position: usize, text: &[u8], buffer: &mut Vec<u8>) -> Ordering {
         self.text(&self.terms[position], buffer).cmp(text)
-    }
-
-    #[inline]
-    fn compare(&self, one: usize, other: usize, [first, second]: &mut [Vec<u8>; 2]) -> Ordering {
-        let (a, b) = (&self.terms[one], &self.terms[other]);
-        if (a.frame, a.alphabet, a.letters) == (b.frame, b.alphabet, b.letters)
-            && (a.letters == 0 || self.body(a) == self.body(b))
-        {
-            return Ordering::Equal;
-        }
-        self.compare_with(one, self.text(b, second), first)
     }
 }

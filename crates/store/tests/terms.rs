@@ -24,6 +24,7 @@ fn number(lists: &[Vec<Vec<u8>>], partition: &mut Partition, model: &mut HashMap
     let mut asked = TermList::default();
     for (number, list) in lists.iter().enumerate() {
         asked.append(&PackedTerms::new(list.iter().map(Vec::as_slice), number % 4 < 3));
+        asked.make_room(if number % 3 == 0 { 0 } else { usize::MAX });
     }
     let (distinct, positions) = asked.into_distinct();
     let known = partition.ids_of_listed(&distinct);
@@ -71,4 +72,16 @@ fn an_identifier_is_stored_in_little_more_than_its_digits() {
     let [plain, packed] = [false, true].map(|compress| Dictionary::new(0, &terms, compress).memory_bytes());
     // Both have the same index. As text, a term takes 37 bytes with its length.
     assert!(plain - packed >= 50_000 * (37 - 5), "{plain} and {packed}");
+}
+
+#[test]
+fn terms_that_repeat_do_not_fill_a_list() {
+    let packed = |first| {
+        PackedTerms::new(Vec::from_iter((first..first + 1_000).map(term)).iter().map(Vec::as_slice), true)
+    };
+    for (step, fit) in [(0, 50..51), (1_000, 8..14)] {
+        let mut list = TermList::default();
+        (0..50).for_each(|turn| _ = list.make_room(1 << 20).then(|| list.append(&packed(turn * step))));
+        assert!(fit.contains(&(list.len() / 1_000)), "{} terms", list.len());
+    }
 }

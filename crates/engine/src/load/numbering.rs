@@ -21,9 +21,6 @@ use crate::{
     state::Store,
 };
 
-/// What numbering a term takes beside its place in the list.
-const TERM_BYTES: usize = 40;
-
 const IDS: Channel<Ids> = Channel::new("ids");
 
 /// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
@@ -166,7 +163,7 @@ fn answer_some(
     exchange: &mut Exchange,
 ) -> usize {
     let (mut requests, mut asked) = (Vec::new(), TermList::default());
-    while asked.bytes() + asked.len() * TERM_BYTES < exchange.budget.portion_bytes.min(TermList::BYTES_MAX)
+    while asked.make_room(exchange.budget.portion_bytes)
         && let Some(request) = waiting.next()
     {
         let (from, start) = (request.from, asked.len());
