@@ -52,8 +52,6 @@ ns for a triple, old and new. This is the last of three runs; in the others the 
 | bytes: messages | 6.8, 4.9 | 33.6, 21.2 | 10.9, 5.0 | 10.2, 6.5 | 6.5, 4.4 | 10.6, 5.8 | 14.2, 8.1 | 1.6, 1.4 | 16.4, 9.7 |
 | bytes: dictionary and index | 9.0, 7.4 | 31.0, 24.6 | 9.2, 6.8 | 12.6, 10.7 | 2.6, 1.9 | 12.9, 9.8 | 9.0, 7.4 | 4.6, 4.4 | 18.2, 14.8 |
 
-END2END
-
 ## What failed, and wrong guesses
 - I expected the owner's hash table to be the cost, and prefetching the cure. It was mostly text being compressed.
 - **LUBM got slower at first** (291 against 241). It has a frame for each professor's publications, so a message held about one frame for each term. After the first 64 frames, a frame now needs 24 terms. That made LUBM level, and its chunks 1.6 bytes instead of 1.4.

@@ -158,11 +158,6 @@ impl Interner {
         }
     }
 
-    /// Makes room for so many more `bytes` of text.
-    pub fn reserve_text(&mut self, bytes: usize) {
-        self.terms.text.reserve(bytes);
-    }
-
     /// Forgets all terms, but keeps the memory.
     pub fn clear(&mut self) {
         self.terms.text.clear();
