@@ -6,7 +6,7 @@ three times (zstd for the chunk, zstd for the wire, [FSST](symbols.md) for the d
 The catch is bytes. A chunk lies on three disks, so it may not grow, while a dictionary must give up a single term without unpacking its neighbours.
 
 ## Method
-`crates/store/examples/terms` (BENCH1 for the options, BENCH2 for the result) runs the old and the new path in one process, on one core, with chunks of 32 MiB and 32 partitions, and checks that every text comes back.
+`crates/store/examples/terms` (c7df08b2 for the options, 94fe1c39 for the result) runs the old and the new path in one process, on one core, with chunks of 32 MiB and 32 partitions, and checks that every text comes back.
 The inputs are 2 million lines of the generator and of five other shapes, the generator's lines shuffled, LUBM(1) repeated for 15 universities, and the Gene Ontology.
 Times are ns of the thread's CPU for a triple. The machine was crowded (load 100 to 300), so only figures within one table compare. With so few terms in a partition, training FSST is a large part of both dictionaries.
 
@@ -25,7 +25,7 @@ Bytes for a triple, and ns to write:
 - **No form that is read term by term is small enough for a chunk.** An accession comes again in a label, an IRI and a mnemonic, and only LZ sees that. So "stored as it is" lost, and zstd stays, over far fewer bytes.
 - **FSST is the wrong tool for identifiers.** It is slower than zstd on them, and larger than fixed bits. A table for each chunk has a second fault: each partition would need each chunk's table.
 - **Grouping a chunk's terms by hash** made whole chunks 8.5, 25.6, 10.2, 11.5, 7.2 and 11.9 bytes, against 6.6, 21.4, 8.3, 6.7, 5.9 and 6.8, and doubled LUBM's. It parts terms that are alike, and triples can no longer say "the next new term".
-- **Keeping the chunk, and packing at the loader** (BENCH1) works, but pays for cutting on top of the old chunk, and leaves chunks as large as they were.
+- **Keeping the chunk, and packing at the loader** (c7df08b2) works, but pays for cutting on top of the old chunk, and leaves chunks as large as they were.
 - Bodies as text are a little smaller on four shapes. Packed bodies won because they need no further work on the wire or in the dictionary.
 
 ## What was built
@@ -38,7 +38,8 @@ Bytes for a triple, and ns to write:
 - Chunk version 3 is tagged sections, and a message of terms is its first four.
 
 ## What it gave
-ns for a triple, old and new. This is the last of three runs; in the others the totals' ratios were within 0.15 of these, but for LUBM (see below).
+ns for a triple, old and new. This is one run. In two before the change for LUBM (see below), the other ratios of the totals were within 0.15 of these.
+The profile's limit for these stages is 163 ns against 476, or 2.9 times. This reaches 1.2 on generated data and up to 1.9 elsewhere, and LUBM is 7% slower.
 
 | | generated | taxa | cohort | xrefs | signal | lineage | shuffled | LUBM | GO |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -52,9 +53,24 @@ ns for a triple, old and new. This is the last of three runs; in the others the 
 | bytes: messages | 6.8, 4.9 | 33.6, 21.2 | 10.9, 5.0 | 10.2, 6.5 | 6.5, 4.4 | 10.6, 5.8 | 14.2, 8.1 | 1.6, 1.4 | 16.4, 9.7 |
 | bytes: dictionary and index | 9.0, 7.4 | 31.0, 24.6 | 9.2, 6.8 | 12.6, 10.7 | 2.6, 1.9 | 12.9, 9.8 | 9.0, 7.4 | 4.6, 4.4 | 18.2, 14.8 |
 
+### In the product
+Four nodes of one worker, 3 million triples, old and new at once on the same four cores, with every expected answer right. Times are the nodes' CPU. Old is d0e7b0c0. New also has that day's change of the segment's container.
+
+| | generated | taxa | cohort | xrefs | signal | lineage | shuffled |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| ingest, ns | 797, 967 | 1563, 1590 | 1097, 1027 | 1000, 903 | 1261, 1207 | 1049, 1016 | 1543, 1463 |
+| first run, ns | 2027, 1837 | 2690, 2420 | 1777, 1547 | 2622, 2207 | 1856, 1543 | 3564, 3351 | 2797, 2723 |
+| bytes: a copy of the chunks | 4.8, 4.0 | 20.7, 19.3 | 8.1, 5.8 | 6.6, 3.6 | 5.5, 5.0 | 6.8, 4.5 | 14.2, 9.2 |
+| bytes: a copy of the closure | 25.6, 23.8 | 61.7, 54.3 | 29.5, 27.1 | 45.2, 43.6 | 20.5, 20.0 | 48.0, 44.9 | 29.4, 30.6 |
+| bytes shipped in loading | 9.0, 7.8 | 29.6, 20.7 | 12.5, 8.2 | 18.4, 15.7 | 9.3, 8.0 | 19.8, 16.3 | 18.4, 13.4 |
+| a night, CPU s | 1.41, 1.66 | 0.42, 0.40 | 0.57, 0.50 | 1.26, 1.30 | 0.38, 0.34 | 3.73, 3.37 | 1.82, 1.99 |
+
+The bytes are firm, but for the closure's, which depend on when merges end. **The times are one pair each, and the noise is as large as the gain.** Two more pairs of generated first runs gave 2,160 against 2,253 and 2,030 against 2,010,
+and one more of taxa 2,266 against 2,230. Generated nights were 9 to 18% dearer in three pairs, and level in a fourth. In a profile of that fourth, terms took 2% of the night in both builds. A quiet machine should settle it.
+
 ## What failed, and wrong guesses
 - I expected the owner's hash table to be the cost, and prefetching the cure. It was mostly text being compressed.
-- **LUBM got slower at first** (291 against 241). It has a frame for each professor's publications, so a message held about one frame for each term. After the first 64 frames, a frame now needs 24 terms. That made LUBM level, and its chunks 1.6 bytes instead of 1.4.
+- **LUBM got slower at first** (291 against 241). It has a frame for each professor's publications, so a message held about one frame for each term. After the first 64 frames, a frame now needs 24 terms. That made LUBM nearly level, and its chunks 1.6 bytes instead of 1.4.
 - Keeping triples as saved first meant decoding them twice, at 20 ns each time, which cost more than it saved.
 - Tables of letter pairs, fixed-size copies, and unpacking 32 terms before hashing any, all together, gained nothing that showed above the noise. Unpacking and hashing still take about 80 ns a term on this crowded machine. I suspect mispredicted branches, and have not counted them.
 - zstd level 1 on the wire took the same time as level -1, and gave 2 to 14% fewer bytes.
