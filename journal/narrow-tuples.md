@@ -120,7 +120,10 @@ So the gain is in bytes, and perhaps a tenth of a first run's CPU. Two results n
 three pairs. Against the commit before the new container, nights with their background work took 1.35 and 1.39 s against 1.12 and
 1.03, though counts were then quicker. A profile of such a night had the new code at about 5% of the samples.
 
-**Not measured:** the sort in the product (all sorting was about a tenth of a first run, so expect 3 to 5%), bytes between
+With the sort too, and with segments written once, a first run of 10M generated triples took 13.3 and 11.3 CPU s against 14.9 and
+13.5. Two more nights of xrefs took 0.54 and 1.40 s, and one of the old binary 0.76, so the noise is larger than any difference.
+
+**Not measured:** the sort by itself in the product (all sorting was about a tenth of a first run, so expect 3 to 5%), bytes between
 nodes in a real run, and the speed of reading format 9, whose dense anti-join now searches for each candidate by itself.
 
 | ns an entry | the rivals' limit | gain it would be | gain reached |
