@@ -20,6 +20,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Two hundred machines, and the figures of 0.2](two-hundred.md)
 - [Switching mechanisms off](what-pays.md)
 - [The formats for dense clusters, settled together](formats.md)
+- [From a file to chunks: vectors, fewer wake-ups, and Turtle on all cores](upload-path.md)
 
 ## The engine
 - [Where joins happen, and what to do about hubs](joins-and-hubs.md)
