@@ -176,7 +176,10 @@ fn the_example_alerts_name_metrics_that_exist() {
     let names: Vec<_> = words.filter(|word| word.starts_with("tessera_")).collect();
     assert!(!names.is_empty());
     for name in names {
-        assert!(metrics.contains(&format!("\n# TYPE {name} ")), "{name}");
+        // That one has a sample only while a batch is lost.
+        let line =
+            if name == "tessera_lost_batch" { format!("\n# TYPE {name} ") } else { format!("\n{name} ") };
+        assert!(metrics.contains(&line), "{name}");
     }
 }
 

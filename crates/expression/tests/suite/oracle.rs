@@ -32,11 +32,12 @@ const OTHERS: [&str; 5] = [
 fn may_differ(expression: &str, a: &str, b: &str, theirs: &Option<Term>) -> bool {
     let either = |part: &str| a.contains(part) || b.contains(part);
     let orders = ["<", ">"].iter().any(|operator| expression.contains(operator));
+    let computes = ["-", "+", "ABS", "xsd:integer", "xsd:decimal"].iter().any(|it| expression.contains(it));
     (orders && (either("NaN") || either("#boolean")))
         // It cuts a tiny quotient off to zero.
         || (expression == "?a / ?b" && b.contains("922337203685477580") && !a.contains("922337203685477580"))
         // It has no integers beyond 64 bits. `exact` checks ours.
-        || (theirs.is_none() && (either("922337203685477580") || either("e30")))
+        || (computes && theirs.is_none() && (either("922337203685477580") || either("e30")))
         || (expression.starts_with("sameTerm") && either("NaN"))
         || (theirs.is_none() && (expression.contains(['/', '*']) || expression.starts_with("SUBSTR")))
         || (theirs.is_none() && expression.contains("Duration("))
