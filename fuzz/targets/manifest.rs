@@ -6,9 +6,11 @@ use std::sync::LazyLock;
 
 use archive::{Archive, Place};
 
-// The command line is no library, so its module is compiled here, with the two functions that it needs.
+// The command line is no library, so its modules are compiled here, with the two functions that they need.
 #[path = "../../crates/cli/src/commands/backup/archive.rs"]
 mod archive;
+#[path = "../../crates/cli/src/commands/backup/bucket.rs"]
+mod bucket;
 mod exit {
     pub fn bad_input(error: impl std::fmt::Display) -> anyhow::Error {
         anyhow::anyhow!("{error}")
