@@ -21,6 +21,11 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Switching mechanisms off](what-pays.md)
 - [The formats for dense clusters, settled together](formats.md)
 - [From a file to chunks: vectors, fewer wake-ups, and Turtle on all cores](upload-path.md)
+- [Terms packed once, from the chunk to the dictionary](packed-terms.md)
+- [Narrow tuples](narrow-tuples.md)
+- [A segment that opens in constant time, and can grow](segment-container.md)
+- [Writing a segment once](writing-once.md)
+- [A report that costs what the run changed](report-costs.md)
 
 ## The engine
 - [Where joins happen, and what to do about hubs](joins-and-hubs.md)
@@ -71,6 +76,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Reading SPARQL-RL, and knowing that the reference means it](sparql-rl.md)
 - [Proofs and `verify` for rules that negate, count and compute](upper-proofs.md)
 - [One join and one search for proofs and the audit](one-prover.md)
+- [Which batch asserted a triple](origins.md)
 - [Proofs in axioms, and the roots of unsatisfiable classes](axioms.md)
 
 ## The cluster
@@ -113,6 +119,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Changes that succeeded, and did not do what was asked](misleading-changes.md)
 - [A read holds its version](holding-versions.md)
 - [Queries under load: hedging, admission, and first figures](query-load.md)
+- [One token must not take the cluster](fair-queries.md)
 - [Small queries: each partition on the way is visited once](small-queries.md)
 - [Heavy queries: stages of tasks, where the data lies](stages.md)
 - [Counts and searches without an index](first-questions.md)
