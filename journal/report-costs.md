@@ -51,6 +51,9 @@ recording a small step, and we have not found out how much of that deletion's 3 
 
 A first version kept the search term by term, and gained nothing on that deletion. The search by predicate then missed the triples of hub *subjects*, since `is_hub` means objects alone. The random histories found that.
 
+A later version took every retired triple for lost, unless its keys had changed. One of the long random histories, with an upper layer, then had one removal too many.
+The likely cause is a fact that passes from one layer to the other while its two entries lie in different partitions. Each retired triple is now looked up where it is decided. The times above are from before that.
+
 ## Not done
 - A rebuild, and a run that moves more terms than the leader has room for (120,000 for each GiB), still go by texts and samples. A night of 150 million triples will often be such a run.
   The way on is to send the moves to their representatives' owners, and to settle the parts there.

@@ -120,6 +120,11 @@ fn a_stratum_takes_nothing_that_a_lower_one_concludes() {
     check_cases(with_shared_conclusions, 0..60, check_restless_history);
 }
 
+#[test]
+fn a_fact_that_passes_from_one_layer_to_the_other_is_not_reported_as_removed() {
+    check_cases(with_shared_conclusions, 10_027..10_028, check_restless_history);
+}
+
 /// Groups whose members are found by comparing values. There are so few subjects and values that many become hubs.
 pub fn grouped_by_value(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);

@@ -1,7 +1,7 @@
 //! Everything durable outside the catalog is an immutable, checksummed file: a chunk of a batch
 //! or a segment. The catalog says which nodes should hold each; this module makes it so.
 //!
-//! Invariant: a file's [`Label`](tessera_catalog::Label) is computed once, from the memory that made it. A copy is
+//! Invariant: a file's [`Label`] is computed once, from the memory that made it. A copy is
 //! checked against that label before it counts, and again whenever it is opened.
 
 mod checked;

@@ -153,18 +153,19 @@ impl<'a> Fates<'a> {
                 .copied()
                 .unwrap_or(Fate { representative: term, is_still_canonical: true })
         };
-        let (mut lost, mut rewritten) = (0, Vec::new());
+        let (mut lost, mut sought) = (0, Vec::new());
         for &triple @ [subject, predicate, object] in triples {
             let is_alias_now = Some(predicate) == self.same_as
                 && subject != object
                 && fate(object).key() == Some(fate(subject).representative);
             match triple.map(|term| fate(term).key()) {
                 _ if is_alias_now => {}
-                [Some(s), Some(p), Some(o)] if [s, p, o] != triple => rewritten.push(Entry::new(p, s, o)),
+                // Even with the same keys it may hold still: one layer can retire what the other then has.
+                [Some(s), Some(p), Some(o)] => sought.push(Entry::new(p, s, o)),
                 _ => lost += 1,
             }
         }
-        let lacking = HashSet::<Entry>::from_iter(self.later.lacking(rewritten.iter().copied())?);
-        Ok(lost + rewritten.iter().filter(|entry| lacking.contains(*entry)).count())
+        let lacking = HashSet::<Entry>::from_iter(self.later.lacking(sought.iter().copied())?);
+        Ok(lost + sought.iter().filter(|entry| lacking.contains(*entry)).count())
     }
 }
