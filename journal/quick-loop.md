@@ -16,8 +16,8 @@ then ran 81 fault scenarios, 12 planted bugs and 13 known issues as three batche
 `node` still imports `rdf`. It needs `store` to check segments, and `store` needs `rdf`, so cutting that edge would spare no compiling.
 
 ## What did not work
-**One build for all tests.** The long random comparisons ran in the debug profile at first. After 5 to 10 minutes of CPU each, six of them had not ended. They now get an optimised build of only the crates
-that they need, which is the engine and the query evaluator without a node.
+**One build for all tests.** The long random comparisons ran in the debug profile at first. After 5 to 10 minutes of CPU each, six of them had not ended. And the test of a runaway run, which had always had a release build,
+twice failed to fill its disks within the two minutes that it waits. These tests now get an optimised build of their own targets, with their limits unchanged. So the program is still compiled three times, and not once.
 
 **Many builds at once.** Eight working copies, each rebasing onto changes in `store` or `rdf`, kept the load between 100 and 370, and one debug build then took 7 minutes.
 `nice` did not help, since the kernel shares the cores between sessions before it looks at that. Building only the test that is run, and rebasing only to land, helped more.
