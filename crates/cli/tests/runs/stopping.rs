@@ -20,12 +20,12 @@ fn one_crowd() -> String {
     (0..40_000).map(|n| format!("<e:m{n}> <e:in> <e:crowd> .\n")).collect()
 }
 
-/// From this, eighty million triples follow in the very round that loads it.
+/// From this, as many follow in the very round that loads it.
 fn one_star() -> String {
     let kind = |name| {
         format!("<e:near> {} <http://www.w3.org/2002/07/owl#{name}Property> .\n", oxrdf::vocab::rdf::TYPE)
     };
-    let links = (0..9_000).map(|n| format!("<e:t{n}> <e:near> <e:hub> .\n"));
+    let links = (0..40_000).map(|n| format!("<e:t{n}> <e:near> <e:hub> .\n"));
     ["Symmetric", "Transitive"].map(kind).into_iter().chain(links).collect()
 }
 
