@@ -370,3 +370,8 @@ With 30 busy loops it took 133 and 148 s with no fault, and 149 s beside the slo
 The search did find that [pipes in other places](bugs/pipes-for-small-files.md) stopped a node.
 
 At 111d3c9, with the release build, all 81 scenarios of the default suite passed with the new seed 43001, beside the check of the promises on the machine's other cores.
+
+## Later: a failpoint that comes before the quorum
+`failpoints-3` failed on progress once `catalog-before-rename` was in the table of failpoints, from which the scenarios take their moments. After a restart of all nodes that moment first comes while a voter
+saves its identity in recovery. The scenario stopped a voter there, and the other four waited for it, as they promise to. For such moments the scenario has an operator at hand, and this one was missing from their list.
+It is now in `IN_RECOVERY`, beside `catalog-before-sync`. No limit, seed or workload was changed.

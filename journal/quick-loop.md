@@ -22,3 +22,9 @@ twice failed to fill its disks within the two minutes that it waits. These tests
 **Many builds at once.** Eight working copies, each rebasing onto changes in `store` or `rdf`, kept the load between 100 and 370, and one debug build then took 7 minutes.
 `nice` did not help, since the kernel shares the cores between sessions before it looks at that. Building only the test that is run, and rebasing only to land, helped more.
 Each working copy's incremental cache was 3 to 5 GB.
+
+## Where it stands
+**The 15 minutes have not been shown.** The new script has only run beside other work, at a load of 150 to 700. The 109 fault runs add up to 6,700 s, which is 7 minutes at 16 at a time. What stands in the way:
+- The long random comparisons take well over an hour of CPU together, in the optimised build, and three of the long tests are single threads that take many minutes each. They should be cut into pieces for the queue.
+- `consensus` and `http` each take 3 to 5 minutes on one core in a release build, and the wheel builds `cli` twice, with different features.
+- `catalog` still imports `rules`, for `RuleFile`. A copy of the type in `catalog` needed a conversion at every reader, and was not kept. A small crate for the type alone is the next thing to try.

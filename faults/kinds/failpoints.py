@@ -13,7 +13,7 @@ IN_EVERY_ATTEMPT = "worker-after-round"
 BROUGHT_ABOUT_BY = {"attempt-resuming": ",round-10=crash"}
 
 # After a restart of all nodes, these come before there is a quorum.
-IN_RECOVERY = {"recovery-fenced", "recovery-founded", "catalog-before-sync"}
+IN_RECOVERY = {"recovery-fenced", "recovery-founded", "catalog-before-sync", "catalog-before-rename"}
 
 
 def names():
