@@ -21,11 +21,37 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 3af2d0b | 33 | 1,305 | 308,756 | 18,819 | 3,357 (3,122) | 207 | 176 | 84 | P53, P63, P87; P60 and P90 by the judge, see below | P89 |
 | 111d3c9 | 23 | 1,058 | 244,307 | 14,116 | 2,236 (2,127) | 149 | 122 | 85 | P53, P63; P59 and P61 by the judge, see below | P89 |
 | 79cf400 | 4 | 149 | 34,695 | 1,220 | 223 (204) | 15 | 20 | 83 | P115, which was built after it | P6, P13, P14, P37, P63, P64, P66, P71, P81, P88 to P109, P117 |
+| 0c0a650 | 7 | 307 | 75,624 | 2,487 | 502 (454) | 35 | 35 | 89 | P43, P63 | P13, P14, P88 to P109, P117 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## 0c0a650
+The release build with the new segments, blocks and chunks, at a load of 260 to 380. The seeds were 9401 (`plain`), 9402 (`grid srl`), 9403 (`two-disks workers spread`), 9404 (`large`), 9405 (`owl-rl secure`),
+9406 (`grown quick`) and 9407 (`lagging owl-el`), three minutes each, and 9411 to 9415 for the ten scenes. There was no time for `defaults`, `single` and `slow-disks`.
+No content was wrong, no batch that a disk still had was lost, and nothing purged stayed. P110 to P115 held, with 154, 261, 3,731 and 9,410 checks, 4 refills and 5 changes of leader.
+The upgrade from 0.3 (9421) held in all 324 checks.
+
+- **P43**, once in 341, and new. A write that waits got 202, although its run neither failed nor was cancelled, and published 8 s later. Three nodes of seven were cut off for 10 s, with `--gone-after 4s`.
+  Batches that only they had then counted as lost, and a write does not wait for a lost batch. The documents allow no 202 for that.
+- **P63**, only in the scene of several old disks, and mostly in the known ways. One way is new: once a lost batch has been withdrawn, its record and a retry say `"triples": 0`, and not the 5 of its acknowledgement (P15, P42).
+
+**Changed in the check.** Terms now lie in pieces, so the search for erased terms also looks for capitals in five bits each, from any bit on, and uses `faults/packed_terms.py`. It found all of 3,003 canaries, in the chunks and again in the segments.
+In segments of format 9 it found only 3, since it reads no FSST. So the check of P73 at 79cf400 did not see into large dictionaries. It also takes a handle of its own on a deleted file, as at 111d3c9.
+
+**Mistakes of the check.** Runs with the seeds 9301 to 9321 are not counted. They were begun on a file that turned out to be an older build, which showed when the search missed those canaries.
+The first scene of lost batches (9412) also deleted another replacement's first chunk, which has the same bytes, and the run rightly waited for that batch. It now deletes only new files, and ran with a new seed.
+One spell of 9415 ended early, as that scene has no foreign disk to put in.
+
+**More replaced tests,** by reading:
+
+| verdict | tests |
+|---|---|
+| stricter | The two exemptions below have been narrowed to their causes. `segments_do_not_pile_up` keeps its old demand, and adds one for the latest version and its changes. The test of older versions on the disk keeps its old limits for three. The W3C's syntax tests are read in the smallest pieces. |
+| as strict | The planted `shared-out-anew` must still be caught. `in_use` and `no_scratch_file_outlives_a_purge` only bring their condition about in another way. `hostile.rs` keeps its limit of memory and a refusal, and adds a case. `w3c_update.rs` sends no dataset where there is no `WHERE`. The search in `faults/kinds/purges.py` only gains readers. `catalog-before-rename` is rightly among the failpoints before a quorum: a voter that stops there is waited for (P91), and the fault is new. |
+| a little weaker | The search in `runs/purge.rs` puts terms together only in files that decode whole, so it could miss one in a damaged or partial file. `work_ends_with_a_client_whose_last_bytes_are_unread` no longer covers Turtle that is parsed on all cores. By hand, that work ended within 2 s of the client's leaving. |
 
 ## 79cf400, on the way to 0.4
 The list had 109 promises at 0.3. These are new, and all but the last got clients or scenes:
