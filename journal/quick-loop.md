@@ -25,6 +25,6 @@ Each working copy's incremental cache was 3 to 5 GB.
 
 ## Where it stands
 **The 15 minutes have not been shown.** The new script has only run beside other work, at a load of 150 to 700. The 109 fault runs add up to 6,700 s, which is 7 minutes at 16 at a time. What stands in the way:
-- The long random comparisons take well over an hour of CPU together, in the optimised build, and three of the long tests are single threads that take many minutes each. They should be cut into pieces for the queue.
+- The long random comparisons take well over an hour of CPU together, in the optimised build, and three of the long tests are single threads that take many minutes each. The engine's `thousands_more` alone took 5,300 s of CPU on the busy machine, and `more_long_histories` ends in one case that takes minutes. They should be cut into pieces for the queue.
 - `consensus` and `http` each take 3 to 5 minutes on one core in a release build, and the wheel builds `cli` twice, with different features.
-- `catalog` still imports `rules`, for `RuleFile`. A copy of the type in `catalog` needed a conversion at every reader, and was not kept. A small crate for the type alone is the next thing to try.
+- `catalog` still imports `rules`, for `RuleFile`. A copy of the type in `catalog` (4945dbc2) needed a conversion at every reader, and was not kept. A small crate for the type alone is the next thing to try.
