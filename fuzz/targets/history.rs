@@ -13,11 +13,11 @@ static FOLDERS: LazyLock<[tempfile::TempDir; 2]> =
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     salvage(bytes);
 
-    // The same behind the framing: the number of a format, and then one record after another.
-    let Some((&format, mut rest)) = bytes.split_first() else { return };
-    let mut file = Vec::new();
+    // The same behind the framing: each record between the number of its encoding and its checksum.
+    let (mut rest, mut file) = (bytes, Vec::new());
     while let Ok((record, after)) = postcard::take_from_bytes::<Record>(rest) {
-        file.extend(postcard::to_stdvec_cobs(&(format, record, [0_u8; 8])).unwrap());
+        let body = rmp_serde::to_vec_named(&record).unwrap();
+        file.extend(cobs::encode_vec(&[&[2][..], &body, &[0; 8]].concat()).into_iter().chain([0]));
         rest = after;
     }
     salvage(&file);

@@ -14,7 +14,8 @@ use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// Raised whenever anything under the data directory changes its encoding.
+/// Raised whenever anything under the data directory changes its encoding. The old release must still start on a directory
+/// whose log it has not folded, so from format 14 on a later number may be written only once the log has loaded.
 const FORMAT: &str = "tessera data format 14";
 /// That of releases 0.2 and 0.3. Each of its files says so itself, and is converted when it is loaded.
 const FORMAT_CONVERTED: u32 = 13;

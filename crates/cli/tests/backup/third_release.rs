@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
@@ -131,6 +132,47 @@ fn every_batch_record_kept_version_and_change_is_found_and_again_after_a_restart
             assert_goes_on(&cluster);
         }
     }
+}
+
+#[test]
+fn damage_to_old_files_is_borne_as_before() {
+    let mut cluster = unpacked("purged", NODES);
+    for node in 0..NODES {
+        let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == "seat");
+        let logs = files(cluster.data(node).join("catalog")).into_iter().filter(is_log);
+        let others = ["history", "catalog/identity"].map(|name| cluster.data(node).join(name));
+        for path in logs.chain(others) {
+            let mut bytes = fs::read(&path).unwrap();
+            let middle = bytes.len() / 2;
+            match is_log(&path) && node > 0 {
+                // A record that was torn as it was appended.
+                true => bytes.extend([0, 9, 1, 7]),
+                false => bytes[middle] ^= 4,
+            }
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    start(&mut cluster);
+    assert_answers(&cluster, answers(&cluster));
+}
+
+/// So that the next release need not know what this one's commands do.
+#[test]
+fn a_node_that_is_stopped_leaves_no_command_in_its_log() {
+    let mut cluster = unpacked("restored", 1);
+    start(&mut cluster);
+    cluster.tessera(&["withdraw", "late"]);
+    cluster.tessera(&["run"]);
+    let has_command = |cluster: &Cluster| {
+        let contents = files(cluster.data(0).join("catalog")).into_iter().flat_map(fs::read);
+        contents.flatten().collect::<Vec<_>>().windows(8).any(|word| word == b"StartRun")
+    };
+    assert!(has_command(&cluster));
+    let export = cluster.tessera(&["export"]);
+    cluster.signal(0, Signal::TERM);
+    assert!(cluster.wait_for_exit(0).success() && !has_command(&cluster));
+    start(&mut cluster);
+    assert_eq!(sorted(&cluster.tessera(&["export"])), sorted(&export));
 }
 
 #[test]

@@ -26,6 +26,7 @@ use crate::replica::Replica;
 const ROOM_BYTES_MIN: u64 = 1 << 20;
 /// Releases that differ only in their third number must have the same state machine.
 const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
+const WAY_ON: &str = "Start the release that last ran on this directory once more, and stop it with SIGTERM";
 
 #[derive(Serialize, Deserialize)]
 pub enum Write {
@@ -118,7 +119,10 @@ enum Record {
 
 fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
     record_file::read(path, |bytes| match checked::check(bytes)? {
-        Sound::Current(body) => checked::parse(body).map(Record::Writes),
+        Sound::Current(body) => match checked::parse(body) {
+            Ok(writes) => Ok(Record::Writes(writes)),
+            Err(error) => Err(io::Error::new(error.kind(), format!("{error}. {WAY_ON}"))),
+        },
         Sound::Legacy(body) => Ok(Record::Legacy(body.to_vec())),
     })
 }
@@ -168,9 +172,7 @@ fn replay(writes: Vec<Write>) -> io::Result<Option<Replica>> {
     }
     let Some(mut replica) = first else { return Ok(None) };
     if written_by != RELEASE && !later.is_empty() {
-        return Err(checked::unsupported(format!(
-            "release {written_by} was killed here. Start it on this directory once more, and stop it with SIGTERM"
-        )));
+        return Err(checked::unsupported(format!("release {written_by} was killed here. {WAY_ON}")));
     }
     for (index, entry) in later {
         if index != replica.position().index + 1 {
