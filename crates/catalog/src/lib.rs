@@ -62,7 +62,7 @@ pub use purge::{LastPurge, Purge, Remaining};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
-pub use rule_sets::{RuleSets, Rules, RulesId};
+pub use rule_sets::{RuleFile, RuleSets, Rules, RulesId, for_parser};
 pub use runs::{Attempt, Guard, Run};
 pub use sequences::Sequences;
 pub use state::Catalog;

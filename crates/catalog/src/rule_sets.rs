@@ -5,13 +5,26 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tessera_rules::RuleFile;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Catalog, Refusal, Version};
 
+/// A file of rules as it is stored. The catalog never reads the rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleFile {
+    /// The name of a built-in set, or the path that the text was read from.
+    pub name: String,
+    /// The whole file.
+    pub text: String,
+}
+
 /// Rule files that run together.
 pub type Rules = Arc<Vec<RuleFile>>;
+
+/// The files in a parser's own type, which is made from a name and a text.
+pub fn for_parser<T: From<(String, String)>>(rules: &Rules) -> Vec<T> {
+    rules.iter().cloned().map(|file| T::from((file.name, file.text))).collect()
+}
 
 /// Rule sets by their ids.
 pub type RuleSets = OrdMap<RulesId, Rules>;

@@ -90,9 +90,8 @@ impl Scales {
 
 #[cfg(test)]
 mod tests {
-    use tessera_rules::RuleFile;
-
     use super::*;
+    use crate::RuleFile;
 
     #[test]
     fn weighing_the_differences_is_as_good_as_weighing_afresh() {

@@ -4,9 +4,8 @@ use tessera_api::{BatchKind, Purged, Source};
 use tessera_catalog::Command::*;
 use tessera_catalog::{
     Batch, Catalog, Command, Event, History, Holder, JobId, NodeId, Outcome, Profile, Purpose, Refusal,
-    Rules, RulesId, Version,
+    RuleFile, Rules, RulesId, Version,
 };
-use tessera_rules::RuleFile;
 
 /// The kind of each batch is in its id, and each `release` and `other` replaces one graph. One that ends in `!` has been purged, and `-` is missing.
 fn batches(ids: &str) -> Vec<(String, Batch)> {

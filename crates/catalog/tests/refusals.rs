@@ -7,9 +7,9 @@ use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, Observation, Step, WaitForHolders};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
-    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Upload, Version,
+    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, RuleFile, Rules, RulesId, Upload,
+    Version,
 };
-use tessera_rules::RuleFile;
 
 const ATTEMPT: JobId = JobId(3);
 
@@ -510,7 +510,8 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
 fn versions_under_the_same_rules_share_one_copy_of_them() {
     let mut catalog = running();
     catalog.apply(&CancelRun { run: 1, at_ms: 0 }).unwrap();
-    let sets = ["rdfs", "rdfs", "owl-rl", "rdfs"].map(|name| Arc::new(RuleFile::built_in_set(name).unwrap()));
+    let sets = ["rdfs", "rdfs", "owl-rl", "rdfs"]
+        .map(|name| Arc::new(vec![RuleFile { name: name.into(), text: name.repeat(100) }]));
     for (rules, run) in sets.iter().zip(2..) {
         catalog.apply(&SetRules { rules: rules.clone(), at_ms: 0 }).unwrap();
         catalog.apply(&StartRun { rebuild: true, at_ms: 0 }).unwrap();

@@ -144,7 +144,8 @@ async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> 
             }
         }
     }
-    let rules = Arc::new(files);
+    let stored = |RuleFile { name, text }| tessera_catalog::RuleFile { name, text };
+    let rules = Rules::new(files.into_iter().map(stored).collect());
     check_rules(node, rules.clone()).await?;
     Ok(rules)
 }
@@ -153,6 +154,7 @@ async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> 
 pub(crate) async fn check_rules(node: &Node, rules: Rules) -> Result<(), Problem> {
     let bytes_max = node.config.memory().queries as usize;
     let check = move || {
+        let rules = tessera_catalog::for_parser(&rules);
         RuleFile::check_cost(&rules, bytes_max)?;
         tessera_rules::RuleSet::parse(&rules).map(drop)
     };

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use tessera_api as api;
 use tessera_catalog::{
-    Batch, ChangeOfRules, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version,
+    Batch, ChangeOfRules, Command, Event, History, JobId, Purpose, RuleFile, RuleSets, Rules, RulesId,
+    Version,
 };
 use tessera_node::{Error, Node, now_ms};
 use tessera_rdf::{Chunk, Survivors};
-use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
 
 use crate::{Uploads, record};

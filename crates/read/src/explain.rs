@@ -101,7 +101,7 @@ impl Task for ProofSearch {
     type Outcome = Result<Verdict, QueryError>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let rules = RuleSet::parse(&self.rules).map_err(|error| {
+        let rules = RuleSet::parse(&tessera_catalog::for_parser(&self.rules)).map_err(|error| {
             QueryError::BadQuery(format!(
                 "this release refuses the rules of that version: {error}\n\
                  Mend them, give them to `tessera admin rules`, and ask again after a run"

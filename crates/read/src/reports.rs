@@ -57,7 +57,9 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.stop_on_drop();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = match RuleSet::parse(catalog.rules_of(&catalog.main.versions[&version])) {
+    let rules = match RuleSet::parse(&tessera_catalog::for_parser(
+        catalog.rules_of(&catalog.main.versions[&version]),
+    )) {
         Ok(rules) => rules,
         Err(problem) => return give_up(node, run, problem.to_string()).await,
     };

@@ -22,6 +22,12 @@ pub struct RuleFile {
     pub text: String,
 }
 
+impl From<(String, String)> for RuleFile {
+    fn from((name, text): (String, String)) -> Self {
+        Self { name, text }
+    }
+}
+
 impl RuleFile {
     /// The names of the built-in sets.
     pub const BUILT_IN_SETS: [&str; 8] = [

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use tessera_rules::RuleFile;
-
 use super::world::World;
 use super::{attempt, leader, node, purge};
 use crate::{Catalog, ChangeStep, Command, Content, Health, NodeId, PackedRows, Profile, RunState, StepRows};
@@ -169,7 +167,7 @@ fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
     Some(match world.below(7) {
         0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone(), if_match: None },
         2 => {
-            let file = RuleFile { name: String::new(), text: String::new() };
+            let file = crate::RuleFile { name: String::new(), text: String::new() };
             Command::SetRules { rules: Arc::new(vec![file; world.below(2)]), at_ms: 0 }
         }
         3 => Command::Drain { node: *world.pick(catalog.nodes.keys())?, draining: true },

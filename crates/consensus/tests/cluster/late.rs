@@ -86,7 +86,7 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
     let (cluster, set_trap) = trapped().await;
     let (leader, far) = (cluster.node(cluster.voters()[0]), cluster.node(1 - cluster.voters()[0]));
     let rules = |name: &str| {
-        let file = tessera_rules::RuleFile { name: name.into(), text: String::new() };
+        let file = tessera_catalog::RuleFile { name: name.into(), text: String::new() };
         Command::SetRules { rules: Arc::new(vec![file]), at_ms: 0 }
     };
     let drain = |draining| Command::Drain { node: NodeId(1), draining };

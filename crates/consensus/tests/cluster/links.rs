@@ -73,7 +73,7 @@ fn is_call(piece: &[u8], name: &str) -> bool {
 }
 
 fn rules_of(bytes: usize) -> Rules {
-    Arc::new(vec![tessera_rules::RuleFile { name: "long".into(), text: "#".repeat(bytes) }])
+    Arc::new(vec![tessera_catalog::RuleFile { name: "long".into(), text: "#".repeat(bytes) }])
 }
 
 #[tokio::test(flavor = "multi_thread")]

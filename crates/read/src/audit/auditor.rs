@@ -166,8 +166,10 @@ impl Auditor {
         let reader = versions.open(Some(spec.version)).await?.without_hold();
         reader.replicas.weigh(Weight::Audit);
         let catalog = node.consensus.local();
-        let rules = RuleSet::parse(catalog.rules_of(&catalog.main.versions[&spec.version]))
-            .map_err(tessera_node::Error::internal)?;
+        let rules = RuleSet::parse(&tessera_catalog::for_parser(
+            catalog.rules_of(&catalog.main.versions[&spec.version]),
+        ))
+        .map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let catalog = node.consensus.local();

@@ -238,6 +238,7 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
     for files in catalog.rule_sets.values().chain([&catalog.main.rules]) {
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
         // A file that cannot be read may have any term.
+        let files: Vec<tessera_rules::RuleFile> = tessera_catalog::for_parser(files);
         if files.iter().any(|file| file.has_any(terms).unwrap_or(true)) && !records.contains(&record) {
             records.push(record);
         }

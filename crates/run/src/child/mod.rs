@@ -59,7 +59,8 @@ fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     tessera_store::limit_tables(table_bytes, &config.data);
     let network = Network::new(config.secret().map_err(local)?.as_ref());
     let execution = Execution {
-        rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::BadRules(error.to_string()))?,
+        rules: RuleSet::parse(&tessera_catalog::for_parser(&spec.rules))
+            .map_err(|error| Fault::BadRules(error.to_string()))?,
         start: spec.start.clone(),
         first_round: spec.first_round,
         workers: spec.workers,

@@ -34,7 +34,8 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Nam
     if derived.is_empty() {
         return format!("No rule has derived much. {remedy}, make room, or add machines");
     }
-    let rules = checkpoint(&catalog, attempt).and_then(|closure| RuleSet::parse(&closure.rules).ok());
+    let rules = checkpoint(&catalog, attempt)
+        .and_then(|closure| RuleSet::parse(&tessera_catalog::for_parser(&closure.rules)).ok());
     let causes = derived.iter().map(async |&((rule, predicate), triples)| {
         let rule = rules.as_ref().map_or("?", |set| set.name(rule));
         let predicate = predicate.beneath().unwrap_or(predicate);

@@ -40,7 +40,7 @@ pub struct AttemptStatistics {
 
 impl AttemptStatistics {
     pub fn new(catalog: &Catalog) -> Self {
-        let rules = RuleSet::parse(&catalog.main.rules).unwrap_or_default();
+        let rules = RuleSet::parse(&tessera_catalog::for_parser(&catalog.main.rules)).unwrap_or_default();
         Self {
             straggler: None,
             derived: BTreeMap::new(),
