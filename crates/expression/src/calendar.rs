@@ -2,11 +2,12 @@
 
 use std::{cmp::Ordering, sync::LazyLock};
 
-use oxsdatatypes::{Date, DateTime, Decimal, Duration, Time, TimezoneOffset};
+use oxsdatatypes::{Date, DateTime, Decimal, Duration, GYear, GYearMonth, Time, TimezoneOffset};
 
 use crate::{
     Value,
     decimal::{quotient, units},
+    value::XSD,
 };
 
 /// The start of 1970, without a time zone and in UTC.
@@ -73,6 +74,22 @@ pub(crate) fn compare_durations(left: Duration, right: Duration) -> Option<Order
     });
     let orders = STARTS.map(|start| shifted(start, left)?.partial_cmp(&shifted(start, right)?));
     orders[0].filter(|_| orders.iter().all(|order| *order == orders[0]))
+}
+
+/// Two years, or two months of years, in one time zone. The indexes and `ORDER BY` know those only as text, so
+/// they are compared only where that is the order of their values.
+pub(crate) fn compare_parts(left: &Value, right: &Value) -> Option<Ordering> {
+    fn split<'a>(value: &'a Value) -> Option<(&'a str, [&'a str; 2])> {
+        let Value::Typed { lexical, datatype } = value else { return None };
+        let length = match datatype.strip_prefix(XSD)? {
+            "gYear" => (0..10_000).contains(&lexical.parse::<GYear>().ok()?.year()).then_some(4),
+            "gYearMonth" => (0..10_000).contains(&lexical.parse::<GYearMonth>().ok()?.year()).then_some(7),
+            _ => None,
+        };
+        lexical.split_at_checked(length?).map(|(part, zone)| (part, [datatype, zone]))
+    }
+    let ((left, kind), (right, its_kind)) = (split(left)?, split(right)?);
+    (kind == its_kind).then(|| left.cmp(right))
 }
 
 pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {

@@ -34,7 +34,7 @@ pub(crate) fn equals(left: &Value, right: &Value) -> Option<bool> {
     };
     match (left, right) {
         _ if equals_only_itself(left) || equals_only_itself(right) => Some(left == right),
-        (Value::Typed { .. }, _) | (_, Value::Typed { .. }) => (left == right).then_some(true),
+        (Value::Typed { .. }, _) | (_, Value::Typed { .. }) => compare(left, right).map(Ordering::is_eq),
         _ => Some(compare(left, right) == Some(Ordering::Equal)),
     }
 }
@@ -49,7 +49,7 @@ fn compare(left: &Value, right: &Value) -> Option<Ordering> {
             (language == its).then(|| text.cmp(other))
         }
         (Value::Iri(_) | Value::Blank(_) | Value::Typed { .. }, _) => {
-            (left == right).then_some(Ordering::Equal)
+            (left == right).then_some(Ordering::Equal).or_else(|| calendar::compare_parts(left, right))
         }
         (Value::Boolean(left), Value::Boolean(right)) => left.partial_cmp(right),
         (Value::DateTime(left), Value::DateTime(right)) => left.partial_cmp(right).or_else(in_utc),

@@ -109,9 +109,11 @@ async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
         is_published(catalog) || catalog.main.run.as_ref().is_none_or(|it| it.id != run)
     };
     while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
-        // It waits for an operator.
-        if node.catalog().await?.lost_input().is_some() {
-            break;
+        // That may take an operator.
+        if let Some(lost) = node.catalog().await?.lost_input() {
+            return Err(Problem::retry(format!(
+                "the changes of version {version} are saved, but their run waits for {lost}"
+            )));
         }
     }
     Ok(is_published(&node.consensus.local()))

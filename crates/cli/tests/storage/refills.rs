@@ -199,7 +199,8 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     cluster.tessera(&["withdraw", "withdrawn"]);
     lose(&cluster, [purged, pending, withdrawn].concat(), 3);
     let update = cluster.send(0, "POST", "/sparql", "application/sparql-update", "INSERT DATA {}");
-    assert_eq!(update.status, 202, "it does not wait for an operator");
+    assert_eq!(update.status, 503, "it does not wait for an operator");
+    assert!(update.text.contains("are saved, but their run waits for the lost batch pending"), "{update:?}");
     for id in ["purged", "pending", "withdrawn"] {
         cluster.tessera(&["withdraw", id]);
     }

@@ -56,6 +56,11 @@ fn results_are_these_very_terms() {
         (r#""11:00:00"^^xsd:time > "12:00:00+02:00"^^xsd:time"#, "true"),
         (r#""2020-02-29T11:00:00"^^xsd:dateTime < "2020-02-29T12:00:00Z"^^xsd:dateTimeStamp"#, "true"),
         (r#""2020-02-29T11:00:00"^^xsd:dateTime IN ("2020-02-29T12:00:00+01:00"^^xsd:dateTime)"#, "true"),
+        (r#""1969"^^xsd:gYear < "1970"^^xsd:gYear"#, "true"),
+        (r#""1969"^^xsd:gYear != "1970"^^xsd:gYear"#, "true"),
+        (r#""1970-11Z"^^xsd:gYearMonth <= "1970-02Z"^^xsd:gYearMonth"#, "false"),
+        (r#""1970-13"^^xsd:gYearMonth > "1970-02"^^xsd:gYearMonth"#, ""),
+        (r#""10000"^^xsd:gYear < "1970"^^xsd:gYear"#, ""),
         // Casts and patterns
         (r#"xsd:int("012")"#, r#""12"^^xsd:int"#),
         ("xsd:byte(128)", ""),

@@ -174,6 +174,17 @@ fn a_search_takes_every_label_unless_it_asks_for_the_closest() {
             ask(&closure, View::Expanded, LIMITS, &format!("ASK {{ ?x <urn:tessera:search> {wrong} }}"));
         assert!(refusal.unwrap_err().to_string().starts_with("a search"), "{wrong}");
     }
+    for wrong in
+        ["<urn:tessera:serach>", "<urn:tesera:Search>", "(:p|<urn:tessera:search>)", "<urn:tessera:search>+"]
+    {
+        let refusal = ask(
+            &closure,
+            View::Expanded,
+            LIMITS,
+            &format!("PREFIX : <http://e/> ASK {{ ?x {wrong} 'cell' }}"),
+        );
+        assert!(refusal.unwrap_err().to_string().starts_with("a search"), "{wrong}");
+    }
 }
 
 fn sorted(mut lines: Vec<String>) -> Vec<String> {

@@ -186,7 +186,7 @@ fn comparisons_find_through_the_index_what_they_find_without() {
         '2020-01-01T00:00:00'^^xsd:dateTime '2020-01-01T00:00:00.001Z'^^xsd:dateTime '1900-01-01T00:00:00'^^xsd:dateTime \
         '-5391559471917-01-01T00:00:00Z'^^xsd:dateTime \
         '2020-01-01'^^xsd:date '2020-01-01Z'^^xsd:date '2020-01-02+12:00'^^xsd:date '2020-01-01-12:00'^^xsd:date \
-        '12:00:00Z'^^xsd:time '13:00:00+01:00'^^xsd:time '24:00:00'^^xsd:time '00:00:00'^^xsd:time '2020'^^xsd:gYear \
+        '12:00:00Z'^^xsd:time '13:00:00+01:00'^^xsd:time '24:00:00'^^xsd:time '00:00:00'^^xsd:time '2020'^^xsd:gYear '2021'^^xsd:gYear \
         'P1Y'^^xsd:duration 'P12M'^^xsd:yearMonthDuration 'PT24H'^^xsd:dayTimeDuration 'P1D'^^xsd:duration";
     let literals = Vec::from_iter(literals.split_whitespace());
     let night =

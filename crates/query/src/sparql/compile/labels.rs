@@ -4,7 +4,8 @@
 //! that number of the closest.
 
 use oxrdf::vocab::rdf;
-use spargebra::term::{TermPattern, TriplePattern};
+use spargebra::algebra::{GraphPattern, PropertyPathExpression};
+use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
@@ -14,11 +15,33 @@ use super::{ActiveGraph, Compiler};
 use crate::Error;
 use crate::error::Result;
 use crate::request::literals::CLOSEST_MAX;
-use crate::sparql::algebra::{SEARCH, has_predicate, positions};
+use crate::sparql::algebra::{SEARCH, Subtree, has_predicate, positions};
 use crate::sparql::plan::{LabelSearch, Place, Source, Step};
 
 const WORDS_BYTES_MAX: usize = 256;
 const WORDS_MAX: usize = 16;
+
+/// Refuses a search that is misspelt, or within a path. As an ordinary predicate it would match nothing.
+pub(super) fn check_searches(pattern: &GraphPattern) -> Result<()> {
+    let is_meant = |iri: &str| {
+        iri.len().abs_diff(SEARCH.len()) <= 2 && strsim::osa_distance(&iri.to_ascii_lowercase(), SEARCH) <= 2
+    };
+    let wrong = Subtree::Pattern(pattern).descendants().find_map(|(part, _)| match part {
+        Subtree::Path(PropertyPathExpression::NamedNode(iri)) => is_meant(iri.as_str()).then_some(iri),
+        Subtree::Pattern(GraphPattern::Bgp { patterns }) => {
+            patterns.iter().find_map(|it| match &it.predicate {
+                NamedNodePattern::NamedNode(iri) if *iri != SEARCH && is_meant(iri.as_str()) => Some(iri),
+                _ => None,
+            })
+        }
+        _ => None,
+    });
+    wrong.map_or(Ok(()), |iri| {
+        Err(Error::BadQuery(format!(
+            "a search takes <{SEARCH}> as its whole predicate, so {iri} would match nothing here"
+        )))
+    })
+}
 
 impl Compiler<'_> {
     /// The parts of a basic graph pattern.

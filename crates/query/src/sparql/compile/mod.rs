@@ -63,6 +63,7 @@ pub(super) fn compile(
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
+    labels::check_searches(pattern)?;
     let mut pattern = rewrite::rewritten(pattern);
     if let Query::Construct { template, .. } = query {
         modifiers::project_for(template, &mut pattern);
