@@ -1,4 +1,4 @@
-# Four nodes on four machines, so that batches are taken while one is away. See "Containers" in docs/operations.md.
+# Six nodes on six machines, so that batches are taken while one zone of three is away. See "Containers" in docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -32,10 +32,12 @@ kind: StatefulSet
 metadata:
   name: tessera
 spec:
-  replicas: 4
+  replicas: 6
   serviceName: tessera-nodes
   # No node becomes ready alone.
   podManagementPolicy: Parallel
+  # Nodes of two releases do not talk to each other, so a rolling update would stall. Delete all pods at once.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: tessera }
   template:
@@ -49,6 +51,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: tessera }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: tessera }
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -63,6 +71,10 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Since 1.35, Kubernetes copies this label from a pod's node. Without it there are no zones.
+            - name: TESSERA_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - { name: TESSERA_ADVERTISE, value: "$(POD).tessera-nodes:7400" }
             - name: TESSERA_SEEDS
               value: tessera-0.tessera-nodes:7400,tessera-1.tessera-nodes:7400,tessera-2.tessera-nodes:7400

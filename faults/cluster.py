@@ -62,6 +62,8 @@ class Node:
         cluster = self.cluster
         failpoints = ",".join(filter(None, [failpoints, cluster.failpoints]))
         environment = os.environ | SETTINGS | settings | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
+        if cluster.zones:
+            environment["TESSERA_ZONE"] = self.zone()
         if cluster.false_clocks:
             (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
             environment |= {
@@ -93,6 +95,9 @@ class Node:
             print(f"--- started at {cluster.history.now():.1f} s {failpoints or ''}", file=log, flush=True)
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
             threading.Thread(target=self._supervise, args=(self.process,), daemon=True).start()
+
+    def zone(self):
+        return self.cluster.zones[self.number % len(self.cluster.zones)]
 
     def _supervise(self, process):
         code = process.wait()
@@ -206,8 +211,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, history, size, false_clocks):
-        self.binary, self.history, self.false_clocks = binary, history, false_clocks
+    def __init__(self, binary, history, size, false_clocks, zones=""):
+        self.binary, self.history, self.false_clocks, self.zones = binary, history, false_clocks, zones
         self.scratch = history.folder / "scratch"
         shell(f"mkdir {self.scratch}; mount -t tmpfs none {self.scratch}")
         self.secret = self.scratch / "secret"

@@ -30,7 +30,7 @@ def play(binary, folder, name, seed):
     """The part inside the namespaces. It leaves a history and its violations in the folder."""
     scenario, record = SCENARIOS[name], history.History(folder)
     pace = max(1, len(scenario.faults) / 8)
-    trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace, scenario.triples)
+    trial = Trial(binary, record, seed, scenario.nodes, scenario.false_clocks, pace, scenario.triples, scenario.zones)
 
     def client_broke(failure):
         error = "".join(traceback.format_exception(failure.exc_value))

@@ -20,6 +20,7 @@ from .kinds import (
     shares,
     stages,
     upper,
+    zones,
 )
 from .trial import Trial
 
@@ -36,6 +37,7 @@ class Scenario:
     beginning: object = Trial.begin
     ending: object = Trial.conclude
     triples: int = 4000
+    zones: str = ""
 
     @property
     def false_clocks(self):
@@ -123,6 +125,10 @@ SUITE = {
     "hanging-catalog": Scenario(5, [integrity.hanging_catalog]),
     "hanging-disk-in-a-run": Scenario(5, [integrity.hanging_disk_in_a_run], load=False),
     "membership": Scenario(6, MEMBERSHIP),
+    "zones": Scenario(9, zones.LOSSES, zones="aaabbbccc"),
+    "zones-of-two": Scenario(
+        6, zones.LOSSES, load=False, updates=True, ending=Trial.conclude_updates, zones="aabbcc"
+    ),
     "three-nodes": Scenario(
         3,
         [

@@ -25,10 +25,10 @@ def numbers(nodes):
 
 
 class Trial:
-    def __init__(self, binary, history, seed, size, false_clocks, pace, triples):
+    def __init__(self, binary, history, seed, size, false_clocks, pace, triples, zones=""):
         self.history = history
         self.rng = random.Random(f"{seed}/faults")
-        self.cluster = Cluster(binary, history, size, false_clocks)
+        self.cluster = Cluster(binary, history, size, false_clocks, zones)
         self.nodes, self.network = self.cluster.nodes, self.cluster.network
         self.progress = Progress(history, self.cluster.token)
         self.client = self.progress.client

@@ -90,6 +90,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Copies, repair and collection](copies-and-collection.md)
 - [A batch that is on no disk](lost-batches.md)
 - [Which machines share a partition](copysets.md)
+- [Zones, and few sets of holders for chunks](zones.md)
 - [Syncing small segments together](bundles.md)
 - [Checksums from the memory that made the bytes](checksums.md)
 - [Noticing a disk that hangs](hanging-disks.md)

@@ -1067,6 +1067,7 @@ components:
         id: { type: integer }
         address: { type: string }
         machine: { type: string }
+        zone: { type: string, description: Empty if the node has no `--zone`. }
         workers: { type: integer }
         speed_percent: { type: integer, description: "How quickly its workers have reasoned lately. The typical node has 100, and a much slower one is given less work." }
         live: { type: boolean, description: Whether it has been heard from lately. }

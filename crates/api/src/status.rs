@@ -94,6 +94,8 @@ pub struct NodeStatus {
     pub address: String,
     /// The machine that it is on.
     pub machine: String,
+    /// Its zone, or empty if it has none.
+    pub zone: String,
     /// The number of its reasoning threads.
     pub workers: usize,
     /// How quickly they have reasoned lately. The typical node has 100, and a much slower one is given less work.

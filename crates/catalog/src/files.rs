@@ -164,14 +164,33 @@ impl Catalog {
         }
     }
 
+    /// Whether a chunk would have its copies on these nodes. Those that are up must be on enough machines, and not all in
+    /// one zone while another could take a copy.
+    pub fn keeps_chunk(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
+        let up = Vec::from_iter(holders.into_iter().filter(|node| self.is_up(*node)));
+        let Some(zone) = up.first().map(|node| self.zone(*node)) else { return false };
+        let is_there = |node: &NodeId| self.zone(*node) == zone;
+        let is_crowded = self.copies.batch > 1
+            && !zone.is_empty()
+            && up.iter().all(is_there)
+            && !self.usable_nodes().iter().all(is_there);
+        !is_crowded && self.machines(up) >= self.copies.batch
+    }
+
+    fn keeps(&self, file: &File, holders: impl Iterator<Item = NodeId>) -> bool {
+        match file.content {
+            Content::Chunk => self.keeps_chunk(holders),
+            Content::Segment { .. } => self.machines_up(holders) >= self.copies.segment,
+        }
+    }
+
     pub(crate) fn has_copies(&self, file: &File) -> bool {
-        self.machines_up(file.holders.iter().copied()) >= self.copies_needed(file)
+        self.keeps(file, file.holders.iter().copied())
     }
 
     /// Whether the file has its copies without that of `node`, for all that the catalog knows.
     pub fn can_spare(&self, file: &File, node: NodeId) -> bool {
-        let others = file.holders.iter().copied().filter(|holder| *holder != node);
-        self.machines_up(others) >= self.copies_needed(file)
+        self.keeps(file, file.holders.iter().copied().filter(|holder| *holder != node))
     }
 
     /// Records a file that `job` made. The word of a holder that has restarted since counts for nothing.
@@ -233,7 +252,7 @@ impl Catalog {
         for (id, read) in files {
             let Some(file) = self.files.get(id) else { continue };
             let sound = file.holders.iter().copied().filter(|it| *it != node && read.contains(it));
-            if self.machines_up(sound) >= self.copies_needed(file) && !self.homes(file).contains(&node) {
+            if self.keeps(file, sound) && !self.homes(file).contains(&node) {
                 self.forget_copy(*id, node);
             }
         }

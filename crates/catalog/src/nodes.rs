@@ -17,12 +17,15 @@ pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
 const PARTITIONS_MAX: usize = 4096;
 
 /// What a process says about itself.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Profile {
     /// The advertised `HOST:PORT` for clients. The node's other ports follow it.
     pub address: String,
     /// Nodes of one machine fail together.
     pub machine: String,
+    /// The machines of one zone may fail together. Empty if the operator has named none.
+    #[serde(default)]
+    pub zone: String,
     /// How many reasoning threads it has.
     pub workers: u32,
     /// Drawn at random when the data directory was made.
@@ -138,6 +141,11 @@ impl Catalog {
     /// The machine of a member.
     pub fn machine(&self, node: NodeId) -> &str {
         &self.nodes[&node].profile.machine
+    }
+
+    /// The zone of a member.
+    pub fn zone(&self, node: NodeId) -> &str {
+        &self.nodes[&node].profile.zone
     }
 
     /// On how many different machines these members are.

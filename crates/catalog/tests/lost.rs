@@ -52,8 +52,14 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
 }
 
 fn created() -> Catalog {
-    let node =
-        Profile { address: "node".into(), machine: "machine".into(), workers: 1, disk: 0, incarnation: 0 };
+    let node = Profile {
+        address: "node".into(),
+        machine: "machine".into(),
+        zone: String::new(),
+        workers: 1,
+        disk: 0,
+        incarnation: 0,
+    };
     let mut catalog = Catalog::default();
     catalog.apply(&Create { nodes: vec![node], rules: Rules::default() }).unwrap();
     catalog

@@ -16,7 +16,7 @@ const ATTEMPT: JobId = JobId(3);
 /// Nodes 2 and 3 share a machine.
 fn profile(node: u32, incarnation: u64) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{}", node.min(2)));
-    Profile { address, machine, workers: 1, disk: node.into(), incarnation }
+    Profile { address, machine, zone: String::new(), workers: 1, disk: node.into(), incarnation }
 }
 
 fn holder(node: u32) -> Holder {

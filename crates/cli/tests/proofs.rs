@@ -276,6 +276,7 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
         seeds: vec![address.clone()],
         address,
         machine: "machine-0".into(),
+        zone: String::new(),
         workers: 2,
         catalog_room_bytes: u64::MAX,
         rooms: None,

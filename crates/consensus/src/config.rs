@@ -19,6 +19,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// The machine that the node is on.
     pub machine: String,
+    /// The machine's zone, or empty.
+    pub zone: String,
     /// How many reasoning threads it has.
     pub workers: u32,
     /// How much memory it has for the catalog. All nodes hear of the [least](crate::Consensus::catalog_room_bytes).

@@ -50,6 +50,7 @@ impl Consensus {
         let profile = Profile {
             address: config.address.clone(),
             machine: config.machine.clone(),
+            zone: config.zone.clone(),
             workers: config.workers,
             disk: identity.disk,
             incarnation: random(),

@@ -26,7 +26,7 @@ export function nodesPage(status) {
   const rows = status.nodes.map((node) => [
     node.id,
     node.address,
-    node.machine,
+    node.zone ? `${node.machine} in ${node.zone}` : node.machine,
     node.live ? badge("up", "good") : badge(node.gone ? "gone" : "down", "bad"),
     ["leader", "voter", "draining"].filter((role) => node[role]).join(", "),
     node.workers,

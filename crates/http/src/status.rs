@@ -48,6 +48,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         id: id.0,
         address: member.profile.address.clone(),
         machine: member.profile.machine.clone(),
+        zone: member.profile.zone.clone(),
         workers: member.profile.workers as usize,
         speed_percent: member.speed_percent,
         live: member.health == Health::Up,

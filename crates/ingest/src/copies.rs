@@ -30,6 +30,11 @@ pub(crate) fn counted(catalog: &Catalog, file: &NewFile) -> Vec<Holder> {
     file.holders.iter().copied().filter(counts).collect()
 }
 
+/// Whether the catalog would take a chunk that has these holders.
+pub(crate) fn are_enough(catalog: &Catalog, holders: &[Holder]) -> bool {
+    catalog.keeps_chunk(holders.iter().map(|holder| holder.node))
+}
+
 impl Uploads {
     /// Has the holders of new files read their copies from the disk, and replaces those that are gone or bad, or not read in time.
     pub(crate) async fn read_back(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
@@ -53,7 +58,7 @@ impl Uploads {
             let sound = Vec::from_iter(
                 join_all(counted(catalog, file).into_iter().map(read)).await.into_iter().flatten(),
             );
-            if sound.len() >= catalog.copies.batch {
+            if are_enough(catalog, &sound) {
                 file.holders = sound;
                 return Ok(());
             }
@@ -69,9 +74,8 @@ impl Uploads {
     pub(crate) async fn complete_copies(&self, file: &mut NewFile, content: Bytes) -> Result<(), Error> {
         let catalog = &self.node.consensus.local();
         file.holders = counted(catalog, file);
-        let mut nodes = catalog.usable_nodes();
-        nodes.retain(|node| file.holders.iter().all(|it| catalog.machine(it.node) != catalog.machine(*node)));
-        let mut candidates = policy::chunk_holders(catalog, file.label.id, &nodes);
+        let held = Vec::from_iter(file.holders.iter().map(|holder| holder.node));
+        let mut candidates = policy::chunk_holders(catalog, file.label.id, &held, &catalog.usable_nodes());
         let slow = self.node.consensus.slow_nodes();
         candidates.sort_by_cached_key(|node| (slow.contains(node), self.was_slow(*node)));
 
@@ -89,7 +93,11 @@ impl Uploads {
         let wanted = catalog.copies.batch.saturating_sub(file.holders.len());
         let mut puts: FuturesUnordered<_> = untried.by_ref().take(wanted).collect();
         let (started, mut patience, mut failure) = (Instant::now(), 2 * PATIENCE, None);
-        while file.holders.len() < catalog.copies.batch {
+        while !are_enough(catalog, &file.holders) {
+            // All the copies so far may be in one zone.
+            if puts.is_empty() {
+                puts.extend(untried.next());
+            }
             match timeout(patience, puts.next()).await {
                 Ok(Some((node, Ok(())))) => {
                     // As the node was known before the copy was sent: if it has restarted, this counts for nothing.

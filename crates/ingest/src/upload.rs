@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
-use crate::copies::{counted, too_few_machines};
+use crate::copies::{are_enough, counted, too_few_machines};
 use crate::labels::Labels;
 use crate::refill::Origin;
 use crate::turns::Turn;
@@ -427,7 +427,7 @@ impl Uploads {
                 *read_at = Some(Instant::now());
             } else {
                 let catalog = self.node.consensus.local();
-                files.retain(|file| counted(&catalog, file).len() < catalog.copies.batch);
+                files.retain(|file| !are_enough(&catalog, &counted(&catalog, file)));
                 self.read_back(files).await?;
             }
             let started = *first_try.get_or_insert_with(Instant::now);

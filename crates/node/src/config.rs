@@ -22,6 +22,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Nodes with the same machine may fail together.
     pub machine: String,
+    /// Machines with the same zone may fail together.
+    pub zone: String,
     /// Reasoning threads.
     pub workers: usize,
     /// The memory budget.

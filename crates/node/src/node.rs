@@ -53,6 +53,7 @@ impl Node {
             address: config.advertise.clone(),
             seeds: config.seeds.clone(),
             machine: config.machine.clone(),
+            zone: config.zone.clone(),
             workers: config.workers.try_into()?,
             catalog_room_bytes: config.memory().catalog(),
             rooms: Some(config.data.join(data_directory::ROOMS)),

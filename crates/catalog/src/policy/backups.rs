@@ -92,8 +92,16 @@ impl<'a> Backups<'a> {
         [one.min(other), one.max(other)]
     }
 
+    /// Whether the node is on a machine of its own, and no partner is in a zone with fewer of the partition's homes.
     fn is_apart(&self, partition: usize, node: NodeId) -> bool {
-        self.homes[partition].iter().all(|home| self.catalog.machine(*home) != self.catalog.machine(node))
+        let (catalog, homes) = (self.catalog, &self.homes[partition]);
+        let crowding = |node: &NodeId| {
+            let is_free = homes.iter().all(|home| catalog.machine(*home) != catalog.machine(*node));
+            is_free.then(|| homes.iter().filter(|home| catalog.zone(**home) == catalog.zone(*node)).count())
+        };
+        crowding(&node).is_some_and(|own| {
+            own == 0 || self.partners.of(homes[0]).iter().filter_map(crowding).all(|other| own <= other)
+        })
     }
 
     fn add(&mut self, partition: usize, node: NodeId) {

@@ -2,6 +2,7 @@
 //! they lead to is proposed as a command, which the catalog may refuse.
 
 mod backups;
+mod copysets;
 mod partners;
 mod placement;
 mod primaries;
@@ -11,7 +12,8 @@ mod shares;
 mod speeds;
 mod voters;
 
-pub use placement::{chunk_holders, next_attempt, place, rebalance};
+pub use copysets::chunk_holders;
+pub use placement::{next_attempt, place, rebalance};
 pub use repair::{Repair, Watch, spare_on_leaving};
 pub use room::{Room, Shortage};
 pub(crate) use speeds::capacities;

@@ -2,7 +2,8 @@
 //!
 //! The fewer such pairs there are, the less likely it is that two failures at once take both copies of something.
 //! So the machines stand in a few rings, each in the order of another hash of their names, and a machine's partners
-//! are its neighbours. That depends on no history, and a machine that joins or leaves changes only the pairs beside it.
+//! are its neighbours. Where there are zones, each passes over those of its own zone.
+//! That depends on no history, and a machine that joins or leaves changes only the pairs beside it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Catalog, NodeId};
 
-/// The most partners that a machine has, two in each ring. All of a lost machine's repair is read from them.
+/// How many partners a machine has, two in each ring. All of a lost machine's repair is read from them.
 const SCATTER_WIDTH: usize = 8;
 
 /// For each node, the nodes on its machine's partners. They are on enough machines for all backups.
@@ -22,9 +23,13 @@ impl Partners {
         nodes.iter().for_each(|node| machines.entry(catalog.machine(*node)).or_default().push(*node));
         let mut ring = Vec::from_iter(machines.keys().copied());
         let mut neighbours = BTreeMap::<_, BTreeSet<_>>::new();
+        let zone = |machine: &str| catalog.zone(machines[machine][0]);
+        let has_zones = ring.iter().any(|machine| zone(machine) != zone(ring[0]));
         for seed in 0..SCATTER_WIDTH as u64 / 2 {
             ring.sort_by_cached_key(|machine| xxh3_64_with_seed(machine.as_bytes(), seed));
-            for (one, next) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            for (place, one) in ring.iter().enumerate() {
+                let mut after = ring[place + 1..].iter().chain(&ring);
+                let next = after.find(|next| !has_zones || zone(next) != zone(one)).expect("another zone");
                 neighbours.entry(*one).or_default().insert(*next);
                 neighbours.entry(*next).or_default().insert(*one);
             }

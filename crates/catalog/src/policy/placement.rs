@@ -1,4 +1,4 @@
-//! Where partitions and chunks go.
+//! Where partitions go.
 //!
 //! Each node works on a share of the partitions in proportion to its workers and their speed. A partition
 //! stays where its files are whenever the shares allow. Its backups are on partners of its machine, so when a machine is lost,
@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use super::backups::Backups;
 use super::partners::Partners;
 use super::shares::PartitionShares;
-use super::{primaries, rank};
-use crate::{Catalog, ClosureFiles, Command, FileId, Health, NodeId, Placement};
+use super::{copysets::is_staying, primaries};
+use crate::{Catalog, ClosureFiles, Command, NodeId, Placement};
 
 /// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
 /// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
@@ -56,8 +56,7 @@ fn stay_with_the_files(
 /// A node that is merely down keeps its partitions, as it will probably be back. Like one of the
 /// `troubled`, which the next attempt would leave out, it is given none if it has none.
 pub fn rebalance(catalog: &Catalog, troubled: &BTreeSet<NodeId>) -> Option<Command> {
-    let staying = catalog.nodes.iter().filter(|(_, node)| node.health != Health::Gone && !node.draining);
-    let nodes: BTreeSet<_> = staying.map(|(id, _)| *id).collect();
+    let nodes = BTreeSet::from_iter(catalog.nodes.keys().copied().filter(|node| is_staying(catalog, *node)));
     let busy = catalog.attempt().map(|_| catalog.checkpointed().layout);
     catalog.layouts.iter().filter(|(layout, _)| Some(**layout) != busy).find_map(|(layout, current)| {
         let homes = current.nodes();
@@ -88,25 +87,6 @@ pub fn place(
     let mut backups = Backups::new(catalog, nodes, &partners, &primaries, &preferred);
     backups.balance(&preferred);
     Some(backups.finish())
-}
-
-/// Holders among `nodes` for a chunk, on different machines, best first. Take as many as are needed; the
-/// rest are stand-ins for any that fail.
-pub fn chunk_holders(catalog: &Catalog, file: FileId, nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    best_apart(catalog, chunk_key(file), nodes.iter().copied())
-}
-
-pub(super) fn chunk_key(file: FileId) -> u64 {
-    file.job.0.rotate_left(32) ^ file.number
-}
-
-/// Of each machine, the node that ranks best for `key`; best first.
-pub(super) fn best_apart(catalog: &Catalog, key: u64, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-    let mut ranked = Vec::from_iter(nodes);
-    ranked.sort_by_cached_key(|node| rank(key, *node));
-    let mut machines = BTreeSet::new();
-    ranked.retain(|node| machines.insert(catalog.machine(*node)));
-    ranked
 }
 
 /// For each partition, its present homes and then any other nodes that hold it.

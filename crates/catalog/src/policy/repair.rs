@@ -1,13 +1,14 @@
 //! What a node should fetch and give up. Every node works this out for itself from the same catalog, so
 //! repair needs no coordinator, and all nodes share in it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
 
-use super::placement::{best_apart, chunk_key};
+use super::copysets::{Copysets, is_staying, spread};
 use super::rank;
-use crate::{Catalog, Content, File, FileId, Health, NodeId};
+use crate::{Catalog, Content, File, FileId, NodeId};
 
 /// One node's part in bringing every file to its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -82,17 +83,17 @@ fn repair<'a>(
     files: impl Iterator<Item = (&'a FileId, &'a File)>,
     restless: &mut BTreeSet<FileId>,
 ) -> Repair {
-    let usable = catalog.usable_nodes();
+    let (usable, copysets) = (catalog.usable_nodes(), LazyCell::new(|| Copysets::new(catalog)));
     let mut repair = Repair::default();
     // A partition is served only by nodes that hold all of it, so it is given up only as a whole.
     let mut unsettled = BTreeSet::new();
     for (id, file) in files {
         let reachable = file.holders.iter().any(|holder| catalog.is_up(*holder));
         let (wanted, line) = match file.content {
-            Content::Chunk => chunk_homes(catalog, chunk_key(*id), file, &usable, node),
+            Content::Chunk => chunk_homes(catalog, &copysets, (*id, file), &usable, node),
             Content::Segment { partition, .. } => {
-                let (homes, key) = (catalog.homes(file), partition.into());
-                let mut line = spare_holders(catalog, key, file, &usable);
+                let (homes, mut line) =
+                    (catalog.homes(file), spare_holders(catalog, partition, file, &usable));
                 line.retain(|spare| !homes.contains(spare));
                 (homes.to_vec(), line)
             }
@@ -122,40 +123,36 @@ fn repair<'a>(
 
 /// Where a chunk belongs as far as `asking` is concerned, and the line of stand-ins.
 ///
-/// A chunk belongs on the nodes that rank best for it. Each of those fetches it if it lacks it, and then the
-/// worst holder gives it up. So a node that joins takes its share, and nothing else moves.
+/// A chunk belongs on its copyset. Each node of that fetches it if it lacks it, and then the worst holder gives it up.
 fn chunk_homes(
     catalog: &Catalog,
-    key: u64,
-    file: &File,
+    copysets: &Copysets,
+    (id, file): (FileId, &File),
     usable: &BTreeSet<NodeId>,
     asking: NodeId,
 ) -> (Vec<NodeId>, Vec<NodeId>) {
     let copies = catalog.copies.batch;
-    let mut homes = best_staying(catalog, key, file.holders.iter().copied());
-    homes.extend(spare_holders(catalog, key, file, usable));
+    let mut homes = copysets.best(id, &[], staying_holders(catalog, file));
+    if homes.len() < copies {
+        homes.extend(copysets.best(id, &homes, usable.iter().copied()));
+    }
     let line = homes.split_off(copies.min(homes.len()));
-    // Ranking all nodes for every chunk would cost too much, and this rules out nearly all chunks.
-    let beats_a_home = homes.iter().any(|home| rank(key, asking) < rank(key, *home));
-    if beats_a_home && !file.holders.contains(&asking) {
-        let best = best_staying(catalog, key, catalog.nodes.keys().copied());
-        homes.extend(best.into_iter().take(copies).filter(|node| *node == asking));
+    if copysets.homes(id).contains(&asking) {
+        homes.push(asking);
     }
     (homes, line)
 }
 
-/// If the holders that are staying are too few, the nodes that could make up for it, best first.
-fn spare_holders(catalog: &Catalog, key: u64, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    let staying = best_staying(catalog, key, file.holders.iter().copied());
-    if staying.len() >= catalog.copies_needed(file) {
+/// If a segment's holders that are staying are too few, the nodes that could make up for it, best first.
+fn spare_holders(catalog: &Catalog, partition: u32, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    if catalog.machines(staying_holders(catalog, file)) >= catalog.copies.segment {
         return Vec::new();
     }
-    let is_apart = |node: &NodeId| staying.iter().all(|it| catalog.machine(*it) != catalog.machine(*node));
-    best_apart(catalog, key, usable.iter().copied().filter(is_apart))
+    let mut ranked = Vec::from_iter(usable.iter().copied());
+    ranked.sort_by_cached_key(|node| rank(partition.into(), *node));
+    spread(catalog, &Vec::from_iter(staying_holders(catalog, file)), ranked)
 }
 
-/// A node that is merely down is staying, as it will probably be back.
-fn best_staying(catalog: &Catalog, key: u64, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-    let stays = |node: &NodeId| catalog.nodes[node].health != Health::Gone && !catalog.nodes[node].draining;
-    best_apart(catalog, key, nodes.filter(stays))
+fn staying_holders(catalog: &Catalog, file: &File) -> impl Iterator<Item = NodeId> {
+    file.holders.iter().copied().filter(|node| is_staying(catalog, *node))
 }

@@ -75,7 +75,14 @@ fn changes_go_only_if_the_others_will_not_do_and_the_shortage_has_lasted() {
     for (case, left, expected) in cases {
         let profile = |disk: u64| {
             let name = disk.to_string();
-            Profile { address: name.clone(), machine: name, workers: 1, disk, incarnation: 0 }
+            Profile {
+                address: name.clone(),
+                machine: name,
+                zone: String::new(),
+                workers: 1,
+                disk,
+                incarnation: 0,
+            }
         };
         let (mut catalog, nodes) = (Catalog::default(), (0..=left.len() as u64).map(profile).collect());
         catalog.apply(&Command::Create { nodes, rules: Default::default() }).unwrap();

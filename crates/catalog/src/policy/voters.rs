@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::copysets::spread;
 use crate::{Catalog, Health, Holder, NodeId};
 
 const VOTERS_MAX: usize = 5;
@@ -25,23 +26,30 @@ pub fn keeps_quorum_without(
         || 2 * voters.iter().filter(runs).count() > voters.len()
 }
 
-/// Up to five voters on different machines. A voter keeps its vote until it is removed, or until it is
-/// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the
-/// catalog.
+/// Up to five voters on different machines, spread over the zones. A voter keeps its vote until it is removed, or until it is
+/// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the catalog.
+///
+/// The votes of a zone that is down pass on at once, since one more restart would otherwise end the quorum.
 pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let mut candidates: Vec<_> = (catalog.nodes.iter())
-        .filter_map(|(id, node)| {
-            let preference = match (current.contains(id), node.health, node.draining || unfit.contains(id)) {
-                (true, Health::Up | Health::Down, false) => 0,
-                (false, Health::Up, false) => 1,
-                (true, ..) => 2,
-                (false, ..) => return None,
-            };
-            Some((preference, *id))
-        })
-        .collect();
-    candidates.sort_unstable();
-    let mut machines = BTreeSet::new();
-    let ids = candidates.into_iter().map(|(_, id)| id);
-    ids.filter(|id| machines.insert(catalog.machine(*id))).take(VOTERS_MAX).collect()
+    let up = catalog.nodes.keys().filter(|node| catalog.is_up(**node));
+    let zones_up = BTreeSet::from_iter(up.map(|node| catalog.zone(*node)));
+    let [mut staying, mut healthy, mut leaving] = [const { Vec::new() }; 3];
+    for (id, node) in &catalog.nodes {
+        let is_unfit = node.draining || unfit.contains(id) || !zones_up.contains(catalog.zone(*id));
+        match (current.contains(id), node.health, is_unfit) {
+            (true, Health::Up | Health::Down, false) => staying.push(*id),
+            (false, Health::Up, false) => healthy.push(*id),
+            (true, ..) => leaving.push(*id),
+            (false, ..) => {}
+        }
+    }
+    let mut chosen = spread(catalog, &[], [staying, healthy].concat());
+    chosen.truncate(VOTERS_MAX);
+    let zones = Vec::from_iter(chosen.iter().map(|node| catalog.zone(*node)));
+    let has_half = |zone: &&str| 2 * zones.iter().filter(|other| *other == zone).count() >= zones.len();
+    // Three voters in three zones outlive any zone, and more that are spread unevenly do not.
+    let count =
+        if BTreeSet::from_iter(&zones).len() >= 3 && zones.iter().any(has_half) { 3 } else { VOTERS_MAX };
+    chosen.extend(spread(catalog, &chosen, leaving));
+    chosen.into_iter().take(count).collect()
 }

@@ -134,7 +134,7 @@ impl Process {
 
     pub async fn new_chunk(&self, id: FileId) -> NewChunk {
         let view = self.world.view(self.me.node);
-        let mut nodes = policy::chunk_holders(&view, id, &view.usable_nodes());
+        let mut nodes = policy::chunk_holders(&view, id, &[], &view.usable_nodes());
         nodes.truncate(view.copies.batch);
         NewChunk { file: self.spread(id, &nodes).await, triples: 1 }
     }

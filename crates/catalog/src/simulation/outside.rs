@@ -13,6 +13,7 @@ pub fn add_computer(world: &World, machine: usize) -> Profile {
     let profile = Profile {
         address: format!("node-{node}"),
         machine: format!("machine-{machine}"),
+        zone: ["a", "b", "a", "c", "a", "b"][machine % 6].into(),
         workers: 1,
         disk: world.below(usize::MAX) as u64,
         incarnation: 0,

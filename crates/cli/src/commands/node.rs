@@ -43,6 +43,9 @@ pub struct Args {
     /// Copies of the same data go to different machines [default: the host name]
     #[arg(long, env = "TESSERA_MACHINE", value_name = "NAME")]
     machine: Option<String>,
+    /// Copies and voters are spread over zones, such as racks or data centres
+    #[arg(long, env = "TESSERA_ZONE", value_name = "NAME")]
+    zone: Option<String>,
     /// Reasoning threads [default: one for each core, as far as the memory goes]
     #[arg(long, env = "TESSERA_WORKERS", value_name = "N")]
     workers: Option<NonZero<usize>>,
@@ -193,6 +196,7 @@ impl Args {
             seeds: if self.seeds.is_empty() { vec![advertise.clone()] } else { self.seeds },
             advertise,
             machine: self.machine.unwrap_or_else(host::name),
+            zone: self.zone.unwrap_or_default(),
             workers: host::workers(self.workers, host::cores().min(affordable)),
             memory_bytes,
             link_bytes_per_second: link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),

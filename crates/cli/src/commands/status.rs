@@ -80,7 +80,11 @@ fn row(node: &NodeStatus) -> Vec<String> {
     vec![
         node.id.to_string(),
         node.address.clone(),
-        node.machine.clone(),
+        if node.zone.is_empty() {
+            node.machine.clone()
+        } else {
+            format!("{} in {}", node.machine, node.zone)
+        },
         node.workers.to_string(),
         format!("{}%", node.speed_percent),
         size(node.stored_bytes),

@@ -146,6 +146,7 @@ impl Cluster {
             address: self.address(index),
             seeds: self.seeds.iter().map(|seed| self.address(*seed)).collect(),
             machine: self.machine.map_or(format!("machine-{index}"), String::from),
+            zone: String::new(),
             workers: 1,
             catalog_room_bytes: u64::MAX,
             rooms: None,

@@ -68,6 +68,7 @@ fn a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_era
     let profile = |n: u64| Profile {
         address: n.to_string(),
         machine: n.to_string(),
+        zone: String::new(),
         workers: 1,
         disk: n,
         incarnation: n,

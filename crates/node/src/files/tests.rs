@@ -185,7 +185,14 @@ fn a_file_that_was_set_aside_is_put_back_only_if_it_reads_well() {
 fn a_purge_spares_lost_chunks_only_for_another_member_that_is_away() {
     let profile = |n: u64| {
         let name = n.to_string();
-        Profile { address: name.clone(), machine: name, workers: 1, disk: n, incarnation: n }
+        Profile {
+            address: name.clone(),
+            machine: name,
+            zone: String::new(),
+            workers: 1,
+            disk: n,
+            incarnation: n,
+        }
     };
     let mut catalog = Catalog::default();
     catalog.apply(&Command::Create { nodes: vec![profile(1), profile(2)], rules: Arc::default() }).unwrap();

@@ -228,7 +228,14 @@ fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
     use tessera_catalog::{Command, Profile};
 
     let (mut catalog, me) = (Catalog::default(), NodeId(0));
-    let node = Profile { address: "a".into(), machine: "a".into(), workers: 1, disk: 1, incarnation: 1 };
+    let node = Profile {
+        address: "a".into(),
+        machine: "a".into(),
+        zone: String::new(),
+        workers: 1,
+        disk: 1,
+        incarnation: 1,
+    };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
     catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
     assert!(!may_go_on(&catalog, me));

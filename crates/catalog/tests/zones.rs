@@ -1,0 +1,116 @@
+//! Chunks, partitions and votes are spread over zones, and few sets of machines hold all copies of a chunk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_catalog::{Catalog, Command, FileId, Health, JobId, NodeId, Profile, Rules, policy};
+
+/// A machine for each letter, which is its zone. A dot has none.
+fn cluster(zones: &str) -> Catalog {
+    let profile = |(node, zone): (u64, char)| Profile {
+        address: node.to_string(),
+        machine: node.to_string(),
+        zone: zone.to_string().replace('.', ""),
+        workers: 2,
+        disk: node,
+        incarnation: 0,
+    };
+    let (mut catalog, nodes) = (Catalog::default(), (0..).zip(zones.chars()).map(profile).collect());
+    catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
+    catalog
+}
+
+fn with_zone(catalog: &Catalog, zone: &str, health: Health) -> Catalog {
+    let mut after = catalog.clone();
+    for node in catalog.nodes.keys().filter(|node| catalog.zone(**node) == zone) {
+        after.apply(&Command::Silent { holder: catalog.holder(*node).unwrap(), health }).unwrap();
+    }
+    after
+}
+
+/// The holders of the chunks of 2,000 small batches.
+fn chunks(catalog: &Catalog) -> Vec<BTreeSet<NodeId>> {
+    let nodes = catalog.usable_nodes();
+    let holders = |job| policy::chunk_holders(catalog, FileId { job: JobId(job), number: 0 }, &[], &nodes);
+    (0..2_000).map(|job| holders(job).into_iter().take(3).collect()).collect()
+}
+
+/// How many of the nodes each zone has, the most first.
+fn by_zone<'a>(catalog: &Catalog, nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<usize> {
+    let mut zones = BTreeMap::new();
+    nodes.into_iter().for_each(|node| *zones.entry(catalog.zone(*node)).or_insert(0) += 1);
+    let mut counts = Vec::from_iter(zones.into_values());
+    counts.sort_by(|one, other| other.cmp(one));
+    counts
+}
+
+/// Prints the figures of `journal/zones.md`.
+#[test]
+fn few_sets_of_machines_hold_chunks_and_a_new_machine_moves_little() {
+    for zones in [".".repeat(12), "abc".repeat(4), ".".repeat(48), "abc".repeat(16), "abcd".repeat(12)] {
+        let (catalog, machines) = (cluster(&zones), zones.len());
+        let (before, after) = (chunks(&catalog), chunks(&cluster(&(zones.clone() + &zones[..1]))));
+        let sets = BTreeSet::from_iter(&before);
+        let fullest = catalog.nodes.keys().map(|node| sets.iter().filter(|set| set.contains(node)).count());
+        let fullest = (fullest.max().unwrap() * machines) as f64 / (3 * sets.len()) as f64;
+        let moved: usize = before.iter().zip(&after).map(|(old, new)| (new - old).len()).sum();
+        let moved = (moved * (machines + 1)) as f64 / (3 * before.len()) as f64;
+        println!("{zones}: {} sets, fullest {fullest:.2} of its share, {moved:.2} shares moved", sets.len());
+        assert!(machines < 48 || sets.len() * 100 <= 48 * 47 * 46 / 6);
+        assert!(fullest <= 1.2 && moved <= 5.0, "{zones}");
+    }
+}
+
+#[test]
+fn copies_are_in_as_many_zones_as_there_are() {
+    for zones in ["aabbcc", "aaaabbbbcccc", "aaaaaaaabbbc", "aaabbb", &"abc".repeat(16), &"abcde".repeat(5)] {
+        let whole = cluster(zones);
+        for catalog in [with_zone(&whole, "a", Health::Down), with_zone(&whole, "a", Health::Gone), whole] {
+            let nodes = catalog.usable_nodes();
+            let left = by_zone(&catalog, &nodes).len();
+            assert!(chunks(&catalog).iter().all(|it| by_zone(&catalog, it).len() == left.min(3)), "{zones}");
+            let homes = policy::place(&catalog, None, &nodes).unwrap().homes;
+            assert!(homes.iter().all(|it| by_zone(&catalog, it).len() == left.min(2)), "{zones}");
+        }
+    }
+}
+
+#[test]
+fn equal_zones_share_the_partitions_evenly() {
+    for machines in [2, 4, 16, 66] {
+        let catalog = cluster(&"abc".repeat(machines));
+        let homes = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap().homes;
+        let held = catalog.nodes.keys().map(|node| homes.iter().filter(|it| it.contains(node)).count());
+        let (most, due) = (held.max().unwrap(), 2 * homes.len() / catalog.nodes.len());
+        assert!(most <= due + due / 4, "{machines}: {most} copies, not {due}");
+    }
+}
+
+#[test]
+fn three_copies_in_one_zone_count_only_while_no_other_zone_is_up() {
+    let (catalog, holders) = (cluster("aaab"), [0, 1, 2].map(NodeId));
+    assert!(!catalog.keeps_chunk(holders) && catalog.keeps_chunk([0, 1, 3].map(NodeId)));
+    assert!(with_zone(&catalog, "b", Health::Down).keeps_chunk(holders));
+}
+
+#[test]
+fn no_zone_has_half_the_votes_and_one_that_is_down_loses_them_at_once() {
+    let none = BTreeSet::new();
+    let cases: [(_, &[usize]); 5] = [
+        ("aaaabbbbcccc", &[2, 2, 1]),
+        ("aabc", &[1, 1, 1]),
+        ("aaaabc", &[1, 1, 1]),
+        ("aaaabcd", &[2, 1, 1, 1]),
+        ("aaaabb", &[3, 2]),
+    ];
+    for (zones, expected) in cases {
+        let catalog = cluster(zones);
+        let voters = policy::voters(&catalog, &(0..4).map(NodeId).collect(), &none);
+        assert_eq!(by_zone(&catalog, &voters), expected, "{zones}");
+        assert_eq!(policy::voters(&catalog, &voters, &none), voters, "{zones}");
+    }
+    let catalog = cluster("aaaabbbbcccc");
+    let outage = with_zone(&catalog, "a", Health::Down);
+    let meanwhile = policy::voters(&outage, &policy::voters(&catalog, &none, &none), &none);
+    assert!(meanwhile.len() == 5 && meanwhile.iter().all(|node| outage.is_up(*node)));
+    assert_eq!(by_zone(&catalog, &policy::voters(&catalog, &meanwhile, &none)), [2, 2, 1]);
+}
