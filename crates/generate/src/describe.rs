@@ -10,7 +10,7 @@ use crate::plan::levels::DEPTH;
 use crate::plan::{GIANTS, Graph};
 use crate::triples::biology::first_panel;
 use crate::triples::hard::{self, GIANT_CLASSES, GiantClass};
-use crate::triples::{catalogues, samples};
+use crate::triples::{catalogues, remarks, samples};
 
 impl Graph {
     /// Writes a summary of the hard cases in `night` for a person to read.
@@ -25,6 +25,9 @@ impl Graph {
             line(&format!("  in {:?} records", shape.kind), records(shape.kind) * shape.triples)?;
         }
         line("  in cascades", cascades.triples())?;
+        if self.is_real(night) {
+            line("  in remarks about old things", self.remarks(night).count() as u64 * remarks::TRIPLES)?;
+        }
         if let Some(samples) = self.samples {
             line("  in samples, for owl-rl", samples::triples(samples, night))?;
         }

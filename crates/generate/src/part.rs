@@ -26,6 +26,12 @@ impl Part {
         range.start + cut(self.index)..range.start + cut(self.index + 1)
     }
 
+    /// Cuts this part of a night of `triples` into parts that have about `slice_triples` at most.
+    pub(crate) fn slices(self, triples: u64, slice_triples: u64) -> impl Iterator<Item = Self> {
+        let slices = triples.div_ceil(slice_triples * u64::from(self.count)) as u32;
+        (0..slices).map(move |slice| Self { index: self.index * slices + slice, count: self.count * slices })
+    }
+
     pub(crate) fn is_first(self) -> bool {
         self.index == 0
     }

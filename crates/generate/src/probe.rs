@@ -7,10 +7,13 @@ use crate::plan::Graph;
 use crate::plan::kind::Kind;
 use crate::rng::{Rng, scatter};
 use crate::term::{LABEL, Lines, Term};
+use crate::triples::deleted::Deleted;
 use crate::triples::write_record;
 
 /// Keeps these random numbers apart from those of the records.
 const PURPOSE: u64 = u64::MAX;
+/// No query is about a record from which one of so many real nights deletes.
+const REAL_NIGHTS: u32 = 60;
 
 /// A query, and the one line of its answer in TSV.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +35,9 @@ impl Graph {
         let kind = kinds[rng.below(kinds.len() as u64) as usize];
         let records = self.records(kind, 0).end;
         let index = if rng.one_in(2) { scatter(rng.zipf(records, 1), records) } else { rng.below(records) };
+        let deleted = Deleted::by_real_nights(self, 1..=REAL_NIGHTS);
+        let is_whole = |&index: &u64| deleted.records_among(kind, index..index + 1).next().is_none();
+        let index = (index..records).chain(0..index).find(is_whole).unwrap_or(index);
 
         let mut lines = Lines::default();
         write_record(self, kind, 0, index, &mut lines);

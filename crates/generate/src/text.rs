@@ -59,6 +59,23 @@ impl Term for ProperName {
     }
 }
 
+/// Random hexadecimal digits, in `groups` of these lengths with hyphens between them.
+#[derive(Clone, Copy)]
+pub struct Hex {
+    pub rng: Rng,
+    pub groups: &'static [usize],
+}
+
+impl Term for Hex {
+    fn spell(mut self, out: &mut Vec<u8>) {
+        for &digits in self.groups {
+            out.extend((0..digits).map(|_| b"0123456789abcdef"[self.rng.below(16) as usize]));
+            out.push(b'-');
+        }
+        out.pop();
+    }
+}
+
 fn spell_rare_word(rng: &mut Rng, out: &mut Vec<u8>) {
     let start = out.len();
     let bits = rng.next_u64() as usize;

@@ -42,6 +42,10 @@ pub struct GraphOptions {
     /// Make half of the graph a flood of duplicates with one class on each edge, instead of an eighth with 16
     #[arg(long)]
     one_class_flood: bool,
+    /// Make half of each night about old things, with hashes, UUIDs and free text, in no order. Each night also deletes
+    /// 0.125% of the base: `generate --patch` writes those deletions
+    #[arg(long)]
+    real_nights: bool,
 }
 
 impl GraphOptions {
@@ -50,6 +54,9 @@ impl GraphOptions {
         let mut graph = Graph::new(triples, self.seed);
         if self.one_class_flood {
             graph = graph.with_one_class_flood();
+        }
+        if self.real_nights {
+            graph = graph.with_real_nights();
         }
         if self.owl_rl {
             graph = graph.with_owl_rl();
@@ -84,6 +91,9 @@ pub struct Args {
     night: u32,
     #[command(flatten)]
     options: GraphOptions,
+    /// Instead of the night's additions, write what it deletes, for `ingest --patch`
+    #[arg(long, conflicts_with_all = ["describe", "expect", "source"])]
+    patch: bool,
     /// Instead of the triples, print which hard cases they contain
     #[arg(long)]
     describe: bool,
@@ -106,7 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             return Err(bad_input("--source and --delete each write a batch of their own: give one of them"));
         }
         graph.write_release(args.part, &mut output)?;
-    } else if !args.options.delete.is_empty() {
+    } else if args.patch || !args.options.delete.is_empty() {
         graph.write_deletions(args.night, args.part, &mut output)?;
     } else {
         graph.write(args.night, args.part, &mut output)?;

@@ -29,6 +29,9 @@ impl Graph {
         list.giant_classes();
         list.giant_cliques();
         list.ontology_changes();
+        if self.is_real(night) {
+            list.remarks();
+        }
         if let Some(samples) = self.samples {
             list.samples(samples);
         }

@@ -6,9 +6,19 @@ use crate::plan::change::Release;
 use crate::term::{SAME_AS, TYPE};
 use crate::triples::catalogues::{self, EDITIONS, edition};
 use crate::triples::release::{self, release_literal};
+use crate::triples::remarks;
 use crate::triples::samples::{self, donor, sample};
 
 impl List<'_> {
+    pub fn remarks(&mut self) {
+        let total = self.graph.remarks(self.last_night).end;
+        self.count("checksums of old specimens".into(), ("?x", iri!(v:checksum), "?y"), total);
+        let (publication, author) = remarks::authorship(self.graph, total - 1);
+        self.ask("an old publication has a new author".into(), (author, iri!(v:authorOf), publication), true);
+        let note = remarks::note(self.graph, total - 1);
+        self.ask("the last note is an entity".into(), (note, TYPE, iri!(v:Entity)), true);
+    }
+
     pub fn samples(&mut self, samples: Series) {
         let (graph, total) = (self.graph, samples.of(self.last_night).end);
         self.count("samples by a chain of two".into(), ("?x", iri!(v:collectedAt), "?y"), total);

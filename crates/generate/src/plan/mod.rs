@@ -14,6 +14,7 @@ use self::kind::{Kind, SHAPES};
 use self::levels::Levels;
 use crate::schema;
 use crate::term::Name;
+use crate::triples::remarks;
 
 /// A night is 1.25% of the base.
 const NIGHTS_PER_BASE: u64 = 80;
@@ -35,8 +36,11 @@ pub struct Graph {
     pub(crate) release: Option<Release>,
     pub(crate) samples: Option<Series>,
     pub(crate) catalogue_pairs: Option<Series>,
+    /// The remarks of each night, if nights are real.
+    pub(crate) nightly_remarks: Option<u64>,
     /// The triples that the base was asked to have.
     size: u64,
+    flood: Flood,
     base: Budget,
     nightly: Budget,
 }
@@ -60,10 +64,10 @@ impl Graph {
     /// Above [`Self::TRIPLES_MAX`].
     pub fn new(triples: u64, seed: u64) -> Self {
         assert!(triples <= Self::TRIPLES_MAX, "too many triples");
-        Self::plan(triples, seed, Flood::SIXTEEN_CLASSES)
+        Self::plan(triples, seed, Flood::SIXTEEN_CLASSES, None)
     }
 
-    fn plan(size: u64, seed: u64, flood: Flood) -> Self {
+    fn plan(size: u64, seed: u64, flood: Flood, nightly_remarks: Option<u64>) -> Self {
         let compounds = GIANTS * giant_members(size);
 
         let cascades = Cascades::for_base(size, flood);
@@ -75,7 +79,8 @@ impl Graph {
         });
         let base = Budget { cascades, records };
 
-        let triples = size / NIGHTS_PER_BASE;
+        let triples =
+            (size / NIGHTS_PER_BASE).saturating_sub(nightly_remarks.unwrap_or(0) * remarks::TRIPLES);
         let cascades = Cascades::for_night(triples, flood);
         let rest = triples.saturating_sub(cascades.triples());
         let records = kind::share_out(rest, |kind| match kind {
@@ -93,7 +98,9 @@ impl Graph {
             release: None,
             samples: None,
             catalogue_pairs: None,
+            nightly_remarks,
             size,
+            flood,
             base,
             nightly,
         }
@@ -120,7 +127,7 @@ impl Graph {
 
     /// Whether `night` has a patch.
     pub fn deletes_in(&self, night: u32) -> bool {
-        self.deletions.iter().any(|deletion| deletion.0 == night)
+        self.is_real(night) || self.deletions.iter().any(|deletion| deletion.0 == night)
     }
 
     /// Adds a source that links into the base, as [`Self::write_release`] writes it. It belongs to no night.
@@ -150,8 +157,31 @@ impl Graph {
     /// No duplicate then shares its work with another. The size stays, so there are fewer records of all kinds.
     #[must_use]
     pub fn with_one_class_flood(self) -> Self {
-        let Self { levels, base, nightly, .. } = Self::plan(self.size, self.seed, Flood::ONE_CLASS);
+        Self { flood: Flood::ONE_CLASS, ..self }.planned_again()
+    }
+
+    /// Makes half of every night remarks about things all over the base, with hashes, UUIDs and free text. A night's lines
+    /// come in no order, and its patch deletes an 800th of the base. The base and the size of a night stay as they are.
+    #[must_use]
+    pub fn with_real_nights(self) -> Self {
+        let remarks = (self.size / NIGHTS_PER_BASE / 2 / remarks::TRIPLES).max(1);
+        Self { nightly_remarks: Some(remarks), ..self }.planned_again()
+    }
+
+    fn planned_again(self) -> Self {
+        let Self { levels, base, nightly, .. } =
+            Self::plan(self.size, self.seed, self.flood, self.nightly_remarks);
         Self { levels, base, nightly, ..self }
+    }
+
+    pub(crate) fn is_real(&self, night: u32) -> bool {
+        night > 0 && self.nightly_remarks.is_some()
+    }
+
+    /// The numbers of the remarks that arrive in `night`.
+    pub(crate) fn remarks(&self, night: u32) -> Range<u64> {
+        let nightly = self.nightly_remarks.unwrap_or(0);
+        u64::from(night.saturating_sub(1)) * nightly..u64::from(night) * nightly
     }
 
     /// The triples of `night` without those that options add.

@@ -14,8 +14,10 @@ use crate::plan::kind::{Kind, SHAPES};
 use crate::plan::{GIANTS, Graph};
 use crate::rng::Rng;
 
-/// Each triple draws one of so many lots, and a night's random deletion takes those that drew its number.
-const LOTS: usize = 200;
+/// Each triple draws one of so many lots. A real night takes one lot, counted from the last.
+const LOTS: usize = 800;
+/// A random deletion takes so many, counted from the first.
+const RANDOM_LOTS: usize = 4;
 /// [`Deletion::Sources`] takes one cascade in so many.
 const CASCADES_PER_DELETION: u64 = 25;
 const RNG_PURPOSE: u64 = 1 << 41;
@@ -33,18 +35,29 @@ pub struct Deleted<'a> {
 
 impl<'a> Deleted<'a> {
     pub fn in_nights(graph: &'a Graph, nights: RangeInclusive<u32>) -> Self {
-        let (records, cascades, classes) = Default::default();
-        let mut deleted = Self { graph, lots: None, records, cascades, classes };
+        let mut deleted = Self::by_real_nights(graph, nights.clone().filter(|&night| graph.is_real(night)));
         for &(night, deletion) in graph.deletions.iter().filter(|(night, _)| nights.contains(night)) {
             deleted.add(night, deletion);
         }
         deleted
     }
 
+    /// What `nights` would delete if they were real.
+    pub fn by_real_nights(graph: &'a Graph, nights: impl Iterator<Item = u32>) -> Self {
+        let (mut lots, records, cascades, classes): (Option<_>, _, _, _) = Default::default();
+        for night in nights {
+            lots.get_or_insert([false; LOTS])[LOTS - 1 - night as usize % LOTS] = true;
+        }
+        Self { graph, lots, records, cascades, classes }
+    }
+
     fn add(&mut self, night: u32, deletion: Deletion) {
         let cascades = self.graph.cascades(0).count;
         match deletion {
-            Deletion::Random => self.lots.get_or_insert([false; LOTS])[night as usize % LOTS] = true,
+            Deletion::Random => {
+                self.lots.get_or_insert([false; LOTS])[night as usize * RANDOM_LOTS % LOTS..][..RANDOM_LOTS]
+                    .fill(true);
+            }
             Deletion::Triple => {
                 // Every eighth protein may have aliases, which lose the class too.
                 let protein = 8 * u64::from(night) % self.graph.records(Kind::Protein, 0).end;

@@ -9,6 +9,7 @@ pub mod hard;
 pub mod ontology;
 pub mod record;
 pub mod release;
+pub mod remarks;
 pub mod samples;
 mod university;
 
@@ -21,13 +22,19 @@ use crate::part::Part;
 use crate::plan::Graph;
 use crate::plan::change::Hard;
 use crate::plan::kind::{Kind, SHAPES};
+use crate::rng::Rng;
 use crate::schema;
 use crate::term::{Lines, SUB_CLASS_OF};
+
+/// So many lines of a real night are shuffled together.
+const SHUFFLED_TRIPLES: u64 = 1 << 18;
+const SHUFFLE_PURPOSE: u64 = 1 << 51;
 
 impl Graph {
     /// The number of triples in all parts of `night` together.
     pub fn triples(&self, night: u32) -> u64 {
         self.ordinary_triples(night)
+            + self.remarks(night).count() as u64 * remarks::TRIPLES
             + self.hard_changes(night).map(Hard::triples).sum::<u64>()
             + self.samples.map_or(0, |samples| samples::triples(samples, night))
             + self.catalogue_pairs.map_or(0, |pairs| catalogues::triples(pairs, night))
@@ -35,6 +42,25 @@ impl Graph {
 
     /// Writes one part of one night as N-Triples, in large pieces that end with a line.
     pub fn write(&self, night: u32, part: Part, mut out: impl Write) -> io::Result<()> {
+        if !self.is_real(night) {
+            return self.write_in_order(night, part, out);
+        }
+        let (mut shuffled, mut rng) = (Lines::default(), Rng::new(self.seed, SHUFFLE_PURPOSE, night.into()));
+        let mut text = Vec::new();
+        for slice in part.slices(self.triples(night), SHUFFLED_TRIPLES) {
+            text.clear();
+            self.write_in_order(night, slice, &mut text)?;
+            let mut lines =
+                Vec::from_iter(str::from_utf8(&text).expect("N-Triples is text").split_inclusive('\n'));
+            while !lines.is_empty() {
+                shuffled.0.extend(lines.swap_remove(rng.below(lines.len() as u64) as usize).as_bytes());
+                shuffled.drain_if_full(&mut out)?;
+            }
+        }
+        shuffled.finish(out)
+    }
+
+    fn write_in_order(&self, night: u32, part: Part, mut out: impl Write) -> io::Result<()> {
         let mut lines = Lines::default();
         let has_schema = part.is_first() && night == 0;
         if has_schema {
@@ -52,6 +78,10 @@ impl Graph {
         }
         for index in part.of(0..self.cascades(night).steps()) {
             Step::new(self, night, index).write(&mut lines);
+            lines.drain_if_full(&mut out)?;
+        }
+        for remark in part.of(self.remarks(night)) {
+            remarks::write(self, remark, &mut lines);
             lines.drain_if_full(&mut out)?;
         }
         if let Some(samples) = self.samples {

@@ -3,6 +3,7 @@
 mod closure;
 mod deletions;
 mod input;
+mod real_nights;
 mod rounds;
 
 use std::collections::HashSet;
