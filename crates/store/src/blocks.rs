@@ -3,6 +3,8 @@
 //! Files are read, not mapped: a truncated file is then an error rather than a signal, damage is noticed
 //! however late it happens, and the page cache does not count against a memory budget.
 
+mod hot;
+
 use std::{
     borrow::Cow,
     fs::File,
@@ -16,7 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use tessera_disk as disk;
 
-use crate::{CacheRoom, Error, Table, cache::Cache, contents::Contents, scratch};
+use self::hot::{Extent, HotBlocks};
+use crate::{Error, Table, contents::Contents, scratch, table::Finger};
 
 /// The most blocks that are read at a time.
 const BLOCKS_AT_ONCE: usize = 32;
@@ -33,9 +36,13 @@ pub(crate) struct ReadAhead {
     /// The block after the last one that was asked for.
     next: usize,
     streak: usize,
-    blocks: Range<usize>,
+    offset: u64,
     bytes: Vec<u8>,
+    cached: Option<Arc<Extent>>,
+    ends: Ends,
 }
+
+type Ends = Finger<(u64, u32)>;
 
 /// An open file that knows its name.
 #[derive(Debug)]
@@ -119,7 +126,7 @@ pub struct Blocks {
     /// Where each block ends, and its checksum.
     ends: Table<(u64, u32)>,
     place: Backing,
-    cache: OnceLock<Arc<Cache>>,
+    hot: OnceLock<Arc<HotBlocks>>,
 }
 
 impl Blocks {
@@ -194,39 +201,50 @@ impl Blocks {
     /// The same for a reader that keeps `ahead` between calls.
     #[inline]
     pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> Cow<'a, [u8]> {
+        let ends = &mut ahead.ends;
+        let (start, (end, checksum)) = (self.start(index, ends), self.ends.at_with(ends, index));
+        let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
         if let Backing::Memory(bytes) = &self.place {
-            return Cow::Borrowed(self.within(bytes, 0, index));
+            return Cow::Borrowed(&bytes[within(0)]);
         }
-        let cached = |cache: &'a Arc<Cache>| cache.get(index, |it| self.bytes_of(it), |it| self.read(it));
-        if let Some((first, bytes)) = self.cache.get().and_then(cached) {
-            return Cow::Borrowed(self.within(bytes, first, index));
+        if let Some(hot) = self.hot.get() {
+            if ahead.cached.as_ref().is_none_or(|extent| !extent.blocks.contains(&index)) {
+                ahead.cached = hot.get(index, self.len(), |blocks, bytes| self.read(blocks, bytes, ends));
+            }
+            if let Some(extent) = &ahead.cached {
+                return Cow::Owned(extent.bytes[within(extent.offset)].to_vec());
+            }
         }
         let is_near = (ahead.next..ahead.next + NEAR_BLOCKS).contains(&index);
         (ahead.next, ahead.streak) = (index + 1, if is_near { ahead.streak + 1 } else { 0 });
-        if !ahead.blocks.contains(&index) {
-            let count = ahead.streak.saturating_sub(1).saturating_mul(NEAR_BLOCKS).min(BLOCKS_AT_ONCE);
-            if count == 0 {
-                return Cow::Owned(self.read(index..index + 1));
+        if start < ahead.offset || end > ahead.offset + ahead.bytes.len() as u64 {
+            let count = ahead.streak.saturating_sub(1).saturating_mul(NEAR_BLOCKS).clamp(1, BLOCKS_AT_ONCE);
+            if count == 1 {
+                let mut block = Vec::new();
+                self.read_unchecked(start..end, &mut block);
+                self.checked(&block, checksum);
+                return Cow::Owned(block);
             }
-            ahead.blocks = index..self.len().min(index + count);
-            self.read_unchecked(ahead.blocks.clone(), &mut ahead.bytes);
+            ahead.offset = start;
+            self.read_unchecked(start..self.start(self.len().min(index + count), ends), &mut ahead.bytes);
         }
-        Cow::Owned(self.checked(&ahead.bytes, ahead.blocks.start, index).to_vec())
+        Cow::Owned(self.checked(&ahead.bytes[within(ahead.offset)], checksum).to_vec())
     }
 
-    /// Reads some `blocks` from the file, and checks them.
-    fn read(&self, blocks: Range<usize>) -> Vec<u8> {
-        let (first, mut bytes) = (blocks.start, Vec::new());
-        self.read_unchecked(blocks.clone(), &mut bytes);
-        blocks.for_each(|index| _ = self.checked(&bytes, first, index));
-        bytes
+    /// Reads some `blocks` from the file, and checks them. Returns where they start.
+    fn read(&self, blocks: Range<usize>, bytes: &mut Vec<u8>, ends: &mut Ends) -> u64 {
+        let (offset, mut start) = (self.start(blocks.start, ends), 0);
+        self.read_unchecked(offset..self.start(blocks.end, ends), bytes);
+        for (end, checksum) in blocks.map(|index| self.ends.at_with(ends, index)) {
+            start += self.checked(&bytes[start..(end - offset) as usize], checksum).len();
+        }
+        offset
     }
 
-    fn read_unchecked(&self, blocks: Range<usize>, bytes: &mut Vec<u8>) {
+    fn read_unchecked(&self, Range { start, end }: Range<u64>, bytes: &mut Vec<u8>) {
         let Backing::File { source, offset, unwritten } = &self.place else {
             unreachable!("the blocks are in memory")
         };
-        let (start, end) = (self.start(blocks.start), self.start(blocks.end));
         let unwritten = unwritten.as_deref().unwrap_or_default();
         let written = self.bytes() - unwritten.len() as u64;
         bytes.resize((end.min(written) - start.min(written)) as usize, 0);
@@ -237,33 +255,20 @@ impl Blocks {
         );
     }
 
-    fn checked<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
-        let block = self.within(bytes, first, index);
-        if xxh3_64(block) as u32 != self.ends.at(index).1 {
+    fn checked<'a>(&self, block: &'a [u8], checksum: u32) -> &'a [u8] {
+        if xxh3_64(block) as u32 != checksum {
             self.refuse("a block fails its checksum");
         }
         block
     }
 
-    /// One block, out of `bytes` that begin with the block `first`.
     #[inline]
-    fn within<'a>(&self, bytes: &'a [u8], first: usize, index: usize) -> &'a [u8] {
-        let offset = self.start(first);
-        &bytes[(self.start(index) - offset) as usize..(self.start(index + 1) - offset) as usize]
+    fn start(&self, index: usize, ends: &mut Ends) -> u64 {
+        index.checked_sub(1).map_or(0, |before| self.ends.at_with(ends, before).0)
     }
 
-    #[inline]
-    fn start(&self, index: usize) -> u64 {
-        index.checked_sub(1).map_or(0, |before| self.ends.at(before).0)
-    }
-
-    #[inline]
-    fn bytes_of(&self, blocks: Range<usize>) -> u64 {
-        self.start(blocks.end) - self.start(blocks.start)
-    }
-
-    pub(crate) fn cache_in(&self, room: &CacheRoom) {
-        self.cache.get_or_init(|| Arc::new(Cache::new(self.len(), room.clone())));
+    pub(crate) fn cache_when_hot(&self) {
+        self.hot.get_or_init(Arc::default);
     }
 
     /// Reports a block that is damaged, or makes no sense.
@@ -299,12 +304,11 @@ impl Blocks {
                 out.write_all(bytes)
             }
             Backing::File { .. } => {
-                let (mut first, mut bytes) = (0, Vec::new());
+                let (mut first, mut bytes, ends) = (0, Vec::new(), &mut Ends::default());
                 while first < self.len() {
-                    let enough = self.start(first) + PIECE_BYTES as u64;
+                    let enough = self.start(first, ends) + PIECE_BYTES as u64;
                     let blocks = first..self.ends.partition_point_from(first + 1, |(end, _)| end <= enough);
-                    self.read_unchecked(blocks.clone(), &mut bytes);
-                    blocks.clone().for_each(|index| _ = self.checked(&bytes, first, index));
+                    self.read(blocks.clone(), &mut bytes, ends);
                     out.write_all(&bytes)?;
                     first = blocks.end;
                 }

@@ -1,88 +1,135 @@
-//! Keeps the blocks of a file in memory once they have been read again and again, for as long as there is room.
+//! The one cache of a process, for the pages of tables and for the blocks that are read again and again.
 //!
-//! Fresh memory costs as much as several reads from the page cache, so a block that is seldom read is not worth keeping.
-//! Nothing is ever evicted: a cache is meant to end with its run.
+//! An item lies on a [`Shelf`] that its owner holds. So finding it takes no hashing and no lock that other files share, and
+//! closing a segment frees all that was cached of it. When room is short, a clock hand goes round all items, and evicts those
+//! that have not been used since it last passed.
 
 use std::{
-    ops::Range,
+    collections::VecDeque,
+    fmt,
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
-/// So many consecutive blocks are counted, read and kept together.
-const EXTENT_BLOCKS: usize = 8;
+use crate::table;
 
-/// The reads of so many extents are counted in one piece of memory.
-const GROUP_EXTENTS: usize = 64;
-const GROUP_BLOCKS: usize = GROUP_EXTENTS * EXTENT_BLOCKS;
+/// What it takes to keep an item, beside the item.
+const OVERHEAD_BYTES: usize = 96;
+/// Enough for the pages on the way to one block.
+const ROOM_BYTES_MIN: usize = 64 << 10;
 
-/// An extent is kept once it has been read more often than four passes over its blocks would explain.
-const UNCACHED_READS_MAX: u32 = 4 * EXTENT_BLOCKS as u32;
+static CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static CACHED_ITEMS: AtomicUsize = AtomicUsize::new(0);
+static OWN_ROOM_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// Each item's shelf and place, from the hand on. Some of the shelves are gone.
+static CLOCK: Mutex<VecDeque<(Weak<dyn Evicts>, usize)>> = Mutex::new(VecDeque::new());
 
-/// The memory that the caches of some segments share.
-#[derive(Clone, Debug)]
-pub struct CacheRoom(Arc<AtomicU64>);
+/// Gives the cache so many `bytes` beside what is left of the [room for tables](crate::limit_tables). What no longer fits is
+/// evicted at once.
+pub fn set_cache_room(bytes: u64) {
+    OWN_ROOM_BYTES.store(usize::try_from(bytes).unwrap_or(usize::MAX), Relaxed);
+    make_room();
+}
 
-impl CacheRoom {
-    /// Room for so many `bytes` of blocks.
-    pub fn new(bytes: u64) -> Self {
-        Self(Arc::new(bytes.into()))
+/// How much memory the cache holds.
+pub fn cached_bytes() -> u64 {
+    CACHED_BYTES.load(Relaxed) as u64
+}
+
+fn make_room() {
+    let room = OWN_ROOM_BYTES.load(Relaxed).saturating_add(table::spare_bytes()).max(ROOM_BYTES_MIN);
+    let mut clock = lock(&CLOCK);
+    while CACHED_BYTES.load(Relaxed) > room
+        && let Some((shelf, place)) = clock.pop_front()
+    {
+        if shelf.upgrade().is_some_and(|shelf| !shelf.evict_unless_used(place)) {
+            clock.push_back((shelf, place));
+        }
     }
-
-    /// So many items, or none if there is no room for them.
-    fn list<T: Default>(&self, count: usize) -> Box<[T]> {
-        let count = if self.take((count * size_of::<T>()) as u64) { count } else { 0 };
-        (0..count).map(|_| T::default()).collect()
-    }
-
-    fn take(&self, bytes: u64) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).is_ok()
+    if clock.len() > 2 * CACHED_ITEMS.load(Relaxed) {
+        clock.retain(|(shelf, _)| shelf.strong_count() > 0);
     }
 }
 
-#[derive(Debug)]
-pub(crate) struct Cache {
-    room: CacheRoom,
-    blocks: usize,
-    /// Each is made when one of its blocks is first read, and is empty if there was no room for it.
-    groups: OnceLock<Box<[Group]>>,
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-type Group = OnceLock<Box<[Extent]>>;
+/// Numbered places for items that can be read again. An item may have shelves of its own.
+pub(crate) struct Shelf<T>(Arc<Places<T>>);
 
-#[derive(Debug, Default)]
-struct Extent {
-    reads: AtomicU32,
-    bytes: OnceLock<Vec<u8>>,
+struct Places<T>(Box<[Mutex<Option<Kept<T>>>]>);
+
+struct Kept<T> {
+    item: Arc<T>,
+    bytes: usize,
+    is_used: bool,
 }
 
-impl Cache {
-    pub fn new(blocks: usize, room: CacheRoom) -> Self {
-        Self { room, blocks, groups: OnceLock::new() }
+impl<T> Drop for Kept<T> {
+    fn drop(&mut self) {
+        CACHED_BYTES.fetch_sub(self.bytes, Relaxed);
+        CACHED_ITEMS.fetch_sub(1, Relaxed);
+    }
+}
+
+trait Evicts: Send + Sync {
+    fn evict_unless_used(&self, place: usize) -> bool;
+}
+
+impl<T: Send + Sync> Evicts for Places<T> {
+    fn evict_unless_used(&self, place: usize) -> bool {
+        lock(&self.0[place]).take_if(|kept| !std::mem::take(&mut kept.is_used)).is_some()
+    }
+}
+
+impl<T> Shelf<T> {
+    pub fn new(places: usize) -> Self {
+        Self(Arc::new(Places((0..places).map(|_| Mutex::new(None)).collect())))
     }
 
-    /// There is none if there is no room to count its reads.
+    /// What it takes while it is empty.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.0.0)
+    }
+}
+
+impl<T: Send + Sync + 'static> Shelf<T> {
     #[inline]
-    fn extent_of(&self, block: usize) -> Option<&Extent> {
-        let groups = self.groups.get_or_init(|| self.room.list(self.blocks.div_ceil(GROUP_BLOCKS)));
-        let extents = || self.room.list(self.blocks.div_ceil(EXTENT_BLOCKS).min(GROUP_EXTENTS));
-        groups.get(block / GROUP_BLOCKS)?.get_or_init(extents).get(block % GROUP_BLOCKS / EXTENT_BLOCKS)
+    pub fn get(&self, place: usize) -> Option<Arc<T>> {
+        lock(&self.0.0[place]).as_mut().map(|kept| {
+            kept.is_used = true;
+            kept.item.clone()
+        })
     }
 
-    /// The first block of the extent that `block` is in, and the extent's bytes, if it is kept or is now worth keeping.
+    /// The item at `place`, or else the one that `read` returns after the bytes that it owns. `read` may ask for others.
     #[inline]
-    pub fn get(
-        &self,
-        block: usize,
-        bytes_of: impl FnOnce(Range<usize>) -> u64,
-        read: impl FnOnce(Range<usize>) -> Vec<u8>,
-    ) -> Option<(usize, &[u8])> {
-        let (Extent { reads, bytes }, first) = (self.extent_of(block)?, block - block % EXTENT_BLOCKS);
-        let blocks = first..self.blocks.min(first + EXTENT_BLOCKS);
-        let is_due =
-            || reads.fetch_add(1, Relaxed) == UNCACHED_READS_MAX && self.room.take(bytes_of(blocks.clone()));
-        (bytes.get().is_some() || is_due()).then(|| (first, &bytes.get_or_init(|| read(blocks))[..]))
+    pub fn get_or_read(&self, place: usize, read: impl FnOnce() -> (usize, T)) -> Arc<T> {
+        self.get(place).unwrap_or_else(|| self.put(place, read()))
+    }
+
+    #[cold]
+    fn put(&self, place: usize, (bytes, item): (usize, T)) -> Arc<T> {
+        let (item, bytes) = (Arc::new(item), bytes + size_of::<T>() + OVERHEAD_BYTES);
+        match &mut *lock(&self.0.0[place]) {
+            Some(_) => return item,
+            empty => {
+                CACHED_BYTES.fetch_add(bytes, Relaxed);
+                CACHED_ITEMS.fetch_add(1, Relaxed);
+                *empty = Some(Kept { item: item.clone(), bytes, is_used: false });
+            }
+        }
+        lock(&CLOCK).push_back((Arc::<Places<T>>::downgrade(&self.0), place));
+        make_room();
+        item
+    }
+}
+
+impl<T> fmt::Debug for Shelf<T> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.debug_struct("Shelf").finish_non_exhaustive()
     }
 }

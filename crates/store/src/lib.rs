@@ -32,7 +32,7 @@ mod term_list;
 
 pub use births::Births;
 pub use blocks::Blocks;
-pub use cache::CacheRoom;
+pub use cache::{cached_bytes, set_cache_room};
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
 pub use error::{Error, guarded};

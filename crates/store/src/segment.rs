@@ -13,8 +13,8 @@ use std::{
 use tessera_disk as disk;
 
 use crate::{
-    CacheRoom, Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SharedScratch, SortedRun,
-    SortedRunWriter, Span, Table,
+    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter,
+    Span, Table,
     blocks::{Blocks, OpenFile},
     contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
     format_9, guarded, scratch,
@@ -224,9 +224,9 @@ impl Segment {
         directory.finish().map(|()| segment)
     }
 
-    /// Has the segment keep in memory the blocks that are read often, while there is `room`. They are not checked again.
-    pub fn cache_in(&self, room: &CacheRoom) {
-        self.parts().iter().for_each(|part| part.cache_in(room));
+    /// Has the segment put the blocks that are read often in the [cache](crate::set_cache_room). They are not checked again.
+    pub fn cache_blocks(&self) {
+        self.parts().iter().for_each(|part| part.cache_when_hot());
     }
 
     /// Reads every block and every page, and so checks it.

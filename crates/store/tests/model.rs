@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use proptest::prelude::*;
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{
-    CacheRoom, Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span,
-    guarded,
+    Dictionary, Entry, Error, Flags, Id, Order, Partition, Reader, Segment, SortedRun, Span, guarded,
 };
 
 type Model = BTreeMap<Entry, Flags>;
@@ -175,20 +174,20 @@ fn any_damage_to_a_file_is_noticed_even_after_it_was_opened() {
 }
 
 #[test]
-fn a_block_is_cached_only_if_it_is_sound_and_there_is_room() {
+fn a_block_is_cached_only_if_it_is_sound() {
     let directory = tempfile::tempdir().unwrap();
     let (path, segment) = (directory.path().join("segment"), with_terms(0, 2000, true));
-    // (room, reads before the damage, whether the damage is met)
-    for (room_bytes, reads, is_met) in [(1 << 20, 20, false), (1 << 20, 0, true), (0, 20, true)] {
+    // (reads before the damage, whether the damage is met)
+    for (reads, is_met) in [(20, false), (0, true)] {
         let cached = through_file(&segment, &path);
-        cached.cache_in(&CacheRoom::new(room_bytes));
+        cached.cache_blocks();
         let partition = Partition::new(0, vec![Arc::new(cached)]);
         let read = || guarded(|| assert!(partition.ids(&terms(0..2000)).iter().all(Option::is_some)));
         (0..reads).for_each(|_| read().unwrap());
         let mut damaged = fs::read(&path).unwrap();
         damaged[segment.bytes() as usize - 1] ^= 4;
         fs::write(&path, damaged).unwrap();
-        assert!((0..20).all(|_| read().is_err() == is_met), "{room_bytes} bytes, {reads} reads");
+        assert!((0..20).all(|_| read().is_err() == is_met), "{reads} reads");
     }
 }
 

@@ -15,7 +15,7 @@ use tessera_engine::{Changeset, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_node::files::{FileError, FileStore};
 use tessera_rdf::PackedChunk;
-use tessera_store::{CacheRoom, Entry, Id, Segment};
+use tessera_store::{Entry, Id, Segment};
 
 use super::growth::Meter;
 use super::parent::Parent;
@@ -95,8 +95,8 @@ fn open_segments(
     bundled: Vec<Bundled>,
     store: &FileStore,
 ) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
-    let room = CacheRoom::new(spec.cache_bytes());
-    let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_in(&room));
+    tessera_store::set_cache_room(spec.cache_bytes());
+    let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_blocks());
     let open = |labels: &[Label]| labels.iter().map(cached).collect();
     let mut partitions: Vec<Vec<_>> = std::thread::scope(|scope| {
         let threads =

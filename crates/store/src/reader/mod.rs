@@ -73,7 +73,7 @@ impl<'a> Reader<'a> {
             let (mut end, mut sources) = (span.end, 0);
             for cursor in &mut self.cursors {
                 if cursor.seek(span.start) < end {
-                    end = end.min(cursor.horizon(self.blocks_per_read));
+                    end = cursor.horizon(self.blocks_per_read, end);
                     sources += 1;
                 }
             }

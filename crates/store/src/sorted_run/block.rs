@@ -17,6 +17,7 @@ use crate::{
         Column, EntryGroup, FLAG_BITS, GROUP_ROWS, GROUPS_MAX, ROWS_MAX, append_entries, count_below, level,
         number_of,
     },
+    table::Finger,
 };
 
 pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
@@ -63,13 +64,16 @@ pub(super) struct Block<'a> {
     first_keys: [u64; GROUPS_MAX],
     group: Option<usize>,
     unpacked: EntryGroup,
+    pub firsts: Finger<Entry>,
+    pub headers: Finger<BlockHeader>,
 }
 
 impl<'a> Block<'a> {
     /// Becomes the block at `index`.
     pub fn open(&mut self, run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) {
-        let first = run.firsts.at(index);
-        (self.predicate, self.entries) = (first.predicate(), run.headers.at(index).entries.into());
+        let first = run.firsts.at_with(&mut self.firsts, index);
+        (self.predicate, self.entries) =
+            (first.predicate(), run.headers.at(&mut self.headers, index).entries.into());
         (self.bytes, self.group, self.records) = (run.blocks.get_next(index, ahead), None, None);
         let fits = match &run.headers {
             Headers::Columns(_) => dispatch!(level(), simd => self.find_columns(simd)).is_some(),

@@ -2,7 +2,7 @@
 
 use super::{
     SortedRun,
-    block::{BLOCK_ENTRIES, Block, gallop},
+    block::{BLOCK_ENTRIES, Block, BlockHeader, gallop},
 };
 use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
@@ -54,18 +54,20 @@ impl<'a> Cursor<'a> {
     }
 
     fn search(&mut self, target: Entry) {
-        let firsts = &self.run.firsts;
+        let (firsts, finger) = (&self.run.firsts, &mut self.block.firsts);
         let begun = if target < self.floor {
             self.index = 0;
-            firsts.partition_point(|first| first <= target)
+            firsts.partition_point_with(finger, 0, |first| first <= target)
         } else if target < self.block_end {
             self.blocks_begun
         } else {
-            firsts.partition_point_from(self.blocks_begun, |first| first <= target)
+            firsts.partition_point_with(finger, self.blocks_begun, |first| first <= target)
         };
         if begun != self.blocks_begun || self.block.entries == 0 {
-            let is_passed = |last: usize| self.run.headers.at(last).ends_before(firsts.at(last), target);
-            self.enter(begun, !begun.checked_sub(1).is_some_and(is_passed));
+            let is_passed = begun.checked_sub(1).is_some_and(|last| {
+                self.header(last).ends_before(firsts.at_with(&mut self.block.firsts, last), target)
+            });
+            self.enter(begun, !is_passed);
         }
         self.index = self.block.find(self.index, target);
         self.floor = target;
@@ -76,13 +78,23 @@ impl<'a> Cursor<'a> {
     fn enter(&mut self, blocks_begun: usize, is_wanted: bool) {
         let wanted = blocks_begun
             .checked_sub(1)
-            .filter(|&last| is_wanted && passes(self.run.headers.at(last).possible_flags, self.needed));
+            .filter(|&last| is_wanted && passes(self.header(last).possible_flags, self.needed));
         match wanted {
             Some(last) => self.block.open(self.run, last, &mut self.ahead),
             None => self.block.close(),
         }
         (self.blocks_begun, self.index) = (blocks_begun, 0);
-        self.block_end = self.horizon(0);
+        self.block_end = self.start_of(blocks_begun);
+    }
+
+    #[inline]
+    fn header(&mut self, block: usize) -> BlockHeader {
+        self.run.headers.at(&mut self.block.headers, block)
+    }
+
+    #[inline]
+    fn start_of(&mut self, block: usize) -> Entry {
+        self.run.firsts.get_with(&mut self.block.firsts, block).unwrap_or(Entry::END)
     }
 
     #[inline]
@@ -150,15 +162,18 @@ impl<'a> Cursor<'a> {
         self.floor = self.floor.max(end);
     }
 
-    /// The start of the block that lies `blocks` ahead.
+    /// The start of the block that lies `blocks` ahead, or `end` if that comes first.
     #[inline]
-    pub fn horizon(&self, blocks: usize) -> Entry {
-        self.run.firsts.get(self.blocks_begun + blocks).unwrap_or(Entry::END)
+    pub fn horizon(&mut self, blocks: usize, end: Entry) -> Entry {
+        if end <= self.block_end { end } else { self.start_of(self.blocks_begun + blocks).min(end) }
     }
 
     pub fn entries_at_least(&mut self, span: Span) -> usize {
         self.seek(span.start);
-        let begun = self.run.firsts.partition_point_from(self.blocks_begun, |first| first < span.end);
+        let begun =
+            self.run
+                .firsts
+                .partition_point_with(&mut self.block.firsts, self.blocks_begun, |first| first < span.end);
         let entries = match (begun - self.blocks_begun).checked_sub(1) {
             Some(whole_blocks) => self.block.entries + whole_blocks * BLOCK_ENTRIES,
             None if self.block.entries < self.index + FEW_ENTRIES || self.head >= span.end => return 0,
@@ -170,8 +185,7 @@ impl<'a> Cursor<'a> {
     /// The sum of [`Entry::weight`] over the entries before the bare `target`.
     pub fn weight_before(&mut self, target: Entry) -> i64 {
         self.seek(target);
-        let through =
-            self.blocks_begun.checked_sub(1).map_or(0, |last| self.run.headers.at(last).weight_through);
+        let through = self.blocks_begun.checked_sub(1).map_or(0, |last| self.header(last).weight_through);
         through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
     }
 }

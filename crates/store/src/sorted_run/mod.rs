@@ -18,6 +18,7 @@ use crate::{
     Entry, Error, Id, Table,
     blocks::{Blocks, ReadAhead},
     contents::{Contents, SectionWriter},
+    table::Finger,
 };
 
 /// Entries in rising order, one at most for each triple.
@@ -50,9 +51,9 @@ impl Default for Headers {
 
 impl Headers {
     #[inline]
-    fn at(&self, index: usize) -> BlockHeader {
+    fn at(&self, finger: &mut Finger<BlockHeader>, index: usize) -> BlockHeader {
         match self {
-            Self::Columns(headers) => headers.at(index),
+            Self::Columns(headers) => headers.at_with(finger, index),
             Self::Records(headers) => headers.at(index).summary(),
         }
     }
@@ -144,8 +145,10 @@ impl SortedRun {
 
     /// The predicate and the number of entries of each block from `start` on.
     fn block_sizes(&self, start: usize) -> impl Iterator<Item = (Id, u64)> {
-        let blocks = self.firsts.iter_from(start).zip(start..);
-        blocks.map(|(first, index)| (first.predicate(), self.headers.at(index).entries.into()))
+        let (blocks, mut finger) = (self.firsts.iter_from(start).zip(start..), Finger::default());
+        blocks.map(move |(first, index)| {
+            (first.predicate(), self.headers.at(&mut finger, index).entries.into())
+        })
     }
 
     /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`

@@ -12,11 +12,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::room::{limit_tables, with_own_scratch};
-use self::{
-    room::{CacheKey, Lease},
-    stored::Stored,
-};
-use crate::{blocks::OpenFile, gallop};
+use self::{room::Lease, stored::Stored};
+pub(crate) use self::{room::spare_bytes, stored::Finger};
+use crate::{blocks::OpenFile, cache::Shelf, gallop};
 
 pub(crate) const PAGE_ITEMS: usize = 128;
 
@@ -44,9 +42,20 @@ struct Rest<T> {
     firsts: Table<T>,
     places: Table<Place>,
     files: Vec<Arc<OpenFile>>,
-    key: CacheKey,
+    cached: CachedPages<T>,
     /// The items after those pages, of which there is at least one.
     tail: Vec<T>,
+}
+
+/// For each [`PAGE_ITEMS`] pages, a place for the shelf that has those.
+#[derive(Debug)]
+struct CachedPages<T>(Vec<Shelf<Shelf<Vec<T>>>>);
+
+impl<T> Clone for CachedPages<T> {
+    /// A clone shares none, since it may grow in another way.
+    fn clone(&self) -> Self {
+        Self(self.0.iter().map(|_| Shelf::new(1)).collect())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -81,8 +90,14 @@ impl<T: TableItem> Table<T> {
     /// The item at `index`, unless that is beyond the end.
     #[inline]
     pub fn get(&self, index: usize) -> Option<T> {
+        self.get_with(&mut Finger::default(), index)
+    }
+
+    /// The same for a reader that keeps its `finger` between calls.
+    #[inline]
+    pub(crate) fn get_with(&self, finger: &mut Finger<T>, index: usize) -> Option<T> {
         self.head.get(index).copied().or_else(|| match &self.stored {
-            Some(stored) => stored.get(index),
+            Some(stored) => stored.get(finger, index),
             None => self.rest.as_ref()?.get(index - self.head.len()),
         })
     }
@@ -90,7 +105,12 @@ impl<T: TableItem> Table<T> {
     /// The item at `index`, which must be there.
     #[inline]
     pub fn at(&self, index: usize) -> T {
-        self.get(index).expect("an index within the table")
+        self.at_with(&mut Finger::default(), index)
+    }
+
+    #[inline]
+    pub(crate) fn at_with(&self, finger: &mut Finger<T>, index: usize) -> T {
+        self.get_with(finger, index).expect("an index within the table")
     }
 
     /// The last item.
@@ -116,7 +136,7 @@ impl<T: TableItem> Table<T> {
     #[inline]
     pub fn partition_point(&self, below: impl Fn(T) -> bool + Copy) -> usize {
         if let Some(stored) = &self.stored {
-            return stored.partition_point(below);
+            return stored.partition_point(&mut Finger::default(), 0, below);
         }
         match self.rest_if_head_is(below) {
             Some(rest) => self.head.len() + rest.partition_point(below),
@@ -127,8 +147,21 @@ impl<T: TableItem> Table<T> {
     /// The same among the items from `start` on. It is quickest if that item is near.
     #[inline]
     pub fn partition_point_from(&self, start: usize, below: impl Fn(T) -> bool + Copy) -> usize {
+        self.partition_point_with(&mut Finger::default(), start, below)
+    }
+
+    #[inline]
+    pub(crate) fn partition_point_with(
+        &self,
+        finger: &mut Finger<T>,
+        start: usize,
+        below: impl Fn(T) -> bool + Copy,
+    ) -> usize {
         if let Some(stored) = &self.stored {
-            return stored.partition_point_from(start, below);
+            return stored.partition_point(finger, start, below);
+        }
+        if start == 0 {
+            return self.partition_point(below);
         }
         match self.rest_if_head_is(below) {
             Some(rest) if self.get(start).is_some_and(below) => self.head.len() + rest.partition_point(below),
@@ -177,8 +210,8 @@ impl<T: TableItem> Table<T> {
 
 impl<T: TableItem> Rest<T> {
     fn new() -> Box<Self> {
-        let (firsts, places, files, key, tail) = Default::default();
-        Box::new(Self { firsts, places, files, key, tail })
+        let (firsts, places, files, tail) = Default::default();
+        Box::new(Self { firsts, places, files, cached: CachedPages(Vec::new()), tail })
     }
 
     /// How many items are in files.
@@ -212,7 +245,11 @@ impl<T: TableItem> Rest<T> {
     }
 
     fn page(&self, number: usize) -> Arc<Vec<T>> {
-        self.key.cached(number, || {
+        let shelf = self.cached.0[number / PAGE_ITEMS].get_or_read(0, || {
+            let shelf = Shelf::new(PAGE_ITEMS);
+            (shelf.bytes(), shelf)
+        });
+        shelf.get_or_read(number % PAGE_ITEMS, || {
             let place = self.places.at(number);
             let file = &self.files[place.file as usize];
             let bytes = file.read(place.offset, place.bytes as usize).unwrap_or_else(|error| error.raise());
@@ -221,7 +258,7 @@ impl<T: TableItem> Rest<T> {
             }
             let mut items = Vec::with_capacity(PAGE_ITEMS);
             unpack(&bytes, PAGE_ITEMS, &mut items).expect("a page that has been packed, or unpacked before");
-            items
+            (size_of_val(&items[..]), items)
         })
     }
 
@@ -241,6 +278,7 @@ impl<T: TableItem> Rest<T> {
             self.files.push(file.clone());
         }
         let (file, checksum) = (self.files.len() as u32 - 1, xxh3_64(bytes));
+        self.cached.0.resize_with(self.places.len() / PAGE_ITEMS + 1, || Shelf::new(1));
         self.places.push(Place { offset, bytes: bytes.len() as u32, file, checksum });
         self.firsts.push(first);
     }

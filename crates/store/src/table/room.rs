@@ -1,27 +1,21 @@
-//! What all the tables of a process share: room in memory, scratch files, and a cache of the pages that are in files.
+//! What all the tables of a process share: room in memory, and scratch files.
 
 use std::{
-    any::Any,
     cell::RefCell,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, OnceLock, PoisonError, Weak,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use super::PAGE_ITEMS;
 use tessera_disk as disk;
 
 use crate::blocks::OpenFile;
 
-/// One part in so many of the memory is for the cache.
+/// One part in so many of the memory is left to the [cache](crate::cache).
 const CACHE_PART: usize = 4;
-/// No item is larger.
-const PAGE_BYTES_MAX: usize = 32 * PAGE_ITEMS;
-/// A page has so many places in the cache, which it takes from the one that was used longest ago.
-const WAYS: usize = 8;
 /// A scratch file goes with its last page, so it must not have too many.
 const FILE_BYTES_MAX: u64 = 16 << 20;
 
@@ -51,27 +45,21 @@ impl NewestFile {
 }
 
 struct Limit {
-    leased_max: usize,
+    memory_bytes: usize,
     scratch: PathBuf,
     file: Mutex<NewestFile>,
-    /// In each set, the page that was used last comes first.
-    cache: Vec<Mutex<Vec<CachedPage>>>,
 }
-
-/// A table's key and the page's number, and its items.
-type CachedPage = ((u64, usize), Arc<dyn Any + Send + Sync>);
 
 /// Has the [tables](super::Table) of this process take no more than `memory_bytes` together, apart from a few pages each.
 /// The rest goes to nameless files in `scratch`. Until the first call they are all in memory, and later calls do nothing.
 pub fn limit_tables(memory_bytes: u64, scratch: &Path) {
     let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
-    let cache_bytes = memory_bytes / CACHE_PART;
-    LIMIT.get_or_init(|| Limit {
-        leased_max: memory_bytes - cache_bytes,
-        scratch: scratch.to_owned(),
-        file: Mutex::default(),
-        cache: (0..=cache_bytes / PAGE_BYTES_MAX / WAYS).map(|_| Mutex::default()).collect(),
-    });
+    LIMIT.get_or_init(|| Limit { memory_bytes, scratch: scratch.to_owned(), file: Mutex::default() });
+}
+
+/// What no table has leased.
+pub(crate) fn spare_bytes() -> usize {
+    LIMIT.get().map_or(usize::MAX, |limit| limit.memory_bytes.saturating_sub(LEASED.load(Relaxed)))
 }
 
 /// Bytes of the room, which are given back when it is dropped.
@@ -81,7 +69,8 @@ pub(super) struct Lease(usize);
 impl Lease {
     /// Takes more `bytes`, if they are left.
     pub fn extend(&mut self, bytes: usize) -> bool {
-        let leased_max = LIMIT.get().map_or(usize::MAX, |limit| limit.leased_max);
+        let leased_max =
+            LIMIT.get().map_or(usize::MAX, |limit| limit.memory_bytes - limit.memory_bytes / CACHE_PART);
         let more = |leased: usize| Some(leased + bytes).filter(|&more| more <= leased_max);
         LEASED.fetch_update(Relaxed, Relaxed, more).map(|_| self.0 += bytes).is_ok()
     }
@@ -128,41 +117,4 @@ pub(super) fn write(bytes: &[u8]) -> Option<(Arc<OpenFile>, u64)> {
     })?;
     disk::watched(|| file.file.write_all_at(bytes, offset)).ok()?;
     Some((file, offset))
-}
-
-/// Tells the pages of one table from all others. A clone gets a new one, since it may grow in another way.
-#[derive(Debug)]
-pub(super) struct CacheKey(u64);
-
-impl Default for CacheKey {
-    fn default() -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self(NEXT.fetch_add(1, Relaxed))
-    }
-}
-
-impl Clone for CacheKey {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
-impl CacheKey {
-    /// The page with this `number`, from the cache or else from `read`, which may ask for others.
-    pub fn cached<P: Any + Send + Sync>(&self, number: usize, read: impl FnOnce() -> P) -> Arc<P> {
-        let (key, cache) = ((self.0, number), &limit().cache);
-        let set =
-            &cache[((self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize + number) % cache.len()];
-        let lock = || set.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut pages = lock();
-        if let Some(way) = pages.iter().position(|page| page.0 == key) {
-            pages[..=way].rotate_right(1);
-            return pages[0].1.clone().downcast().expect("a table has one type of page");
-        }
-        drop(pages);
-        let (page, mut pages) = (Arc::new(read()), lock());
-        pages.truncate(WAYS - 1);
-        pages.insert(0, (key, page.clone()));
-        page
-    }
 }

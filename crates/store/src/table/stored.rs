@@ -4,21 +4,21 @@
 //! children. The top of the tree is in the segment's directory, with the table's first and last items. A page leaves out its own
 //! first item, which its parent has.
 //!
-//! A page that has been read stays with its parent while the process has [room](super::room), so that to reach it takes no lock.
+//! A page that has been read lies on a [shelf](crate::cache) of its parent. A reader keeps a [`Finger`] on its last leaf.
 
 use std::{
     io::{self, Write},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    PAGE_ITEMS, Table, TableItem,
-    room::{CacheKey, Lease},
-};
-use crate::{blocks::OpenFile, gallop};
+use super::{PAGE_ITEMS, Table, TableItem};
+use crate::{blocks::OpenFile, cache::Shelf, gallop};
 
 const PAGE_BITS: u32 = PAGE_ITEMS.ilog2();
 /// The most items in the top of a tree, which is read with every opening.
@@ -109,7 +109,13 @@ impl<T: TableItem> Table<T> {
             Top::Tree { len, first, last, root } => {
                 let count = len.checked_sub(1).filter(|&count| count < ITEMS_MAX)?;
                 let root = Page::new(root, [first, last], count, top_shift(count), check)?;
-                let stored = Stored { root, check, file: file.clone(), key: CacheKey::default() };
+                static OPENED: AtomicU64 = AtomicU64::new(0);
+                let stored = Stored {
+                    root: Arc::new(root),
+                    check,
+                    file: file.clone(),
+                    number: OPENED.fetch_add(1, Relaxed),
+                };
                 Some(Self { stored: Some(Arc::new(stored)), ..Self::default() })
             }
         }
@@ -119,21 +125,44 @@ impl<T: TableItem> Table<T> {
 #[derive(Debug)]
 pub(super) struct Stored<T> {
     /// It covers all items but the last, which is its bound.
-    root: Page<T>,
+    root: Arc<Page<T>>,
     check: PageCheck<T>,
     file: Arc<OpenFile>,
-    key: CacheKey,
+    /// No other table has it.
+    number: u64,
+}
+
+/// The leaf that a reader has used last. Its items are at hand without a lock, even if the cache evicts it.
+#[derive(Debug)]
+pub(crate) struct Finger<T> {
+    table: u64,
+    /// The index of its first item.
+    first: usize,
+    leaf: Option<Arc<Page<T>>>,
+}
+
+impl<T> Default for Finger<T> {
+    fn default() -> Self {
+        Self { table: 0, first: 0, leaf: None }
+    }
+}
+
+impl<T> Finger<T> {
+    /// The leaf's items and its bound, or none if it is not of this `table`.
+    #[inline]
+    fn items(&self, table: &Stored<T>) -> &[T] {
+        self.leaf.as_ref().filter(|_| self.table == table.number).map_or(&[], |leaf| &leaf.items)
+    }
 }
 
 #[derive(Debug)]
 struct Page<T> {
     /// Its own, and then its *bound*: the first item after all that it covers.
     items: Box<[T]>,
-    children: Box<[(Place, OnceLock<Box<Self>>)]>,
+    children: Option<(Box<[Place]>, Shelf<Self>)>,
     /// How many items of the table it covers. Each of its own stands for `1 << shift` of those.
     count: usize,
     shift: u32,
-    _lease: Lease,
 }
 
 impl<T: TableItem> Page<T> {
@@ -145,15 +174,16 @@ impl<T: TableItem> Page<T> {
         check: PageCheck<T>,
     ) -> Option<Self> {
         let (own, items) = (count.div_ceil(1 << shift), [&ends[..1], &packed.items, &ends[1..]].concat());
-        let children = Box::from_iter(packed.children.into_iter().map(|place| (place, OnceLock::new())));
-        (items.len() == own + 1 && children.len() == if shift == 0 { 0 } else { own } && check(&items))
-            .then(|| Self { items: items.into(), children, count, shift, _lease: Lease::default() })
+        let places = packed.children.into_boxed_slice();
+        let fits = items.len() == own + 1 && places.len() == if shift == 0 { 0 } else { own };
+        let children = (fits && shift > 0).then(|| (places, Shelf::new(own)));
+        (fits && check(&items)).then(|| Self { items: items.into(), children, count, shift })
     }
 
-    /// The child that has been kept, if any.
-    #[inline]
-    fn kept(&self, number: usize) -> Option<&Self> {
-        self.children.get(number)?.1.get().map(Box::as_ref)
+    fn bytes(&self) -> usize {
+        let children =
+            self.children.as_ref().map_or(0, |(places, shelf)| size_of_val(&**places) + shelf.bytes());
+        size_of_val(&*self.items) + children
     }
 
     /// The child in which the items stop being `below`. Its first item must be, and its bound must not.
@@ -173,86 +203,77 @@ impl<T: TableItem> Stored<T> {
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Option<T> {
+    pub fn get(&self, finger: &mut Finger<T>, index: usize) -> Option<T> {
+        let at_hand = finger.items(self).get(index.wrapping_sub(finger.first)).copied();
+        at_hand.or_else(|| self.get_elsewhere(finger, index))
+    }
+
+    #[inline(never)]
+    fn get_elsewhere(&self, finger: &mut Finger<T>, index: usize) -> Option<T> {
         match index {
             0 => Some(self.root.items[0]),
-            _ if index < self.root.count => Some(self.leaf_of(index, |items| items[index % PAGE_ITEMS])),
+            _ if index < self.root.count => {
+                *finger = self.leaf_of(index);
+                Some(finger.items(self)[index % PAGE_ITEMS])
+            }
             _ => (index == self.root.count).then(|| self.last()),
         }
     }
 
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = T> {
-        let leaves = (start - start % PAGE_ITEMS..self.root.count).step_by(PAGE_ITEMS);
-        let own = move |first: usize, items: &[T]| {
-            items[start.saturating_sub(first).min(items.len() - 1)..items.len() - 1].to_vec()
-        };
-        let last = (start <= self.root.count).then(|| self.last());
-        leaves.flat_map(move |first| self.leaf_of(first, |items| own(first, items))).chain(last)
+        let mut finger = Finger::default();
+        (start..self.len()).map_while(move |index| self.get(&mut finger, index))
     }
 
-    pub fn partition_point(&self, below: impl Fn(T) -> bool + Copy) -> usize {
-        match (below(self.root.items[0]), below(self.last())) {
-            (false, _) => 0,
-            (true, true) => self.len(),
-            (true, false) => self.search(&self.root, below),
-        }
-    }
-
-    pub fn partition_point_from(&self, start: usize, below: impl Fn(T) -> bool + Copy) -> usize {
-        let in_leaf = |items: &[T]| {
-            let point = gallop(start % PAGE_ITEMS, items.len(), |index| below(items[index]));
-            (point < items.len()).then_some(start - start % PAGE_ITEMS + point)
-        };
-        // A search that has only begun would read the first leaf in vain.
-        let near = (PAGE_ITEMS..self.root.count).contains(&start).then(|| self.leaf_of(start, in_leaf));
-        near.flatten().unwrap_or_else(|| self.partition_point(below).max(start))
-    }
-
-    fn search(&self, page: &Page<T>, below: impl Fn(T) -> bool + Copy) -> usize {
-        let number = page.last_below(below);
-        (number << page.shift)
-            + match page.kept(number) {
-                Some(child) => self.search(child, below),
-                None if page.shift == 0 => 1,
-                None => self.read_child(page, number, |child| self.search(child, below)),
-            }
-    }
-
-    /// Calls `take` with the items of the leaf that covers `index`, and with its bound.
-    #[inline]
-    fn leaf_of<R>(&self, index: usize, take: impl FnOnce(&[T]) -> R) -> R {
-        self.leaf_below(&self.root, index, take)
-    }
-
-    #[inline]
-    fn leaf_below<R>(&self, mut page: &Page<T>, index: usize, take: impl FnOnce(&[T]) -> R) -> R {
-        while page.shift > 0 {
-            let number = (index >> page.shift) % PAGE_ITEMS;
-            match page.kept(number) {
-                Some(child) => page = child,
-                None => return self.read_child(page, number, |child| self.leaf_below(child, index, take)),
+    pub fn partition_point(
+        &self,
+        finger: &mut Finger<T>,
+        start: usize,
+        below: impl Fn(T) -> bool + Copy,
+    ) -> usize {
+        if !matches!(finger.items(self), &[first, .., bound] if below(first) && !below(bound)) {
+            match (below(self.root.items[0]), below(self.last())) {
+                (false, _) => return start,
+                (true, true) => return self.len().max(start),
+                (true, false) => *finger = self.descend(|page| page.last_below(below)),
             }
         }
-        take(&page.items)
+        let items = finger.items(self);
+        let within = match start.checked_sub(finger.first) {
+            Some(from) if start > 0 => gallop(from, items.len(), |index| below(items[index])),
+            _ => items.partition_point(|&item| below(item)),
+        };
+        finger.first + within
+    }
+
+    fn leaf_of(&self, index: usize) -> Finger<T> {
+        self.descend(|page| (index >> page.shift) % PAGE_ITEMS)
+    }
+
+    /// Goes from the top to a leaf, through the children that `choose` names.
+    fn descend(&self, choose: impl Fn(&Page<T>) -> usize) -> Finger<T> {
+        let (mut first, mut reached) = (0, None::<Arc<Page<T>>>);
+        loop {
+            let parent = reached.as_ref().unwrap_or(&self.root);
+            let Some((places, shelf)) = &parent.children else {
+                return Finger {
+                    table: self.number,
+                    first,
+                    leaf: reached.or_else(|| Some(self.root.clone())),
+                };
+            };
+            let number = choose(parent);
+            first += number << parent.shift;
+            reached = Some(shelf.get_or_read(number, || {
+                let count = (parent.count - (number << parent.shift)).min(1 << parent.shift);
+                let ends = [parent.items[number], parent.items[number + 1]];
+                let page = self.read(places[number], ends, count, parent.shift - PAGE_BITS);
+                (page.bytes(), page)
+            }));
+        }
     }
 
     #[cold]
-    #[inline(never)]
-    fn read_child<R>(&self, parent: &Page<T>, number: usize, take: impl FnOnce(&Page<T>) -> R) -> R {
-        let ((place, kept), mut lease) = (&parent.children[number], Lease::default());
-        let (count, shift) = (parent.count - (number << parent.shift), parent.shift - PAGE_BITS);
-        let count = count.min(1 << parent.shift);
-        let read = || self.read(*place, [parent.items[number], parent.items[number + 1]], count, shift);
-        let child_bytes = if shift == 0 { 0 } else { size_of_val(&parent.children[0]) };
-        if lease
-            .extend(size_of::<Page<T>>() + (count.div_ceil(1 << shift) + 1) * (size_of::<T>() + child_bytes))
-        {
-            let page = Box::new(Page { _lease: lease, ..read() });
-            return take(kept.get_or_init(|| page));
-        }
-        take(&self.key.cached(place.offset as usize, read))
-    }
-
     fn read(&self, place: Place, ends: [T; 2], count: usize, shift: u32) -> Page<T> {
         let packed = self.file.read(place.offset, place.bytes.into()).unwrap_or_else(|error| error.raise());
         if xxh3_64(&packed) as u32 != place.checksum {
@@ -284,14 +305,17 @@ mod tests {
             model.sort_unstable();
             let table = through_file(&model).unwrap();
             assert_eq!((table.len(), table.is_empty(), table.last()), (len, len == 0, model.last().copied()));
+            let finger = &mut Finger::default();
             let ends = (0..3).flat_map(|it| [it.min(len), len.saturating_sub(it)]);
             for start in Vec::from_iter(ends.chain((0..2000).map(|_| random.usize(..=len)))) {
                 assert_eq!(table.get(start), model.get(start).copied());
+                assert_eq!(table.get_with(finger, start), model.get(start).copied());
                 assert!(table.iter_from(start).take(200).eq(model[start..].iter().copied().take(200)));
                 for bound in [random.usize(..=len + 1), start + random.usize(..300)] {
                     let point = model.partition_point(|&it| it < bound);
                     assert_eq!(table.partition_point(|it| it < bound), point);
                     assert_eq!(table.partition_point_from(start, |it| it < bound), point.max(start));
+                    assert_eq!(table.partition_point_with(finger, start, |it| it < bound), point.max(start));
                 }
             }
             assert!(table.iter().eq(model));
