@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
-use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId};
+use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot};
 
 /// A retry that comes after so many other updates is not told what its batch did.
 const EFFECTS_KEPT: usize = 10_000;
@@ -130,12 +130,22 @@ impl Batch {
         tessera_api::Batch { batch: id.to_owned(), triples: self.triples(), version, sequence }
     }
 
+    /// Whether it is one of the changes of a draft, and so in no version yet.
+    pub fn is_in_draft(&self) -> bool {
+        self.version == 0
+    }
+
+    /// Whether `version` holds it.
+    pub fn is_held_by(&self, version: u64) -> bool {
+        (self.version..self.withdrawn.unwrap_or(u64::MAX)).contains(&version)
+    }
+
     /// Whether `version` holds it, and an earlier one did.
     pub(crate) fn is_carried_into(&self, version: u64) -> bool {
         self.version < version && self.withdrawn.is_none_or(|withdrawn| withdrawn > version)
     }
 
-    fn saved(&self, created: bool) -> Outcome {
+    pub(crate) fn saved(&self, created: bool) -> Outcome {
         Outcome::Saved { created, triples: self.triples(), version: self.version, sequence: self.sequence }
     }
 }
@@ -201,17 +211,13 @@ impl Catalog {
 
     /// Whether changes to the next version are being refused.
     fn is_sealed(&self) -> bool {
-        self.attempt().is_some_and(|attempt| attempt.sealed)
+        self.attempt(Slot::Live).is_some_and(|attempt| attempt.sealed)
     }
 
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
         let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at } = upload;
         if let Some(before) = self.batches.get(id).cloned() {
-            if before.content_hash != content_hash {
-                return Err(Refusal::Conflict(id.to_owned()));
-            }
-            self.close(job);
-            return Ok(before.saved(false));
+            return self.repeat_batch(job, id, &before, upload);
         }
         if if_after.is_some_and(|sequence| self.last_sequence > sequence)
             || if_at.is_some_and(|it| it != self.position())
@@ -225,6 +231,9 @@ impl Catalog {
         // A client's text has the same hash as the backup's chunks, but also has what a purge has taken out of them.
         if restored.is_some() && self.jobs.get(&job).is_some_and(|job| job.purpose == Purpose::Upload) {
             return Err(Refusal::Restoring);
+        }
+        if restored.is_none() {
+            self.check_unlike_drafts(id, upload)?;
         }
         self.check_unchanged(if_match)?;
         self.check_unsealed()?;
@@ -251,8 +260,24 @@ impl Catalog {
             batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
         }
         let outcome = batch.saved(created);
+        self.free_id_in_drafts(id, batch.sequence);
         self.record_batch(id, batch);
         Ok(outcome)
+    }
+
+    /// The outcome of an upload under the id of a batch that was saved `before`.
+    pub(crate) fn repeat_batch(
+        &mut self,
+        job: JobId,
+        id: &str,
+        before: &Batch,
+        upload: &Upload,
+    ) -> Result<Outcome, Refusal> {
+        if before.content_hash != upload.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()));
+        }
+        self.close(job);
+        Ok(before.saved(false))
     }
 
     pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
@@ -323,6 +348,6 @@ impl Catalog {
     }
 
     fn check_unsealed(&self) -> Result<(), Refusal> {
-        if self.is_sealed() { Err(Refusal::Sealed) } else { Ok(()) }
+        if self.is_sealed() { Err(Refusal::Sealed) } else { self.check_no_publication() }
     }
 }

@@ -190,10 +190,13 @@ impl Catalog {
         self.drop_old_versions();
     }
 
-    /// Gives up the closures that only readers and steps keep.
+    /// Gives up the closures that only readers, steps and drafts keep.
     pub(crate) fn free_old_versions(&mut self) {
         let oldest = self.oldest_kept();
         self.close_reads(|_, version| version < oldest);
+        for (name, _) in self.drafts.clone().iter().filter(|(_, draft)| (1..oldest).contains(&draft.base)) {
+            self.rebase(name);
+        }
         self.main.change_log.head = self.main.change_log.head.max(oldest);
         self.free_large_steps(oldest);
     }

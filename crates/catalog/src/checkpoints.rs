@@ -80,7 +80,7 @@ pub struct Bundle {
 
 impl Catalog {
     pub(crate) fn checkpoint(&mut self, id: JobId, checkpoint: &Checkpoint) -> Result<(), Refusal> {
-        let attempt = self.open_attempt(id)?;
+        let (slot, attempt) = self.open_attempt(id)?;
         if checkpoint.number < attempt.checkpoints {
             return Ok(());
         }
@@ -89,8 +89,8 @@ impl Catalog {
             attempt.changesets.get(attempt.changesets_taken as usize..checkpoint.changesets_taken as usize);
         require(taken.is_some(), "only changesets that were given")?;
 
-        let mut closure = self.checkpointed().clone();
-        taken.into_iter().flatten().for_each(|changeset| self.apply_changeset(changeset, &mut closure));
+        let mut closure = self.checkpointed(slot).clone();
+        taken.into_iter().flatten().for_each(|changeset| self.apply_changeset(slot, changeset, &mut closure));
         closure.header = checkpoint.header.applied_to(&closure.header)?;
         closure.fixpoint = checkpoint.fixpoint;
         let mut replaced = Vec::new();
@@ -103,12 +103,12 @@ impl Catalog {
         }
         self.replace_bundles(id, &mut closure, &checkpoint.bundles)?;
         let layout = closure.layout;
-        self.run_mut().closure = Some(Arc::new(closure));
-        self.run_mut().round = Some(checkpoint.round);
-        self.attempt_mut().checkpoints += 1;
-        self.attempt_mut().changesets_taken = checkpoint.changesets_taken;
+        self.run_mut(slot).closure = Some(Arc::new(closure));
+        self.run_mut(slot).round = Some(checkpoint.round);
+        self.attempt_mut(slot).checkpoints += 1;
+        self.attempt_mut(slot).changesets_taken = checkpoint.changesets_taken;
         replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
-        self.report_mut().add_checkpoint(checkpoint);
+        self.report_mut(slot).add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);
         Ok(())
     }

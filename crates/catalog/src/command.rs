@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Checkpoint, Chunk, Event, FileId, Guard, Health, History, Holder, JobId, LayoutId, NewChunk, NewFile,
-    NodeId, Placement, Profile, Purpose, Remaining, Rules, Upload,
+    NodeId, Placement, Profile, PublishedDraft, Purpose, Remaining, Rules, ToDraft, Upload,
 };
 
 /// A request to change the catalog. Each yields [`Outcome::Done`] unless it says otherwise.
@@ -99,6 +99,20 @@ pub enum Command {
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
 
+    /// As [`SaveBatch`](Self::SaveBatch), but the batch goes to a draft, and its version is 0. An update that reads brings its `request`.
+    SaveInDraft { draft: ToDraft, job: JobId, batch: String, upload: Box<Upload>, request: Option<String> },
+    /// Leaves a batch out of a draft's closure, and out of the version that publishes the draft.
+    WithdrawInDraft { draft: ToDraft, batch: String },
+    /// The same for a change of rules.
+    SetRulesInDraft { draft: ToDraft, rules: Rules },
+    /// Names the [`Outcome::Run`] that makes a closure of the first so many `changes` of a draft, or of all. It may have ended, or be
+    /// waiting for its turn. With `rebase`, the latest version first becomes the draft's base.
+    StartDraftRun { draft: String, rebase: bool, changes: Option<usize>, at_ms: u64 },
+    /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
+    PublishDraft { job: JobId, draft: PublishedDraft, preview: u64, at_ms: u64 },
+    /// Forgets the draft of this name and id.
+    DiscardDraft { draft: String, id: u64 },
+
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     Purge { at_ms: u64 },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
@@ -140,7 +154,7 @@ pub enum Command {
     EndAttempt { term: u64, attempt: JobId, reason: String },
     /// Adds to the report of an attempt, open or not, that it got as far as this round.
     NoteRound { attempt: JobId, round: u32 },
-    /// Makes the last checkpoint the next [`Outcome::Version`]. `triples` counts the canonical form;
+    /// Makes the last checkpoint the next [`Outcome::Version`], or else the closure of its draft. `triples` counts the canonical form;
     /// `details` is JSON for the run's report.
     Publish { term: u64, attempt: JobId, triples: u64, details: String, at_ms: u64 },
     /// Adds to a run's report what it changed, as JSON.

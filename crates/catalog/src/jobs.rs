@@ -36,6 +36,8 @@ pub enum Purpose {
     Upload,
     /// Asking new writes to wait, so that an update that they keep overtaking can be saved. The catalog does not enforce it.
     Reservation,
+    /// Publishing this draft. Live changes wait meanwhile, since each would make its closure out of date.
+    Publication(String),
 }
 
 impl Catalog {
@@ -44,7 +46,7 @@ impl Catalog {
     pub fn is_closed(&self, job: JobId) -> bool {
         job.0 < self.next_job
             && !self.jobs.contains_key(&job)
-            && self.attempt().is_none_or(|attempt| attempt.id != job)
+            && self.attempts().all(|attempt| attempt.id != job)
     }
 
     /// Whether this catalog has not handed out that id. Only a committed job makes files, so if a file has it all the
@@ -72,6 +74,9 @@ impl Catalog {
 
     pub(crate) fn open(&mut self, owner: Holder, purpose: &Purpose) -> Result<JobId, Refusal> {
         self.check_current(owner)?;
+        if let Purpose::Publication(_) = purpose {
+            self.check_no_publication()?;
+        }
         if let Purpose::Read(version) = *purpose {
             let closure = self.closure(version).ok_or(Refusal::VersionDropped(version))?;
             // Such a reader cannot finish, and one after another would keep the version for ever.

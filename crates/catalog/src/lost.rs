@@ -13,7 +13,9 @@ use tessera_api::Purged;
 
 use crate::fork::Place;
 use crate::refusal::require;
-use crate::{Batch, Catalog, ChangeOfRules, History, JobId, Refusal, Restore, RulesId, RunState, Version};
+use crate::{
+    Batch, Catalog, ChangeOfRules, History, JobId, Refusal, Restore, RulesId, RunState, Slot, Version,
+};
 
 const EXAMPLES_MAX: usize = 5;
 /// More ids of jobs than thousands of recoveries pass over. So a restore closes those of a lost history even if no node has named them.
@@ -179,10 +181,12 @@ impl Catalog {
         let lost = Arc::make_mut(&mut self.lost);
         lost.events.extend(lacking);
         lost.known_to.insert(address.to_owned());
-        if self.main.run.is_some() {
-            let reason = format!("{address} has history that the cluster lacks");
-            self.end_waiting_purge(RunState::Failed(reason.clone()), at_ms);
-            self.end_run(&reason, RunState::Failed(reason.clone()), at_ms);
+        let reason = format!("{address} has history that the cluster lacks");
+        self.end_waiting_purge(RunState::Failed(reason.clone()), at_ms);
+        for slot in Slot::ALL {
+            if self.run(slot).is_some() {
+                self.end_run(slot, &reason, RunState::Failed(reason.clone()), at_ms);
+            }
         }
     }
 

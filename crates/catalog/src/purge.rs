@@ -15,7 +15,7 @@ use crate::change_log::ChangeLog;
 use crate::refusal::require;
 use crate::{
     Batch, Catalog, Chunk, Content, Event, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
-    Report, RunState, planted,
+    Report, Run, RunState, Slot, planted,
 };
 
 /// A purge that has been accepted, and has not published yet.
@@ -103,9 +103,9 @@ impl Catalog {
             Some(purge) => {
                 if self.running_purge().is_some() {
                     let reason = "the purge was extended to later batches";
-                    self.end_attempt(reason);
-                    self.note_lost_work(reason);
-                    self.discard_checkpoint();
+                    self.end_attempt(Slot::Live, reason);
+                    self.note_lost_work(Slot::Live, reason);
+                    self.go_back_to(Slot::Live, None);
                 }
                 self.drop_purge();
                 purge.run
@@ -210,6 +210,8 @@ impl Catalog {
         // A merge would write old terms into a new file.
         let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
+        self.drafts.clone().keys().for_each(|name| self.rebase(name));
+        self.drop_old_previews();
         while let Some(earlier) = self.main.closures.first_entry().filter(|entry| *entry.key() < version) {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));
@@ -229,8 +231,8 @@ impl Catalog {
     /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.
     pub(crate) fn advance_purges(&mut self) {
         if let Some(run) = self.purge.as_ref().filter(|_| self.main.run.is_none()).map(|purge| purge.run) {
-            self.begin_run(run);
-            self.report_mut().version = self.next_version();
+            self.main.run = Some(Run::new(run));
+            self.report_mut(Slot::Live).version = self.next_version();
         }
         let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
         let is_done = |report: &Report| {
@@ -261,7 +263,8 @@ impl Catalog {
 
     pub(crate) fn drop_unused_chunks(&mut self) {
         let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
-        let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here);
+        let of_drafts = self.draft_batches().flat_map(|(_, batch)| &batch.chunks);
+        let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here).chain(of_drafts);
         let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file));
         let unused =
             self.files.iter().filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tessera_api::LostBatches;
 
-use crate::{Batch, Catalog, Chunk, Content, JobId, NewChunk, Refusal};
+use crate::{Batch, Catalog, Chunk, Content, JobId, NewChunk, Refusal, Slot};
 
 /// So many are named.
 const NAMED_MAX: usize = 100;
@@ -27,8 +27,8 @@ impl Catalog {
 
     /// Those of them that the run in progress waits for.
     pub fn lost_input(&self) -> Option<LostBatches> {
-        let run = self.main.run.as_ref().filter(|run| run.attempt.is_none())?;
-        self.describe_lost(self.input_of(run).iter())
+        self.main.run.as_ref().filter(|run| run.attempt.is_none())?;
+        self.describe_lost(self.input_of(Slot::Live).iter())
     }
 
     /// Whether some of these chunks is on no node that is up.
@@ -36,10 +36,10 @@ impl Catalog {
         chunks.iter().any(|chunk| !self.files[&chunk.file].holders.iter().any(|node| self.is_up(*node)))
     }
 
-    /// The batches that the next attempt of `run` has to load.
-    pub(crate) fn input_of(&self, run: &crate::Run) -> Vec<String> {
-        let held = run.closure.as_ref().filter(|it| !self.is_unreachable(it));
-        self.changeset_for(&held.cloned().unwrap_or_default()).batches
+    /// The batches that the next attempt of a run has to load.
+    pub(crate) fn input_of(&self, slot: Slot) -> Vec<String> {
+        let held = self.run(slot).and_then(|run| run.closure.as_ref()).filter(|it| !self.is_unreachable(it));
+        self.changes_lacking(slot, &held.cloned().unwrap_or_default()).batches
     }
 
     fn describe_lost<'a>(&self, ids: impl Iterator<Item = &'a String>) -> Option<LostBatches> {
@@ -68,15 +68,18 @@ impl Catalog {
                 .into_iter()
                 .chain(self.main.closures.values().next_back())
                 .any(|it| it.batches.contains(batch.sequence));
-        let mut changesets = self.attempt().into_iter().flat_map(|attempt| &attempt.changesets);
+        let mut changesets = self.attempt(Slot::Live).into_iter().flat_map(|attempt| &attempt.changesets);
         // What a purge has rewritten may keep some of the old chunks.
         let starts_over = has_old_labels || self.running_purge().is_some();
         if starts_over || changesets.any(|it| it.batches.iter().any(|loaded| loaded == id)) {
-            self.end_attempt(&reason);
+            self.end_attempt(Slot::Live, &reason);
         }
         if starts_over && run.is_some() {
-            self.note_lost_work(&reason);
-            self.discard_checkpoint();
+            self.note_lost_work(Slot::Live, &reason);
+            self.go_back_to(Slot::Live, None);
+        }
+        if let Some(draft) = self.side.as_ref().map(|side| side.draft.clone()) {
+            self.forget_closure_of(&draft, &reason);
         }
         self.main.has_old_labels |= has_old_labels;
         if let Some(purge) = &mut self.purge {

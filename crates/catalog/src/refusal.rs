@@ -116,6 +116,12 @@ pub enum Refusal {
         "the backup has both sides of a forked history, one of which may hold triples that {0} has removed on the other, and a purge has erased which those were; salvage from the disks of one side, or say --keep-lost-batches to take both as they are"
     )]
     TwoHistories(String),
+    #[error("there is no draft {0}")]
+    UnknownDraft(String),
+    #[error("there are {0} drafts already; publish or discard one first")]
+    TooManyDrafts(usize),
+    #[error("draft {0} is being published, and other changes wait for that")]
+    Publishing(String),
 }
 
 impl Refusal {
@@ -133,6 +139,8 @@ impl Refusal {
                 | Self::Changed(_)
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
+                | Self::UnknownDraft(_)
+                | Self::TooManyDrafts(_)
                 | Self::Published { .. }
                 | Self::VersionDropped(_)
                 | Self::NotEmpty

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Checkpoint, JobId, Refusal};
+use crate::{Catalog, Checkpoint, JobId, Refusal, Slot};
 
 const REPORTS_MAX: usize = 64;
 const ATTEMPTS_MAX: usize = 100;
@@ -17,7 +17,7 @@ const ROUNDS_MAX: usize = 2_000;
 pub struct Report {
     /// How it stands.
     pub state: RunState,
-    /// The version that it published, or is to publish.
+    /// The version that it published, or is to publish. For the run of a draft, its base.
     pub version: u64,
     /// Whether it computed its closure anew.
     pub rebuild: bool,
@@ -140,16 +140,32 @@ impl Catalog {
     pub fn abandoned_attempts(&self) -> BTreeSet<JobId> {
         let is_abandoned =
             |state: &RunState| !matches!(state, RunState::Running | RunState::Erasing | RunState::Published);
-        let reports = self.reports.values().filter(|report| is_abandoned(&report.state));
+        let reports =
+            self.all_reports().map(|(_, report)| report).filter(|report| is_abandoned(&report.state));
         reports.flat_map(|report| &report.attempts).map(|attempt| attempt.id).collect()
     }
 
-    /// Opens the report of a new run, and returns the run's number.
+    /// The report of a recent run, live or of a draft.
+    pub fn report(&self, run: u64) -> Option<&Arc<Report>> {
+        self.reports.get(&run).or_else(|| self.draft_of_run(run)?.1.reports.get(&run))
+    }
+
+    /// Those reports by their runs: first the live ones, from the latest back.
+    pub fn all_reports(&self) -> impl Iterator<Item = (&u64, &Arc<Report>)> {
+        self.reports.iter().rev().chain(self.drafts.values().flat_map(|draft| &draft.reports))
+    }
+
+    pub(crate) fn new_run_id(&mut self) -> u64 {
+        self.last_run = self.last_run.max(self.reports.get_max().map_or(0, |(last, _)| *last)) + 1;
+        self.last_run
+    }
+
+    /// Opens the report of a new live run, and returns the run's number.
     pub(crate) fn add_report(&mut self, report: Report) -> u64 {
-        let run = self.reports.get_max().map_or(1, |(last, _)| last + 1);
+        let run = self.new_run_id();
         self.reports.insert(run, Arc::new(report));
         let is_open = |report: &Report| matches!(report.state, RunState::Running | RunState::Erasing);
-        let old = self.reports.range(..=run.saturating_sub(REPORTS_MAX as u64));
+        let old = self.reports.iter().rev().skip(REPORTS_MAX);
         for run in Vec::from_iter(old.filter(|(_, report)| !is_open(report)).map(|(run, _)| *run)) {
             self.reports.remove(&run);
         }
@@ -172,9 +188,16 @@ impl Catalog {
     }
 
     /// The report of the run in progress.
-    pub(crate) fn report_mut(&mut self) -> &mut Report {
-        let run = self.main.run.as_ref().expect("a run is in progress").id;
-        Arc::make_mut(&mut self.reports[&run])
+    pub(crate) fn report_mut(&mut self, slot: Slot) -> &mut Report {
+        self.report_of_mut(self.run(slot).expect("a run is in progress").id).expect("every run has a report")
+    }
+
+    pub(crate) fn report_of_mut(&mut self, run: u64) -> Option<&mut Report> {
+        let report = match self.draft_of_run(run).map(|(name, _)| name.clone()) {
+            Some(name) => self.draft_mut(&name).reports.get_mut(&run),
+            None => self.reports.get_mut(&run),
+        };
+        report.map(Arc::make_mut)
     }
 
     pub(crate) fn note_changes(
@@ -183,11 +206,11 @@ impl Catalog {
         changes: &str,
         contradictions: &BTreeMap<String, u64>,
     ) -> Result<(), Refusal> {
-        let report = self.reports.get_mut(&run).ok_or(Refusal::UnknownRun(run))?;
-        if report.version < self.last_purge.version {
+        let purged = self.last_purge.version;
+        let report = self.report_of_mut(run).ok_or(Refusal::UnknownRun(run))?;
+        if report.version < purged {
             return Err(Refusal::VersionDropped(report.version));
         }
-        let report = Arc::make_mut(report);
         report.changes = Some(changes.to_owned());
         report.contradictions = Some(contradictions.clone());
         Ok(())
@@ -196,8 +219,9 @@ impl Catalog {
     /// Notes that an attempt of a recent run got as far as `round`.
     pub(crate) fn note_round(&mut self, attempt: JobId, round: u32) {
         let place = |report: &Report| report.attempts.iter().position(|it| it.id == attempt);
-        if let Some((run, at)) = self.reports.iter().rev().find_map(|(run, it)| Some((*run, place(it)?))) {
-            let report = &mut Arc::make_mut(&mut self.reports[&run]).attempts[at];
+        let found = self.all_reports().find_map(|(run, it)| Some((*run, place(it)?)));
+        if let Some((run, at)) = found {
+            let report = &mut self.report_of_mut(run).expect("it was just found").attempts[at];
             report.last_round = report.last_round.max(round);
         }
     }

@@ -33,9 +33,10 @@ impl RulesId {
 }
 
 impl Catalog {
-    /// The rules that one of this catalog's versions is closed under.
+    /// The rules that one of this catalog's versions or previews is closed under.
     pub fn rules_of(&self, version: &Version) -> &Rules {
-        &self.rule_sets[&version.rules]
+        let preview = self.previews.get(&version.version);
+        preview.map_or_else(|| &self.rule_sets[&version.rules], |preview| &preview.files.rules)
     }
 
     /// Refuses rules that were made to have the id of others, since a version would be said to have those.

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use crate::drafts::{DraftRun, WaitingRun};
 use crate::{
-    Batch, Branch, Command, Copies, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node, NodeId,
-    Outcome, Placement, Purge, Refusal, Report, Restore, RuleSets, read_map,
+    Batch, Branch, Command, Copies, Draft, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
+    NodeId, Outcome, Placement, Preview, Purge, Refusal, Report, Restore, RuleSets, Slot, read_map,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -74,6 +75,24 @@ pub struct Catalog {
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
+    /// The drafts, by their names.
+    #[serde(default, deserialize_with = "read_map")]
+    pub drafts: OrdMap<String, Arc<Draft>>,
+    /// Their closures, by their numbers.
+    #[serde(default, deserialize_with = "read_map")]
+    pub previews: OrdMap<u64, Arc<Preview>>,
+    /// The run in the side slot.
+    #[serde(default)]
+    pub(crate) side: Option<DraftRun>,
+    /// The runs that wait for that slot, by their numbers.
+    #[serde(default)]
+    pub(crate) waiting_runs: BTreeMap<u64, WaitingRun>,
+    /// The number of the last run in either slot, or 0 if only `reports` tells.
+    #[serde(default)]
+    pub(crate) last_run: u64,
+    /// Rises with each change to any draft.
+    #[serde(default)]
+    pub(crate) draft_changes: u64,
 }
 
 impl Catalog {
@@ -82,6 +101,7 @@ impl Catalog {
         let mut next = self.clone();
         let outcome = next.dispatch(command)?;
         next.advance_purges();
+        next.advance_drafts();
         next.revision += 1;
         *self = next;
         Ok(outcome)
@@ -92,6 +112,7 @@ impl Catalog {
         !self.main.versions.is_empty()
     }
 
+    #[allow(clippy::too_many_lines, reason = "it is one table, with a row for each command")]
     fn dispatch(&mut self, command: &Command) -> Result<Outcome, Refusal> {
         use Command as C;
         match command {
@@ -104,6 +125,12 @@ impl Catalog {
             | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::StartRun { .. }
+            | C::SaveInDraft { .. }
+            | C::WithdrawInDraft { .. }
+            | C::SetRulesInDraft { .. }
+            | C::StartDraftRun { .. }
+            | C::PublishDraft { .. }
+            | C::DiscardDraft { .. }
             | C::Purge { .. }
                 if self.has_lost_history() =>
             {
@@ -111,7 +138,7 @@ impl Catalog {
             }
             C::Recovered { jobs_skipped } => {
                 // A history that was lost may have had the same terms.
-                self.end_attempt("the voters were restarted");
+                Slot::ALL.into_iter().for_each(|slot| self.end_attempt(slot, "the voters were restarted"));
                 self.forget_spared();
                 self.skip_jobs(*jobs_skipped)?
             }
@@ -148,6 +175,18 @@ impl Catalog {
             }
             C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
+            C::SaveInDraft { draft, job, batch, upload, request } => {
+                return self.save_in_draft(draft, (*job, batch), upload, request.as_ref());
+            }
+            C::WithdrawInDraft { draft, batch } => self.withdraw_in_draft(draft, batch)?,
+            C::SetRulesInDraft { draft, rules } => self.set_rules_in_draft(draft, rules)?,
+            C::StartDraftRun { draft, rebase, changes, at_ms } => {
+                return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);
+            }
+            C::PublishDraft { job, draft, preview, at_ms } => {
+                return self.publish_draft(*job, draft, *preview, *at_ms).map(Outcome::Version);
+            }
+            C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
             C::RewriteBatches { job, run, through, batches } => {
                 self.rewrite_batches(*job, *run, *through, batches)?
@@ -177,7 +216,7 @@ impl Catalog {
             C::EndAttempt { attempt, reason, .. } => self.give_up(*attempt, reason)?,
             C::NoteRound { attempt, round } => self.note_round(*attempt, *round),
             C::Publish { attempt, triples, details, at_ms, .. } => {
-                return self.publish(*attempt, *triples, details, *at_ms).map(Outcome::Version);
+                return self.publish(*attempt, *triples, details, *at_ms);
             }
             C::NoteChanges { run, changes, contradictions } => {
                 self.note_changes(*run, changes, contradictions)?

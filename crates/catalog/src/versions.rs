@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::refusal::require;
 use crate::{
-    Batch, Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Purpose,
-    Refusal, Rules, RulesId, RunState, Sequences, planted,
+    Batch, Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Outcome,
+    PublishedDraft, Purpose, Refusal, Rules, RulesId, RunState, Sequences, Slot, planted,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
@@ -35,6 +35,12 @@ pub struct Version {
     /// Tells it from a version with its number in another history. It is 0 in a record from a backup, or of release 0.3.
     #[serde(default)]
     pub stamp: u64,
+    /// When it was published, in Unix time. Release 0.3 did not record that.
+    #[serde(default)]
+    pub published_ms: Option<u64>,
+    /// The draft that it came from, if it did.
+    #[serde(default)]
+    pub draft: Option<Box<PublishedDraft>>,
 }
 
 /// The files of a version, or of a checkpoint on the way to one.
@@ -69,6 +75,18 @@ impl ClosureFiles {
     pub(crate) fn empty(layout: LayoutId, partitions: usize, rules: Rules) -> Self {
         Self { layout, partitions: vec![Vec::new(); partitions], rules, ..Self::default() }
     }
+
+    /// Puts a `merged` segment in the place of its `parts`, if `closure` has them all.
+    pub(crate) fn replace_parts(closure: &mut Arc<Self>, content: Content, parts: &[FileId], merged: FileId) {
+        let Content::Segment { layout, partition } = content else { return };
+        let segments = closure.partitions.get(partition as usize).filter(|_| closure.layout == layout);
+        if let Some(start) =
+            segments.and_then(|it| it.windows(parts.len()).position(|window| window == parts))
+        {
+            Arc::make_mut(closure).partitions[partition as usize]
+                .splice(start..start + parts.len(), [merged]);
+        }
+    }
 }
 
 impl Placement {
@@ -84,28 +102,39 @@ impl Catalog {
         &self.main.versions.get_max().expect("the cluster has been created").1
     }
 
-    /// The record of a version, if it has been published.
+    /// The record of a version, if it has been published, or of a [preview](crate::Preview) that is kept.
     pub fn version(&self, version: u64) -> Option<&Version> {
-        self.main.versions.get(&version).map(Arc::as_ref)
-    }
-
-    /// Names a published version as no other history or cluster does: its number, a dash, and 16 digits.
-    pub fn tag(&self, version: u64) -> Option<String> {
-        Some(format!("{version}-{:016x}", self.version(version)?.stamp ^ u64::from(self.cluster)))
-    }
-
-    /// The closure of a version, if it is kept. That of version 0 has no partitions.
-    pub fn closure(&self, version: u64) -> Option<Arc<ClosureFiles>> {
-        if version == 0 { Some(Arc::default()) } else { self.main.closures.get(&version).cloned() }
-    }
-
-    /// Whether two versions are kept, follow the same rules and number their terms alike.
-    pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
         self.main
-            .closures
-            .get(&one)
-            .zip(self.main.closures.get(&other))
-            .is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
+            .versions
+            .get(&version)
+            .map(Arc::as_ref)
+            .or_else(|| Some(&self.previews.get(&version)?.record))
+    }
+
+    /// Names a published version as no other history or cluster does: its number, a dash, and 16 digits. A preview has the number of its base.
+    pub fn tag(&self, version: u64) -> Option<String> {
+        let number = self.previews.get(&version).map_or(version, |preview| preview.base);
+        Some(format!("{number}-{:016x}", self.version(version)?.stamp ^ u64::from(self.cluster)))
+    }
+
+    /// The closure of a version or a preview, if it is kept. That of version 0 has no partitions.
+    pub fn closure(&self, version: u64) -> Option<Arc<ClosureFiles>> {
+        if version == 0 { Some(Arc::default()) } else { self.kept_closure(version).cloned() }
+    }
+
+    /// The same, but there is none of version 0.
+    pub fn kept_closure(&self, version: u64) -> Option<&Arc<ClosureFiles>> {
+        self.main.closures.get(&version).or_else(|| Some(&self.previews.get(&version)?.files))
+    }
+
+    /// Whether two versions are kept, follow the same rules and number their terms alike. A preview gives its new terms the ids
+    /// that later versions and other previews give to theirs, so it agrees only with its base.
+    pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
+        let are_related =
+            self.previews.get(&one.max(other)).is_none_or(|preview| preview.base == one.min(other));
+        let closures = self.kept_closure(one).zip(self.kept_closure(other));
+        are_related
+            && closures.is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
     }
 
     /// The nodes that are up and hold every segment of a partition, its homes first.
@@ -183,26 +212,22 @@ impl Catalog {
         self.latest().version.max(self.restore.as_ref().map_or(0, |restore| restore.last_seen)) + 1
     }
 
-    /// Whether the closure holds something that the next version must not.
-    pub(crate) fn is_outdated(&self, closure: &ClosureFiles) -> bool {
-        closure.rules != self.main.rules || self.withdrawn_in(closure).next().is_some()
-    }
-
     pub(crate) fn publish(
         &mut self,
         id: JobId,
         triples: u64,
         details: &str,
         at_ms: u64,
-    ) -> Result<u64, Refusal> {
-        let attempt = self.open_attempt(id)?;
-        let closure = self.checkpointed();
-        if let Some(&omitted) = self.missing_from(closure).first()
+    ) -> Result<Outcome, Refusal> {
+        let (slot, attempt) = self.open_attempt(id)?;
+        let closure = self.checkpointed(slot);
+        let lacking = self.changes_lacking(slot, closure);
+        if let Some(omitted) = lacking.batches.iter().find(|id| !lacking.forgotten.contains(id))
             && !planted("omitted-batch")
         {
             return Err(Refusal::OmitsBatch(omitted.clone()));
         }
-        if self.is_outdated(closure) {
+        if closure.rules != *self.rules_to_apply(slot) || !lacking.forgotten.is_empty() {
             return Err(Refusal::Outdated);
         }
         if !closure.fixpoint || attempt.checkpoints == 0 {
@@ -211,11 +236,38 @@ impl Catalog {
         if let Some(partition) = self.partition_short_of_copies(closure) {
             return Err(Refusal::PartitionShortOfCopies(partition));
         }
+        if slot == Slot::Side {
+            self.record_preview(triples, details, at_ms);
+            return Ok(Outcome::Done);
+        }
         self.check_remains()?;
-        Ok(self.record_version(triples, details, at_ms))
+        Ok(Outcome::Version(self.publish_checkpoint(triples, details, at_ms)))
     }
 
-    pub(crate) fn record_version(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
+    pub(crate) fn publish_checkpoint(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
+        let version =
+            self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, None, at_ms);
+        self.report_mut(Slot::Live).details = details.to_owned();
+        let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
+        self.publish_purge(version);
+        self.end_run(Slot::Live, "fixpoint", state, at_ms);
+        self.drop_old_versions();
+        version
+    }
+
+    /// A cluster that goes on from old disks skips a random number of jobs. The time tells if it was resumed with its memory.
+    pub(crate) fn new_stamp(&self, at_ms: u64) -> u64 {
+        xxh3_64_with_seed(&at_ms.to_le_bytes(), self.next_job)
+    }
+
+    /// Makes `closure` the next version, which lists all changes that were waiting.
+    pub(crate) fn record_version(
+        &mut self,
+        closure: Arc<ClosureFiles>,
+        triples: u64,
+        draft: Option<PublishedDraft>,
+        at_ms: u64,
+    ) -> u64 {
         let version = self.next_version();
         let rules = self.add_rule_set(self.main.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
@@ -235,23 +287,20 @@ impl Catalog {
             withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
             rules,
             triples,
-            // A cluster that goes on from old disks skips a random number of jobs. The time tells if it was resumed with its memory.
-            stamp: xxh3_64_with_seed(&at_ms.to_le_bytes(), self.next_job),
+            stamp: self.new_stamp(at_ms),
+            // Clocks differ, and a later version must not have an earlier date.
+            published_ms: Some(at_ms).max(self.latest().published_ms),
+            draft: draft.map(Box::new),
         };
-        self.main.closures.insert(version, Arc::new(self.checkpointed().clone()));
+        self.main.closures.insert(version, closure);
         self.main.versions.insert(version, Arc::new(record));
         self.main.pending.clear();
         self.main.has_old_labels = false;
-        self.report_mut().details = details.to_owned();
-        let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
-        self.publish_purge(version);
-        self.end_run("fixpoint", state, at_ms);
-        self.drop_old_versions();
         version
     }
 
     pub(crate) fn place(&mut self, layout: LayoutId, placement: &Placement) -> Result<(), Refusal> {
-        if self.attempt().is_some() && self.checkpointed().layout == layout {
+        if self.is_in_use(layout) && *self.layouts[&layout] != *placement {
             return Err(Refusal::Busy);
         }
         require(!placement.homes.is_empty(), "a partition")?;
@@ -276,12 +325,14 @@ impl Catalog {
             return Err(Refusal::Superseded);
         };
         self.add_new_file(job, merged, content)?;
-        for closure in self.main.closures.values_mut().filter(|closure| closure.layout == layout) {
-            let segments = &closure.partitions[partition as usize];
-            if let Some(start) = segments.windows(replaced.len()).position(|window| window == replaced) {
-                let segments = &mut Arc::make_mut(closure).partitions[partition as usize];
-                segments.splice(start..start + replaced.len(), [merged.label.id]);
-            }
+        let replace =
+            |closure: &mut _| ClosureFiles::replace_parts(closure, content, replaced, merged.label.id);
+        self.main.closures.values_mut().for_each(replace);
+        for number in Vec::from_iter(self.previews.keys().copied()) {
+            replace(&mut Arc::make_mut(&mut self.previews[&number]).files);
+        }
+        if let Some(side) = &mut self.side {
+            side.merges.push((replaced.to_vec(), merged.label.id));
         }
         self.drop_unused_segments(layout, partition as usize, &[replaced, &[merged.label.id]].concat());
         Ok(())
@@ -301,9 +352,12 @@ impl Catalog {
 
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
+        self.drop_old_previews();
         let latest = self.latest().version;
         for (version, closure) in self.main.closures.clone().range(..latest) {
-            let is_old = *version < self.oldest_kept() && !self.is_kept_for_changes(*version);
+            let is_old = *version < self.oldest_kept()
+                && !self.is_kept_for_changes(*version)
+                && !self.is_a_base(*version);
             if (is_old || self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
@@ -315,7 +369,7 @@ impl Catalog {
 
     /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
     /// To be gone is not enough: a node that was only cut off comes back with its copies.
-    fn is_beyond_repair(&self, closure: &ClosureFiles) -> bool {
+    pub(crate) fn is_beyond_repair(&self, closure: &ClosureFiles) -> bool {
         self.irregular_files(closure).any(|id| {
             let holders = &self.files[id].holders;
             self.is_any_lost(&[*id])
@@ -368,8 +422,10 @@ impl Catalog {
         }
     }
 
-    /// The kept versions and the run's checkpoint.
+    /// The previews, the kept versions and the runs' checkpoints. The live ones come last.
     pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<ClosureFiles>> {
-        self.main.closures.values().chain(self.main.run.as_ref().and_then(|run| run.closure.as_ref()))
+        let checkpoint = |slot| self.run(slot).and_then(|run| run.closure.as_ref());
+        let of_drafts = self.previews.values().map(|preview| &preview.files).chain(checkpoint(Slot::Side));
+        of_drafts.chain(self.main.closures.values()).chain(checkpoint(Slot::Live))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_catalog::{Catalog, Command, Holder, LayoutId, NodeId, Placement, Profile, Rules, policy};
+use tessera_catalog::{Catalog, Command, Holder, LayoutId, NodeId, Placement, Profile, Rules, Slot, policy};
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
@@ -129,7 +129,7 @@ fn an_attempt_waits_for_no_partition_to_move() {
         let mut catalog = cluster(machines, nodes_each, workers);
         let (before, mut nodes) = (current(&catalog), catalog.usable_nodes());
         let lost = lose_one.then(|| nodes.pop_first().unwrap());
-        catalog.apply(&policy::next_attempt(&catalog, &nodes, 0).unwrap()).unwrap();
+        catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
         let after = current(&catalog);
         let held = before.homes.iter().filter(|homes| lost.is_some_and(|it| homes.contains(&it))).count();
         assert_eq!(movement(&before, &after), (held, 0), "{machines} x {nodes_each}");
@@ -148,7 +148,7 @@ fn an_attempt_waits_for_no_partition_to_move() {
 fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
     for (machines, nodes_each, workers) in SHAPES {
         let mut catalog = cluster(machines, nodes_each, workers);
-        let attempt = catalog.attempt().unwrap().id;
+        let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
         catalog.apply(&Command::Drain { node: NodeId(0), draining: true }).unwrap();
         let usable = catalog.usable_nodes();
@@ -174,7 +174,7 @@ fn most<K: Ord>(keys: impl Iterator<Item = K>) -> usize {
 
 /// Ends the attempt, and lets the coordinator move partitions as it would between runs.
 fn settle(catalog: &mut Catalog) {
-    let attempt = catalog.attempt().unwrap().id;
+    let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
     if let Some(command) = policy::rebalance(catalog, &BTreeSet::new()) {
         catalog.apply(&command).unwrap();
@@ -201,7 +201,9 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
             for node in &lost {
                 catalog.apply(&Command::Drain { node: *node, draining: true }).unwrap();
             }
-            catalog.apply(&policy::next_attempt(&catalog, &catalog.usable_nodes(), 0).unwrap()).unwrap();
+            catalog
+                .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
+                .unwrap();
             let resumed = current(&catalog);
             let mut copied = Vec::from_iter(before.homes.iter().zip(&resumed.homes));
             copied.retain(|(old, _)| old.iter().any(|node| lost.contains(node)));
@@ -227,7 +229,9 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
                 let holder = Holder { node: *node, incarnation: catalog.nodes[node].profile.incarnation };
                 catalog.apply(&Command::Ready { holder, missing: Vec::new() }).unwrap();
             }
-            catalog.apply(&policy::next_attempt(&catalog, &catalog.usable_nodes(), 0).unwrap()).unwrap();
+            catalog
+                .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
+                .unwrap();
             settle(&mut catalog);
             assert_eq!(catalog.machines(current(&catalog).nodes()), 200);
             note("copies made for a join", movement(&shrunk, &current(&catalog)).0);

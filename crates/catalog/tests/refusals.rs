@@ -7,7 +7,8 @@ use tessera_catalog::Command::{self, *};
 use tessera_catalog::coordinator::{Coordinator, DiskUse, Observation, Saved, Step, WaitForHolders};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
-    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Upload, Version,
+    NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Slot, Upload,
+    Version,
 };
 use tessera_rules::RuleFile;
 
@@ -351,7 +352,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
 #[test]
 fn the_coordinator_lifts_a_guard_later_after_each_setback() {
     let (mut catalog, now) = (running(), Instant::now());
-    let mut coordinator = Coordinator::new(0, None, now);
+    let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
     for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
         let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
         catalog.apply(&SetRules { rules: Arc::new(rules), at_ms: 0 }).unwrap();
@@ -382,7 +383,7 @@ fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
         for command in [saved, Join { profile: third }, ready, silence(0), silence(1)] {
             catalog.apply(&command).unwrap();
         }
-        let mut coordinator = Coordinator::new(0, None, now);
+        let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
         let starts_afresh = |seconds: &u64| {
             let now = now + Duration::from_secs(*seconds);
             coordinator.answering([2, 3, 4].map(NodeId).into());
@@ -408,10 +409,10 @@ fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
         let (mut wait, mut coordinator) = (WaitForHolders::default(), None);
         let starts_afresh = |seconds: &u64| {
             let now = start + Duration::from_secs(*seconds);
-            wait.look(&catalog, now);
+            wait.look(&catalog, Slot::Live, now);
             if seconds.is_multiple_of(lasts) {
                 catalog.apply(&Elected { term: seconds + 1 }).unwrap();
-                coordinator = Some(Coordinator::new(seconds + 1, None, now).after(wait));
+                coordinator = Some(Coordinator::new(Slot::Live, seconds + 1, None, now).after(wait));
             }
             let coordinator = coordinator.as_mut().unwrap();
             coordinator.answering([2, 3, 4].map(NodeId).into());
@@ -434,7 +435,7 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
         for command in recorded.into_iter().chain([seal, Elected { term: 1 }]) {
             catalog.apply(&command).unwrap();
         }
-        let mut coordinator = Coordinator::new(1, None, now);
+        let mut coordinator = Coordinator::new(Slot::Live, 1, None, now);
         let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
         for (member, sharing, changes) in [(0, 7, whole.changes), (1, sharing, Vec::new())] {
             assert!(matches!(coordinator.next(&catalog, &observed), Step::Wait(_)));
@@ -455,7 +456,7 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
         }
         let expected = if sharing == 7 { (1, 10) } else { (0, 0) };
         assert_eq!((catalog.latest().version, catalog.latest().triples), expected);
-        assert!(catalog.attempt().is_none());
+        assert!(catalog.attempt(Slot::Live).is_none());
     }
 }
 
@@ -473,7 +474,7 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
         let (mut catalog, start) = (running(), Instant::now());
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2), NodeId(0)]] };
         catalog.apply(&StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
-        let mut coordinator = Coordinator::new(0, None, start);
+        let mut coordinator = Coordinator::new(Slot::Live, 0, None, start);
         let observe = |second: u64, is_slow: bool| Observation {
             now: start + Duration::from_secs(second),
             at_ms: second * 1000,
@@ -594,7 +595,7 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
             catalog.apply(command).unwrap();
         }
         assert_eq!(
-            catalog.attempt().unwrap().changesets,
+            catalog.attempt(Slot::Live).unwrap().changesets,
             [Changeset { batches: vec!["a".into()], forgotten: vec![] }]
         );
         assert_eq!(catalog.apply(&TurnToRebuild { term: 0, attempt: ATTEMPT }), Err(Refusal::Superseded));
@@ -613,7 +614,7 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
         catalog.apply(&StartRun { rebuild: true, at_ms: 0 }).unwrap();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
         catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
-        let attempt = catalog.attempt().unwrap().id;
+        let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
         catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     }
@@ -651,7 +652,7 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     }
     let placement = Placement { homes: vec![vec![NodeId(2), NodeId(4)]] };
     catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }).unwrap();
-    let attempt = catalog.attempt().unwrap().id;
+    let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
     catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
     assert!(catalog.main.closures.keys().eq(&[1, 2]));
@@ -670,7 +671,7 @@ fn publish_another(catalog: &mut Catalog) {
     let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
     let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
     catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
-    let attempt = catalog.attempt().unwrap().id;
+    let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
     catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
 }
@@ -715,10 +716,10 @@ fn with_large_steps() -> Catalog {
 fn a_run_is_no_runaway_while_large_steps_take_its_room() {
     let (mut catalog, start) = (with_large_steps(), Instant::now());
     let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
-    let mut coordinator = Coordinator::new(0, None, start);
+    let mut coordinator = Coordinator::new(Slot::Live, 0, None, start);
     let (mut proposed, at) = (Vec::new(), |seconds| start + Duration::from_secs(seconds));
     for now in (0..60).map(at) {
-        if catalog.main.run.is_some() && catalog.attempt().is_none() {
+        if catalog.main.run.is_some() && catalog.attempt(Slot::Live).is_none() {
             let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
             catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
         }

@@ -39,6 +39,10 @@ impl Consensus {
                 self.confirm_history(Some(batch)).await?
             }
             Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
+            Command::SaveInDraft { .. }
+            | Command::WithdrawInDraft { .. }
+            | Command::SetRulesInDraft { .. }
+            | Command::PublishDraft { .. } => self.confirm_history(None).await?,
             Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}
         }
@@ -53,6 +57,7 @@ impl Consensus {
                     self.outwait(it, |run| run.attempt.as_ref().is_some_and(|attempt| attempt.sealed)).await?
                 }
                 Err(Error::Refused(it @ Refusal::Guarded)) => self.outwait(it, |run| run.guarded).await?,
+                Err(Error::Refused(it @ Refusal::Publishing(_))) => self.outwait_publication(it).await?,
                 result => return result,
             }
         }
@@ -131,6 +136,13 @@ impl Consensus {
         while Instant::now() < lost_at() {
             sleep_until(lost_at()).await;
         }
+    }
+
+    async fn outwait_publication(&self, refusal: Refusal) -> Result<(), Error> {
+        let job = |catalog: &Catalog| catalog.publication().map(|(job, _)| job);
+        let (before, mut catalog) = (job(&self.local()), self.watch());
+        let ended = timeout(SEAL_PATIENCE, catalog.wait_for(|now| before.is_none() || job(now) != before));
+        Ok(ended.await.map(drop).map_err(|_| refusal)?)
     }
 
     async fn outwait(&self, refusal: Refusal, holds_back: fn(&Run) -> bool) -> Result<(), Error> {

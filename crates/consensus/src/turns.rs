@@ -80,9 +80,16 @@ impl Ordering {
     pub fn of(command: &Command) -> Option<Self> {
         use Command as C;
         let (line, only_adds) = match command {
-            C::SaveBatch { upload, .. } => (Line::Clients, upload.only_adds()),
+            C::SaveBatch { upload, .. } | C::SaveInDraft { upload, .. } => {
+                (Line::Clients, upload.only_adds())
+            }
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
+            C::StartDraftRun { rebase: true, .. } => (Line::Clients, true),
             C::Withdraw { .. }
+            | C::WithdrawInDraft { .. }
+            | C::SetRulesInDraft { .. }
+            | C::PublishDraft { .. }
+            | C::DiscardDraft { .. }
             | C::Purge { .. }
             | C::Restore { .. }
             | C::CancelRun { .. }
@@ -125,6 +132,7 @@ impl Ordering {
             C::Erased { .. }
             | C::Spared { .. }
             | C::NoteRound { .. }
+            | C::StartDraftRun { rebase: false, .. }
             | C::NoteEffect { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
@@ -145,7 +153,15 @@ pub fn is_an_operators(command: &Command) -> bool {
     use Command as C;
     let is_a_writers = matches!(
         command,
-        C::SaveBatch { .. } | C::Withdraw { .. } | C::StartRun { .. } | C::CancelRun { .. }
+        C::SaveBatch { .. }
+            | C::Withdraw { .. }
+            | C::StartRun { .. }
+            | C::CancelRun { .. }
+            | C::SaveInDraft { .. }
+            | C::WithdrawInDraft { .. }
+            | C::StartDraftRun { .. }
+            | C::PublishDraft { .. }
+            | C::DiscardDraft { .. }
     );
     !is_a_writers && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
 }

@@ -52,7 +52,7 @@ impl HistoryRoom {
                 "this history needs nodes with more --memory",
             ));
         }
-        let is_reasoning = self.node.consensus.local().attempt().is_some();
+        let is_reasoning = self.node.consensus.local().is_reasoning();
         let room = if is_reasoning { shares.uploads } else { shares.histories() };
         let taken =
             self.all.0.fetch_update(Relaxed, Relaxed, |held| Some(held + more).filter(|it| *it <= room));

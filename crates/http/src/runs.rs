@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Refusal, Report, RunState};
+use tessera_catalog::{Catalog, Command, Refusal, Report, RunState, Slot};
 use tessera_node::{Node, now_ms};
 use tessera_run::{details_so_far, start_run};
 use tokio::time::timeout;
@@ -97,7 +97,7 @@ async fn report(
         catalog = node.consensus.local();
     }
     let report = catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
-    let details = match catalog.attempt().filter(|_| is_running(&catalog)) {
+    let details = match catalog.attempt(Slot::Live).filter(|_| is_running(&catalog)) {
         Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),
     };

@@ -63,7 +63,7 @@ impl Node {
     fn weigh_catalog(&self) -> (Weight, u64) {
         let mut weighings = self.weighings.lock();
         let (catalog, room_bytes) = (self.consensus.local(), self.config.memory().catalog());
-        let (weight, gained) = weighings.weigh(&catalog, catalog.attempt().map(|attempt| attempt.id));
+        let (weight, gained) = weighings.weigh(&catalog, catalog.attempts().map(|attempt| attempt.id).min());
         if weight.is_full(room_bytes / 4 * 3) && !std::mem::replace(&mut weighings.is_nearly_full, true) {
             tracing::warn!(
                 bytes = weight.bytes,

@@ -6,7 +6,7 @@
 //!        └─ child (a process of its own)       runs the engine, writes new segments
 //! ```
 //!
-//! The catalog knows which attempt is open, and refuses anything from another. So a timeout here can only
+//! There is one of each for either [`Slot`]. The catalog knows which attempts are open, and refuses anything from another. So a timeout here can only
 //! end an attempt, and the next one goes on from the last checkpoint. Between runs, `merge` keeps the
 //! number of segments small.
 
@@ -22,7 +22,7 @@ mod segment_files;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Command, JobId, Outcome, RulesId};
+use tessera_catalog::{Command, JobId, Outcome, RulesId, Slot};
 use tessera_node::{Error, Node, now_ms};
 use tessera_rules::RuleFile;
 
@@ -36,8 +36,8 @@ const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 /// Starts this node's part in runs.
 pub fn start(node: &Arc<Node>) {
     node.network.handle(async |_: calls::Ping| ());
-    node.spawn("coordinator", coordinator::start(node));
-    node.spawn("member", member::take_part(node.clone()));
+    coordinator::start(node);
+    Slot::ALL.into_iter().for_each(|slot| node.spawn("member", member::take_part(node.clone(), slot)));
     node.spawn("merge", merge::keep_merging(node.clone()));
 }
 

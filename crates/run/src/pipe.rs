@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Change, FileId, JobId, Label, NodeId, Rules};
+use tessera_catalog::{Change, FileId, JobId, Label, NodeId, Rules, Slot};
 use tessera_engine::{Header, Statistics};
 use tessera_node::Config;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -23,6 +23,7 @@ pub struct AttemptSpec {
     pub memory_bytes: u64,
     /// Other clusters number their attempts alike.
     pub cluster: u32,
+    pub slot: Slot,
     pub attempt: JobId,
     /// Each member and its advertised address, in the order of their processes.
     pub members: Vec<(NodeId, String)>,

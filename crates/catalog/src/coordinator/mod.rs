@@ -25,7 +25,7 @@ use self::step::LOOK_EVERY;
 pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
 pub use self::wait::WaitForHolders;
-use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunState, policy};
+use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunState, Slot, policy};
 
 /// How long to wait for the only holders of a segment, as while a whole cluster starts, before
 /// recomputing the closure without them.
@@ -53,8 +53,9 @@ const PAUSE_AFTER_STOP: Duration = Duration::from_secs(15);
 /// The time doubles with each further setback, so any run that can end is given long enough at last.
 const GUARD_TIME: Duration = Duration::from_secs(600);
 
-/// The coordinator of one term.
+/// The coordinator of one slot in one term.
 pub struct Coordinator {
+    slot: Slot,
     term: u64,
     run_every: Option<Duration>,
     avoided: AvoidedNodes,
@@ -84,8 +85,9 @@ struct RetryState {
 
 impl Coordinator {
     /// With `run_every`, a run starts that long after the last if there is news.
-    pub fn new(term: u64, run_every: Option<Duration>, now: Instant) -> Self {
+    pub fn new(slot: Slot, term: u64, run_every: Option<Duration>, now: Instant) -> Self {
         Self {
+            slot,
             term,
             run_every,
             avoided: AvoidedNodes::default(),
@@ -134,13 +136,15 @@ impl Coordinator {
         if observed.now < self.not_before {
             return Step::Wait(self.not_before);
         }
-        let (command, pause) = match (&catalog.main.run, answering) {
+        let (command, pause) = match (catalog.run(self.slot), answering) {
             (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => (
                 Some(Command::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }),
                 PAUSES.0,
             ),
-            (Some(_), _) if catalog.check_remains().is_err() => (None, LOOK_EVERY / 5),
+            (Some(_), _) if catalog.check_may_attempt(self.slot).is_err() => {
+                return Step::Wait(observed.now + LOOK_EVERY / 5);
+            }
             (Some(_), None) => return Step::PingNodes,
             (Some(run), Some(answering)) => {
                 (self.attempt(catalog, run, &answering, observed), LOOK_EVERY / 5)
@@ -152,9 +156,9 @@ impl Coordinator {
 
     /// Takes note of the attempts and runs that have ended or begun.
     fn follow(&mut self, catalog: &Catalog, &Observation { now, at_ms, .. }: &Observation) {
-        self.avoided.note_run(catalog.main.run.as_ref().map(|run| run.id));
+        self.avoided.note_run(catalog.run(self.slot).map(|run| run.id));
         let ended = self.tracker.take_if(|tracker| catalog.is_closed(tracker.attempt()));
-        let progress = catalog.main.run.as_ref().map(|run| (run.id, run.round));
+        let progress = catalog.run(self.slot).map(|run| (run.id, run.round));
         if self.tracker.is_some() {
             return;
         } else if progress != self.tries.progress {
@@ -163,13 +167,13 @@ impl Coordinator {
         } else if let Some(ended) = ended {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
-        if catalog.term == self.term && catalog.attempt().is_some() {
-            self.tracker = Some(AttemptTracker::new(catalog, now, at_ms));
+        if catalog.term == self.term && catalog.attempt(self.slot).is_some() {
+            self.tracker = Some(AttemptTracker::new(catalog, self.slot, now, at_ms));
         }
     }
 
     fn expired_guard(&mut self, catalog: &Catalog, now: Instant) -> Option<Guard> {
-        let guard = catalog.guard()?;
+        let guard = catalog.guard().filter(|_| self.slot == Slot::Live)?;
         self.guard.take_if(|(seen, _)| *seen != guard);
         let (_, since) = *self.guard.get_or_insert((guard, now));
         (now - since >= GUARD_TIME * (1 << (guard.setback - 1).min(16))).then_some(guard)
@@ -178,7 +182,7 @@ impl Coordinator {
     /// What to do when no run is in progress.
     fn when_idle(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
         let (idle, at_ms) = (observed.now - self.idle_since, observed.at_ms);
-        if !catalog.is_created() || catalog.is_incomplete() {
+        if self.slot == Slot::Side || !catalog.is_created() || catalog.is_incomplete() {
             return None;
         }
         let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
@@ -212,15 +216,20 @@ impl Coordinator {
         let present = if has_machines(&quick) { quick } else { present };
         let nodes = self.avoided.choose(present, has_machines, observed.now);
 
-        if let Some(waited) = self.wait.look(catalog, observed.now) {
+        if let Some(waited) = self.wait.look(catalog, self.slot, observed.now) {
             // After a time without a leader, the holders may be just about to report in.
-            let (patience, led) = (patience(catalog, run), observed.now - self.elected_at);
+            let (patience, led) = (patience(catalog, self.slot, run), observed.now - self.elected_at);
             if waited < patience || led < patience.min(PATIENCE) {
                 return None;
             }
         }
-        policy::next_attempt(catalog, &nodes, observed.at_ms)
-            .filter(|_| catalog.term == self.term && has_its_input(catalog, run))
+        if let Some(batch) = input_out_of_reach(catalog, self.slot) {
+            // Other drafts are waiting, and the next request for this one starts another run.
+            let reason = format!("no node that is up has all of batch {batch}");
+            self.tries.failure = (self.slot == Slot::Side).then_some(reason);
+            return None;
+        }
+        policy::next_attempt(catalog, self.slot, &nodes, observed.at_ms).filter(|_| catalog.term == self.term)
     }
 }
 
@@ -237,17 +246,17 @@ impl RetryState {
 }
 
 /// How long to wait for the holders of a run's closure, which is out of reach.
-fn patience(catalog: &Catalog, run: &Run) -> Duration {
-    if run.round.is_some() && !catalog.lacks_a_segment(catalog.checkpointed()) {
-        let micros = catalog.reports[&run.id].rounds.iter().map(|round| round.micros).sum();
+fn patience(catalog: &Catalog, slot: Slot, run: &Run) -> Duration {
+    if run.round.is_some() && !catalog.lacks_a_segment(catalog.checkpointed(slot)) {
+        let micros = catalog.report(run.id).iter().flat_map(|it| &it.rounds).map(|round| round.micros).sum();
         return Duration::from_micros(micros).clamp(CHECKPOINT_PATIENCE.0, CHECKPOINT_PATIENCE.1);
     }
     let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
     if may_return { PATIENCE } else { Duration::ZERO }
 }
 
-/// Whether every chunk that the next attempt has to load is on a node that is up. If not, the attempt
+/// A batch that the next attempt has to load, and of which some chunk is on no node that is up. The attempt
 /// could only fail, and might discard a checkpoint whose holders will return.
-fn has_its_input(catalog: &Catalog, run: &Run) -> bool {
-    !catalog.input_of(run).iter().any(|batch| catalog.is_out_of_reach(catalog.chunks_to_load(batch)))
+fn input_out_of_reach(catalog: &Catalog, slot: Slot) -> Option<String> {
+    catalog.input_of(slot).into_iter().find(|batch| catalog.is_out_of_reach(catalog.input(slot, batch).1))
 }

@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 
 use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::policy::capacities;
-use crate::{Catalog, FileId, NodeId, planted};
+use crate::{Catalog, FileId, NodeId, Slot, planted};
 
 /// The chunks of each member, with their positions in the changeset.
 pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
-pub fn share_out(catalog: &Catalog, members: &[NodeId], batches: &[String]) -> ChunkShares {
+pub fn share_out(catalog: &Catalog, slot: Slot, members: &[NodeId], batches: &[String]) -> ChunkShares {
     let (late, early) = batches.split_at(usize::from(planted("swapped-batches") && batches.len() == 2));
-    let chunks = early.iter().chain(late).flat_map(|batch| catalog.chunks_to_load(batch));
+    let chunks = early.iter().chain(late).flat_map(|batch| catalog.input(slot, batch).1);
     let chunks = (0..)
         .zip(chunks)
         .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));

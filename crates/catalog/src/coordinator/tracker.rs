@@ -16,7 +16,7 @@ use super::shares::{ChunkShares, fingerprint, share_out};
 use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room};
 use super::{Fault, Observation, Saved, Share, Step, runaway};
-use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, planted};
+use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, Slot, planted};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
 const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -29,6 +29,7 @@ const FREEING_TIME: Duration = Duration::from_secs(5);
 
 /// The coordinator's side of one attempt.
 pub struct AttemptTracker {
+    slot: Slot,
     term: u64,
     attempt: JobId,
     members: Vec<NodeId>,
@@ -61,14 +62,15 @@ struct Ending {
 }
 
 impl AttemptTracker {
-    pub(super) fn new(catalog: &Catalog, now: Instant, at_ms: u64) -> Self {
-        let attempt = catalog.attempt().expect("an attempt is open");
+    pub(super) fn new(catalog: &Catalog, slot: Slot, now: Instant, at_ms: u64) -> Self {
+        let attempt = catalog.attempt(slot).expect("an attempt is open");
         Self {
+            slot,
             term: catalog.term,
             attempt: attempt.id,
             members: attempt.participants.clone(),
             waiting: BTreeMap::new(),
-            unsaved: UnsavedWork::new(catalog, now, at_ms),
+            unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             changesets: BTreeMap::new(),
             faults: Vec::new(),
             disks: BTreeMap::new(),
@@ -113,20 +115,20 @@ impl AttemptTracker {
 
     /// A member's share of a changeset. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
     pub fn share(&mut self, catalog: &Catalog, member: NodeId, changeset: u32) -> Option<Share> {
-        let attempt = catalog.attempt().filter(|attempt| attempt.id == self.attempt)?;
+        let attempt = catalog.attempt(self.slot).filter(|attempt| attempt.id == self.attempt)?;
         let Some(Changeset { batches, forgotten }) = attempt.changesets.get(changeset as usize) else {
             return attempt.sealed.then_some(Share::Finished);
         };
         if planted("shared-out-anew") {
             self.changesets.clear();
         }
-        let (sequence, mut next) = (|id: &String| catalog.batches[id].sequence, 0);
+        let (sequence, mut next) = (|id: &String| catalog.input(self.slot, id).0, 0);
         let start = |id: &String| {
-            let end = next + catalog.chunks_to_load(id).len() as u32;
+            let end = next + catalog.input(self.slot, id).1.len() as u32;
             (std::mem::replace(&mut next, end), sequence(id))
         };
         let share = || {
-            let shares = share_out(catalog, &self.members, batches);
+            let shares = share_out(catalog, self.slot, &self.members, batches);
             SharedOut {
                 fingerprint: fingerprint(&shares),
                 shares,
@@ -174,20 +176,20 @@ impl AttemptTracker {
         avoided: &mut AvoidedNodes,
     ) -> Result<Step, Ending> {
         let (term, attempt, open) =
-            (self.term, self.attempt, catalog.attempt().expect("the attempt is open"));
+            (self.term, self.attempt, catalog.attempt(self.slot).expect("the attempt is open"));
         let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
         self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(Command::TurnToRebuild { term, attempt }));
         }
         if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
-            let run = catalog.main.run.as_ref().expect("an attempt has a run").id;
+            let run = catalog.run(self.slot).expect("an attempt has a run").id;
             return Ok(Step::Propose(Command::FailRun { term, run, reason, at_ms: observed.at_ms }));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
             return Ok(Step::Propose(Command::Checkpoint { term, attempt, checkpoint }));
         }
-        let closure = catalog.checkpointed();
+        let closure = catalog.checkpointed(self.slot);
         let is_finished =
             open.sealed && open.changesets_taken as usize == open.changesets.len() && closure.fixpoint;
         // The catalog refuses the publication if the copies are still not there.
@@ -217,7 +219,7 @@ impl AttemptTracker {
 
     /// The checkpoint after the catalog's last, if all have saved its round. Its statistics are the driver's to add.
     fn checkpoint(&mut self, catalog: &Catalog, open: &Attempt) -> Result<Option<Checkpoint>, Ending> {
-        let round = catalog.next_round();
+        let round = catalog.next_round(self.slot);
         self.waiting = self.waiting.split_off(&round.saturating_sub(1));
         let needed = self.members.len() - usize::from(planted("checkpoint-without-a-member"));
         let Some(reports) = self.waiting.get(&round).filter(|reports| reports.len() >= needed) else {
@@ -248,7 +250,7 @@ impl AttemptTracker {
 
     /// The lines of the canonical form, if the last checkpoint is a fixpoint. `None` until all members have reported its round to this leader.
     fn checkpointed_lines(&self, catalog: &Catalog) -> Option<u64> {
-        let reports = self.waiting.get(&catalog.main.run.as_ref()?.round?)?;
+        let reports = self.waiting.get(&catalog.run(self.slot)?.round?)?;
         (reports.len() == self.members.len()).then(|| reports.values().map(|report| report.lines).sum())
     }
 
@@ -286,7 +288,7 @@ impl AttemptTracker {
         let can_go = |node: NodeId, leaves: &dyn Fn(&NodeId) -> bool| {
             let staying = self.members.iter().copied().filter(|it| !leaves(it));
             catalog.machines_up(staying) >= catalog.copies.segment
-                && others_have_room(catalog, &self.disks, node)
+                && others_have_room(catalog, self.slot, &self.disks, node)
         };
         let slow = slow.filter(|_| self.unsaved.is_outweighed());
         if let Some(slow) = slow.filter(|slow| can_go(*slow, &|member| observed.slow.contains(member))) {

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Catalog, JobId};
+use crate::{Catalog, JobId, Slot};
 
 /// What one process has seen of that wait.
 #[derive(Clone, Copy, Default)]
@@ -15,14 +15,11 @@ pub struct WaitForHolders {
 
 impl WaitForHolders {
     /// For how long the closure of the run in progress has been out of reach, if it is.
-    pub fn look(&mut self, catalog: &Catalog, now: Instant) -> Option<Duration> {
-        let waiting = catalog
-            .main
-            .run
-            .as_ref()
-            .filter(|run| run.closure.as_ref().is_some_and(|it| catalog.is_unreachable(it)));
+    pub fn look(&mut self, catalog: &Catalog, slot: Slot, now: Instant) -> Option<Duration> {
+        let waiting =
+            catalog.run(slot).filter(|run| run.closure.as_ref().is_some_and(|it| catalog.is_unreachable(it)));
         let which =
-            waiting.map(|run| (run.id, catalog.reports[&run.id].attempts.back().map(|attempt| attempt.id)));
+            waiting.map(|run| (run.id, catalog.report(run.id).and_then(|it| Some(it.attempts.back()?.id))));
         self.seen = which.map(|which| self.seen.filter(|(seen, _)| *seen == which).unwrap_or((which, now)));
         self.seen.map(|(_, since)| now - since)
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::DiskUse;
-use crate::{Catalog, NodeId};
+use crate::{Catalog, NodeId, Slot};
 
 /// So little is not worth waiting for. Most of it went by while the member's slowness was being noticed.
 const WORK_WORTH_KEEPING_MIN: Duration = Duration::from_secs(10);
@@ -30,14 +30,14 @@ struct Span {
 
 impl UnsavedWork {
     /// An earlier leader may have begun the attempt, so this counts all of its time that no recorded round explains.
-    pub fn new(catalog: &Catalog, now: Instant, at_ms: u64) -> Self {
-        let report = &catalog.reports[&catalog.main.run.as_ref().expect("an attempt has a run").id];
+    pub fn new(catalog: &Catalog, slot: Slot, now: Instant, at_ms: u64) -> Self {
+        let report = catalog.run(slot).and_then(|run| catalog.report(run.id)).expect("an attempt has a run");
         let attempt = report.attempts.back().expect("every attempt has a report");
         let saved =
             report.rounds.iter().filter(|it| it.round >= attempt.from_round).map(|it| it.micros).sum();
         let age = Duration::from_millis(at_ms.saturating_sub(attempt.started_ms));
         let so_far = Span { worked: age.saturating_sub(Duration::from_micros(saved)), ..Span::default() };
-        let checkpoints = catalog.attempt().map_or(0, |attempt| attempt.checkpoints);
+        let checkpoints = catalog.attempt(slot).map_or(0, |attempt| attempt.checkpoints);
         Self { checkpoints, looked_at: now, spans: [Span::default(), so_far] }
     }
 
@@ -61,12 +61,13 @@ impl UnsavedWork {
 /// If not, the next attempt might fill them, and the run would be stopped for good.
 pub(super) fn others_have_room(
     catalog: &Catalog,
+    slot: Slot,
     disks: &BTreeMap<NodeId, DiskUse>,
     leaving: NodeId,
 ) -> bool {
-    let segments = catalog.checkpointed().partitions.iter().flatten().map(|id| &catalog.files[id]);
+    let segments = catalog.checkpointed(slot).partitions.iter().flatten().map(|id| &catalog.files[id]);
     let saved_bytes: u64 = segments.filter(|it| it.holders.contains(&leaving)).map(|it| it.bytes).sum();
     let bytes = saved_bytes.max(disks.get(&leaving).map_or(0, |disk| disk.run_bytes));
-    let heirs = catalog.attempt().map_or(1, |it| it.participants.len() - 1).clamp(1, HEIRS_MAX) as u64;
+    let heirs = catalog.attempt(slot).map_or(1, |it| it.participants.len() - 1).clamp(1, HEIRS_MAX) as u64;
     disks.iter().all(|(member, disk)| *member == leaving || disk.room_bytes >= 2 * (bytes / heirs))
 }

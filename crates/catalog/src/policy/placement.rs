@@ -10,16 +10,27 @@ use super::backups::Backups;
 use super::partners::Partners;
 use super::shares::PartitionShares;
 use super::{copysets::is_staying, primaries};
-use crate::{Catalog, ClosureFiles, Command, NodeId, Placement};
+use crate::{Catalog, ClosureFiles, Command, NodeId, Placement, Slot};
 
 /// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
 /// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
-pub fn next_attempt(catalog: &Catalog, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
-    let run = catalog.main.run.as_ref()?;
+pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
+    let run = catalog.run(slot)?;
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
     let mut placement = place(catalog, closure, nodes)?;
     if let Some(closure) = closure {
         placement = stay_with_the_files(catalog, closure, nodes, &placement);
+    }
+    // Any other placement would end the attempt beside this one, and only the live run may do that.
+    if let Some(shared) = closure.map(|it| it.layout).filter(|layout| catalog.is_in_use(*layout)) {
+        let current = &catalog.layouts[&shared];
+        let has_copies =
+            |homes: &Vec<NodeId>| catalog.machines(homes.iter().copied()) >= catalog.copies.segment;
+        if current.nodes().is_subset(nodes) && current.homes.iter().all(has_copies) {
+            placement = Placement::clone(current);
+        } else if slot == Slot::Side {
+            return None;
+        }
     }
     let afresh = closure.is_none();
     Some(Command::StartAttempt { term: catalog.term, run: run.id, placement, afresh, at_ms })
@@ -57,8 +68,7 @@ fn stay_with_the_files(
 /// `troubled`, which the next attempt would leave out, it is given none if it has none.
 pub fn rebalance(catalog: &Catalog, troubled: &BTreeSet<NodeId>) -> Option<Command> {
     let nodes = BTreeSet::from_iter(catalog.nodes.keys().copied().filter(|node| is_staying(catalog, *node)));
-    let busy = catalog.attempt().map(|_| catalog.checkpointed().layout);
-    catalog.layouts.iter().filter(|(layout, _)| Some(**layout) != busy).find_map(|(layout, current)| {
+    catalog.layouts.iter().filter(|(layout, _)| !catalog.is_in_use(**layout)).find_map(|(layout, current)| {
         let homes = current.nodes();
         let wanted =
             |node: &NodeId| (catalog.is_up(*node) && !troubled.contains(node)) || homes.contains(node);

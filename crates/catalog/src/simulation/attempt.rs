@@ -7,7 +7,7 @@ use super::leader::{ask, share, tell};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
 use crate::coordinator::{DiskUse, Fault, Saved, Share};
-use crate::{Bundle, Catalog, Change, FileId, JobId, NodeId, Patch};
+use crate::{Bundle, Catalog, Change, FileId, JobId, NodeId, Patch, Slot};
 
 pub const DEPTH: u32 = 3;
 
@@ -17,15 +17,15 @@ pub async fn take_part(world: World) {
     loop {
         give_way().await;
         let start = world.catalog();
-        if let Some(attempt) = start.attempt().filter(|attempt| Some(attempt.id) > last) {
+        if let Some(attempt) = start.attempt(Slot::Live).filter(|attempt| Some(attempt.id) > last) {
             last = Some(attempt.id);
             let members = Members {
                 world: world.clone(),
                 id: attempt.id,
                 members: attempt.participants.clone(),
-                lists: start.checkpointed().partitions.clone(),
+                lists: start.checkpointed(Slot::Live).partitions.clone(),
                 bundled: Vec::new(),
-                round: start.next_round(),
+                round: start.next_round(Slot::Live),
                 changesets_taken: 0,
                 sharings: BTreeMap::new(),
                 files_made: 0,
@@ -65,17 +65,18 @@ impl Members {
         let world = self.world.clone();
         let read = |id| if world.can_read(id) { Ok(()) } else { Err(Fault::Lacks(id.to_string())) };
         let contents = |id: &FileId| world.state().contents[id].clone();
-        let bundles = Vec::from_iter(self.start.checkpointed().bundles.iter().map(|it| it.label.id));
+        let bundles =
+            Vec::from_iter(self.start.checkpointed(Slot::Live).bundles.iter().map(|it| it.label.id));
         self.lists.iter().flatten().chain(&bundles).try_for_each(|id| read(*id))?;
         self.bundled = bundles.iter().flat_map(contents).collect();
         let facts = BTreeSet::from_iter(self.lists.iter().flatten().chain(&bundles).flat_map(contents));
-        let rules = self.start.checkpointed().rules.len();
+        let rules = self.start.checkpointed(Slot::Live).rules.len();
         let pending = facts.iter().filter_map(deeper).filter(|fact| !facts.contains(fact));
         let mut delta: Vec<_> = pending.filter(|_| !planted("resume-without-delta")).collect();
         if world.has_faults() && world.one_in(8) {
             return Err(Fault::Stopped("for no reason".into()));
         }
-        let is_new = self.start.checkpointed().header.is_empty();
+        let is_new = self.start.checkpointed(Slot::Live).header.is_empty();
         if is_new {
             let loaded = facts.iter().filter(|fact| fact.depth == 0);
             delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
@@ -158,7 +159,7 @@ impl Members {
     async fn round(&mut self, new: &[Fact]) -> bool {
         self.bundled.retain(|fact| !self.forgotten.contains(&fact.batch));
         self.bundled.extend_from_slice(new);
-        let is_first = self.round == 0 && self.start.checkpointed().header.is_empty();
+        let is_first = self.round == 0 && self.start.checkpointed(Slot::Live).header.is_empty();
         let mut changed = BTreeSet::from_iter(self.bundled.iter().map(|fact| fact.partition));
         changed.retain(|_| new.is_empty() || self.world.one_in(2));
         changed.extend((0..self.lists.len()).filter(|_| is_first || !self.forgotten.is_empty()));
@@ -214,7 +215,7 @@ impl Members {
     }
 
     fn homes(&self, partition: usize) -> &[NodeId] {
-        &self.start.layouts[&self.start.checkpointed().layout].homes[partition]
+        &self.start.layouts[&self.start.checkpointed(Slot::Live).layout].homes[partition]
     }
 }
 
@@ -228,7 +229,7 @@ async fn save(world: World, attempt: JobId, saved: Saved, bundle_homes: Vec<Node
             .await;
         return;
     }
-    let is_needed = |catalog: &Catalog| catalog.next_round() <= saved.round + 1;
+    let is_needed = |catalog: &Catalog| catalog.next_round(Slot::Live) <= saved.round + 1;
     tell(&world, attempt, is_needed, |tracker| tracker.saved(saved.clone())).await;
 }
 

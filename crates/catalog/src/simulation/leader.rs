@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::world::{World, give_way};
 use crate::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
-use crate::{Catalog, Command, JobId, NodeId};
+use crate::{Catalog, Command, JobId, NodeId, Slot};
 
 /// The coordinator of the latest term, with its copy of the catalog.
 pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
@@ -14,7 +14,7 @@ pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 /// Its copy of the catalog lags, so it learns late that it has been replaced.
 pub async fn coordinate(world: World, term: u64) {
     world.apply(Command::Elected { term }).unwrap();
-    let coordinator = Coordinator::new(term, Some(Duration::ZERO), world.now());
+    let coordinator = Coordinator::new(Slot::Live, term, Some(Duration::ZERO), world.now());
     let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
     if world.catalog().term == term {
         world.state().coordinator = Some(handle.clone());

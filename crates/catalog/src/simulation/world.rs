@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use super::leader::CoordinatorHandle;
 use super::purge::Purges;
 use super::{node, outside, planted, promises};
-use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules};
+use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules, Slot};
 
 /// Stands for the triples that one partition derives from one batch in one step of reasoning.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,7 +197,7 @@ impl World {
         let mut state = self.state();
         if planted("superseded-checkpoint")
             && let (Command::Checkpoint { attempt, checkpoint, .. }, Some(open)) =
-                (&mut command, state.catalog.attempt())
+                (&mut command, state.catalog.attempt(Slot::Live))
             && checkpoint.changes.is_empty()
         {
             (*attempt, checkpoint.number, checkpoint.changesets_taken) =

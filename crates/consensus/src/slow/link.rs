@@ -60,7 +60,7 @@ impl Consensus {
             if is_known && is_late(echo) == is_late(best) {
                 sleep(PAUSES.0.max(Duration::from_secs_f32(TIME_PART * best.echo_seconds))).await;
                 let since = Instant::now();
-                while since.elapsed() < PAUSES.1 && self.local().attempt().is_none() && !self.is_slow() {
+                while since.elapsed() < PAUSES.1 && !self.local().is_reasoning() && !self.is_slow() {
                     sleep(PAUSES.0).await;
                 }
             }

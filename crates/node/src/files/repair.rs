@@ -181,8 +181,7 @@ impl Node {
         holders.retain(|node| catalog.is_up(*node));
         fastrand::shuffle(&mut holders);
         // A node that an attempt has left out is slow, or cut off from some, or about to be called down.
-        let is_left_out =
-            |node| catalog.attempt().is_some_and(|it| it.participants.binary_search(&node).is_err());
+        let is_left_out = |node| catalog.attempts().any(|it| it.participants.binary_search(&node).is_err());
         let slow = self.consensus.slow_nodes();
         holders.sort_by_key(|node| (slow.contains(node), is_left_out(*node)));
         holders

@@ -19,7 +19,7 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
             let mut catalog = node.consensus.watch();
-            let idle = async { drop(catalog.wait_for(|catalog| catalog.attempt().is_none()).await) };
+            let idle = async { drop(catalog.wait_for(|catalog| !catalog.is_reasoning()).await) };
             let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
             if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);

@@ -146,7 +146,7 @@ async fn serve(audits: &Audits, Channel { mut sender, mut receiver }: Channel) -
 
 /// An attempt that is under way has left no room for the tables of an audit that begins now, and at most for one check.
 fn is_reasoning(node: &Node) -> bool {
-    node.consensus.local().attempt().is_some()
+    node.consensus.local().is_reasoning()
 }
 
 async fn consult(audits: Arc<Audits>, Consult { audit, questions }: Consult) -> <Consult as Call>::Reply {

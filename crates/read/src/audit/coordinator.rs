@@ -142,7 +142,7 @@ impl AuditCoordinator {
             channel.sender.send(&spec).await.map_err(Error::unavailable)?;
         }
         let checks = owners.iter().copied().zip((0..).map(Check::Terms)).collect();
-        let name = match self.node.consensus.local().attempt() {
+        let name = match self.node.consensus.local().attempts().next() {
             Some(_) => "hashing its terms (a small node first waits for the run's attempt to end)",
             None => "hashing its terms",
         };

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::NodeId;
+use tessera_catalog::{NodeId, Slot};
 use tessera_consensus::addressee;
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
@@ -120,7 +120,10 @@ impl Shards for Replicas {
         let gather = async {
             if self.yields_to_runs.load(Relaxed) {
                 let mut catalogs = self.versions.node.consensus.watch();
-                drop(timeout(YIELD_FOR, catalogs.wait_for(|catalog| catalog.attempt().is_none())).await);
+                drop(
+                    timeout(YIELD_FOR, catalogs.wait_for(|catalog| catalog.attempt(Slot::Live).is_none()))
+                        .await,
+                );
             }
             let Some((deadline, limit)) = *self.deadline.lock() else { return self.gather(requests).await };
             timeout_at(deadline, self.gather(requests)).await.map_err(|_| too_late(limit))?

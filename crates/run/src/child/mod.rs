@@ -19,7 +19,7 @@ use tessera_rules::RuleSet;
 
 use self::host::ClusterHost;
 use self::parent::Parent;
-pub(super) use self::sockets::PORT_OFFSET;
+pub(super) use self::sockets::port_offset;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
 use super::pipe::{AttemptSpec, Event};

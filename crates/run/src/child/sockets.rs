@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use socket2::{SockRef, TcpKeepalive};
-use tessera_catalog::NodeId;
+use tessera_catalog::{NodeId, Slot};
 use tessera_engine::{Grid, Hop, Neighbour, Peers};
 use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
 
@@ -20,7 +20,6 @@ use super::parent::Parent;
 use crate::calls::Fault;
 use crate::pipe::{AttemptSpec, Event};
 
-pub const PORT_OFFSET: u16 = 2;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 const REDIAL_AFTER: Duration = Duration::from_millis(3);
 /// The kernel would repeat a lost first packet only after a second. So a dial is given this long, or as long as all before it.
@@ -35,6 +34,11 @@ pub struct Link(BlockingStream, Parent, NodeId);
 /// The cluster, the attempt and the process at one end of a link.
 type Name = (u32, u64, usize);
 
+/// Each slot's processes listen on a port of their own.
+pub fn port_offset(slot: Slot) -> u16 {
+    2 + slot as u16
+}
+
 /// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
 fn grid(spec: &AttemptSpec) -> Grid {
     let processes = spec.members.len();
@@ -44,11 +48,11 @@ fn grid(spec: &AttemptSpec) -> Grid {
 
 /// A link to every neighbour. Each process dials those before it.
 pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
-    let (process, grid) = (spec.process, grid(spec));
+    let (process, grid, offset) = (spec.process, grid(spec), port_offset(spec.slot));
     let (me, deadline) = ((spec.cluster, spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if process + 1 < spec.members.len() {
-        let listener = retry(deadline, |_| listen(&spec.config.listen))
+        let listener = retry(deadline, |_| listen(&offset_port(&spec.config.listen, offset)?))
             .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
@@ -57,8 +61,9 @@ pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result
     for &neighbour in neighbours.iter().filter(|(_, other)| *other < process) {
         let (network, found, address) = (network.clone(), found.clone(), spec.members[neighbour.1].1.clone());
         thread::spawn(move || {
-            let link =
-                retry(deadline, |waited| dial(&address, &network, me, neighbour, DIAL_TIME_MIN.max(waited)));
+            let link = retry(deadline, |waited| {
+                dial(&offset_port(&address, offset)?, &network, me, neighbour, DIAL_TIME_MIN.max(waited))
+            });
             link.map(|link| found.send((neighbour, link)).is_ok())
         });
     }
@@ -75,7 +80,7 @@ pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result
 }
 
 fn listen(address: &str) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(offset_port(address, PORT_OFFSET)?)?;
+    let listener = TcpListener::bind(address)?;
     // All the others dial at once, and would take a full queue for a cut.
     SockRef::from(&listener).listen(4096)?;
     Ok(listener)
@@ -102,7 +107,7 @@ fn dial(
     (hop, process): Neighbour,
     limit: Duration,
 ) -> io::Result<BlockingStream> {
-    let mut addresses = offset_port(address, PORT_OFFSET)?.to_socket_addrs()?;
+    let mut addresses = address.to_socket_addrs()?;
     let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, limit).ok());
     let stream = network.dialled_stream(socket.ok_or(io::ErrorKind::ConnectionRefused)?);
     let ((_, answered), link) = greet(stream.map_err(io::Error::other)?, me, hop)?;

@@ -51,7 +51,7 @@ pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Nam
 }
 
 fn checkpoint(catalog: &Catalog, attempt: JobId) -> Option<&ClosureFiles> {
-    catalog.main.run.as_ref().filter(|_| !catalog.is_closed(attempt))?.closure.as_deref()
+    catalog.open_attempt(attempt).ok().map(|(slot, _)| catalog.checkpointed(slot))
 }
 
 async fn ask_text(node: &Node, catalog: &Catalog, attempt: JobId, id: Id) -> Option<String> {

@@ -1,12 +1,14 @@
 //! Holds the coordinator while this node leads, and passes the members' calls on to it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::select;
 use parking_lot::Mutex;
 use tessera_catalog::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
-use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, policy};
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, Slot, policy};
 use tessera_node::{Node, now_ms};
 use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
@@ -19,8 +21,8 @@ use crate::most_derived;
 /// A member may hear of an attempt a moment before its coordinator does.
 const EARLY_MAX: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
 pub struct CoordinatorHandle {
+    pub slot: Slot,
     /// The statistics are those of the attempt being tracked.
     current: Mutex<Option<(Coordinator, Option<AttemptStatistics>)>>,
     tracked: watch::Sender<Option<JobId>>,
@@ -30,36 +32,67 @@ pub struct CoordinatorHandle {
     pub news: Notify,
 }
 
+type Handles = [Arc<CoordinatorHandle>; 2];
+
 impl CoordinatorHandle {
-    pub fn new(node: &Arc<Node>) -> Arc<Self> {
-        let handle = Arc::new(Self::default());
-        handle.answer(node, async |handle, _, SavedRound { attempt, term, saved, costs }| {
-            let report = handle.with(attempt, |tracker, statistics| {
-                (tracker.term() == term).then(|| {
-                    statistics.add(saved.round, saved.member, costs);
-                    tracker.saved(saved);
-                })
-            });
-            report.await?.inspect(|()| handle.news.notify_one())
+    pub fn for_each_slot(node: &Arc<Node>) -> Handles {
+        let handles = Slot::ALL.map(|slot| {
+            let (current, tracked, asking, news) = Default::default();
+            Arc::new(Self { slot, current, tracked, asking, news })
         });
-        handle.answer(node, async |handle, _, Failed { attempt, term, member, fault }| {
-            let report = handle
-                .with(attempt, |tracker, _| (tracker.term() == term).then(|| tracker.failed(member, fault)));
-            report.await?.inspect(|()| handle.news.notify_one())
-        });
-        handle.answer(node, async |handle, _, Growth { attempt, member, disk, derived, names }| {
-            let report = handle.with(attempt, |tracker, statistics| {
-                statistics.derived.insert(member, derived);
-                statistics.names.extend(names);
-                tracker.measured(member, disk);
-            });
-            report.await.inspect(|()| handle.news.notify_one())
-        });
-        handle.answer(node, async |handle, node, wanted: NextShare| handle.share(&node, wanted).await);
-        handle.answer(node, async |handle, node, Progress(attempt)| {
-            handle.with(attempt, |_, statistics| statistics.details(&node.consensus.local())).await
-        });
-        handle
+        answer(
+            &handles,
+            node,
+            |it: &SavedRound| it.attempt,
+            async |handle, _, SavedRound { attempt, term, saved, costs }| {
+                let report = handle.with(attempt, |tracker, statistics| {
+                    (tracker.term() == term).then(|| {
+                        statistics.add(saved.round, saved.member, costs);
+                        tracker.saved(saved);
+                    })
+                });
+                report?.inspect(|()| handle.news.notify_one())
+            },
+        );
+        answer(
+            &handles,
+            node,
+            |it: &Failed| it.attempt,
+            async |handle, _, Failed { attempt, term, member, fault }| {
+                let report = handle.with(attempt, |tracker, _| {
+                    (tracker.term() == term).then(|| tracker.failed(member, fault))
+                });
+                report?.inspect(|()| handle.news.notify_one())
+            },
+        );
+        answer(
+            &handles,
+            node,
+            |it: &Growth| it.attempt,
+            async |handle, _, Growth { attempt, member, disk, derived, names }| {
+                let report = handle.with(attempt, |tracker, statistics| {
+                    statistics.derived.insert(member, derived);
+                    statistics.names.extend(names);
+                    tracker.measured(member, disk);
+                });
+                report.inspect(|()| handle.news.notify_one())
+            },
+        );
+        answer(
+            &handles,
+            node,
+            |it: &NextShare| it.attempt,
+            async |handle, node, wanted: NextShare| handle.share(&node, wanted).await,
+        );
+        answer(
+            &handles,
+            node,
+            |it: &Progress| it.0,
+            async |handle, node, Progress(attempt)| {
+                handle.with(attempt, |_, statistics| statistics.details(&node.consensus.local()))
+            },
+        );
+        handles
     }
 
     pub fn term(&self) -> Option<u64> {
@@ -89,7 +122,7 @@ impl CoordinatorHandle {
 
         let attempt = coordinator.tracker().map(|tracker| tracker.attempt());
         if attempt != tracked {
-            *statistics = attempt.map(|_| AttemptStatistics::new(catalog));
+            *statistics = attempt.map(|_| AttemptStatistics::new(catalog, self.slot));
             self.tracked.send_replace(attempt);
         }
         match (&mut step, statistics) {
@@ -142,25 +175,23 @@ impl CoordinatorHandle {
     async fn share(&self, node: &Node, NextShare { attempt, member, changeset }: NextShare) -> Option<Share> {
         let share =
             || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, changeset));
-        if let Some(share) = share().await? {
+        if let Some(share) = share()? {
             return Some(share);
         }
         let _turn = self.asking.lock().await;
-        if share().await?.is_none() {
+        if share()?.is_none() {
             let term = self.term()?;
             node.consensus.propose(Command::NextChangeset { term, attempt, changeset }).await.ok()?;
         }
-        share().await?
+        share()?
     }
 
     /// `None` unless this node tracks the attempt.
-    async fn with<T>(
+    fn with<T>(
         &self,
         attempt: JobId,
         work: impl FnOnce(&mut AttemptTracker, &mut AttemptStatistics) -> T,
     ) -> Option<T> {
-        let mut tracked = self.tracked.subscribe();
-        _ = timeout(EARLY_MAX, tracked.wait_for(|tracked| *tracked >= Some(attempt))).await;
         let mut current = self.current.lock();
         let (coordinator, statistics) = current.as_mut()?;
         Some(work(
@@ -168,16 +199,28 @@ impl CoordinatorHandle {
             statistics.as_mut()?,
         ))
     }
+}
 
-    fn answer<C, F>(
-        self: &Arc<Self>,
-        node: &Arc<Node>,
-        answer: impl Fn(Arc<Self>, Arc<Node>, C) -> F + Send + Sync + 'static,
-    ) where
-        C: Call,
-        F: Future<Output = C::Reply> + Send + 'static,
-    {
-        let (handle, owner) = (self.clone(), node.clone());
-        node.network.handle(move |call| answer(handle.clone(), owner.clone(), call));
-    }
+/// Passes calls on to the handle that tracks their attempt.
+fn answer<C, F>(
+    handles: &Handles,
+    node: &Arc<Node>,
+    attempt_of: fn(&C) -> JobId,
+    answer: impl Fn(Arc<CoordinatorHandle>, Arc<Node>, C) -> F + Copy + Send + Sync + 'static,
+) where
+    C: Call,
+    F: Future<Output = C::Reply> + Send + 'static,
+{
+    let (handles, owner) = (handles.clone(), node.clone());
+    node.network.handle(move |call| {
+        let ([live, side], node, attempt) = (handles.clone(), owner.clone(), Some(attempt_of(&call)));
+        async move {
+            let tracks = async |handle: &CoordinatorHandle| {
+                _ = handle.tracked.subscribe().wait_for(|tracked| *tracked == attempt).await
+            };
+            _ = timeout(EARLY_MAX, select(pin!(tracks(&live)), pin!(tracks(&side)))).await;
+            let handle = if *side.tracked.borrow() == attempt { side } else { live };
+            answer(handle, node, call).await
+        }
+    });
 }

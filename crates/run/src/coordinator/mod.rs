@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tessera_catalog::coordinator::{Coordinator, Step, WaitForHolders};
-use tessera_catalog::{Command, NodeId, Outcome};
+use tessera_catalog::{Command, NodeId, Outcome, Slot};
 use tessera_consensus::Error;
 use tessera_failpoints::failpoint;
 use tessera_node::Node;
@@ -25,28 +25,32 @@ const PING_TIME_MAX: Duration = Duration::from_millis(1_500);
 const FOLLOW_WAIT_EVERY: Duration = Duration::from_secs(1);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-/// Answers members from now on. The future coordinates whenever this node leads.
-pub fn start(node: &Arc<Node>) -> impl Future<Output = ()> + use<> {
-    let (node, handle) = (node.clone(), CoordinatorHandle::new(node));
-    causes::answer_calls(&node);
-    async move {
-        let (mut leadership, mut wait) = (node.consensus.leadership(), WaitForHolders::default());
-        loop {
-            let term = tokio::select! {
-                term = async { leadership.wait_for(Option::is_some).await.ok().and_then(|term| *term) } => term,
-                () = follow_wait(&node, &mut wait) => None,
-                () = retire_when_superseded(&node, &handle) => None,
-            };
-            let Some(term) = term else { return };
-            // The lead may have lapsed and come back within one term. The members do not repeat their reports then.
-            if handle.term() != Some(term) {
-                handle.set(Some(Coordinator::new(term, node.config.run_every, Instant::now()).after(wait)));
-            }
-            tokio::select! {
-                () = coordinate(&node, &handle) => {}
-                () = follow_wait(&node, &mut wait) => {}
-                () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
-            }
+/// Answers members from now on, and coordinates whenever this node leads.
+pub fn start(node: &Arc<Node>) {
+    causes::answer_calls(node);
+    for handle in CoordinatorHandle::for_each_slot(node) {
+        node.spawn("coordinator", coordinate_in_each_term(node.clone(), handle));
+    }
+}
+
+async fn coordinate_in_each_term(node: Arc<Node>, handle: Arc<CoordinatorHandle>) {
+    let (mut leadership, mut wait, slot) =
+        (node.consensus.leadership(), WaitForHolders::default(), handle.slot);
+    loop {
+        let term = tokio::select! {
+            term = async { leadership.wait_for(Option::is_some).await.ok().and_then(|term| *term) } => term,
+            () = follow_wait(&node, slot, &mut wait) => None,
+            () = retire_when_superseded(&node, &handle) => None,
+        };
+        let Some(term) = term else { return };
+        // The lead may have lapsed and come back within one term. The members do not repeat their reports then.
+        if handle.term() != Some(term) {
+            handle.set(Some(Coordinator::new(slot, term, node.config.run_every, Instant::now()).after(wait)));
+        }
+        tokio::select! {
+            () = coordinate(&node, &handle) => {}
+            () = follow_wait(&node, slot, &mut wait) => {}
+            () = async { _ = leadership.wait_for(|now| *now != Some(term)).await } => {}
         }
     }
 }
@@ -59,11 +63,11 @@ async fn retire_when_superseded(node: &Node, handle: &CoordinatorHandle) {
 }
 
 /// Never returns.
-async fn follow_wait(node: &Node, wait: &mut WaitForHolders) {
+async fn follow_wait(node: &Node, slot: Slot, wait: &mut WaitForHolders) {
     loop {
         let catalog = node.consensus.local();
-        if catalog.attempt().is_none() {
-            wait.look(&catalog, Instant::now());
+        if catalog.attempt(slot).is_none() {
+            wait.look(&catalog, slot, Instant::now());
         }
         sleep(FOLLOW_WAIT_EVERY).await;
     }
@@ -98,7 +102,7 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
     let is_checkpoint = matches!(command, Command::Checkpoint { .. });
     match &mut command {
         Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
-        Command::Publish { .. } => {
+        Command::Publish { .. } if handle.slot == Slot::Live => {
             failpoint("before-publication");
             if node.consensus.local().running_purge().is_some() {
                 failpoint("purge-before-publication");
@@ -117,7 +121,7 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
     }
     match node.consensus.propose(command).await {
         Ok(Outcome::Job(attempt)) => {
-            let nodes = node.consensus.local().attempt().map(|attempt| attempt.participants.len());
+            let nodes = node.consensus.local().attempt(handle.slot).map(|attempt| attempt.participants.len());
             tracing::info!(%attempt, nodes, "an attempt has started");
         }
         Ok(Outcome::Version(version)) => {

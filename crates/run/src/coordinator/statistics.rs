@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Phase};
 use tessera_catalog::policy::{Effort, median};
-use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts};
+use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
@@ -17,6 +17,7 @@ const STRAGGLER_RATIO: f64 = 4.0;
 const STRAGGLER_SECONDS: f64 = 10.0;
 
 pub struct AttemptStatistics {
+    slot: Slot,
     /// A member that has been much slower than the others.
     pub straggler: Option<NodeId>,
     /// What each member has derived most, in the rounds that have not ended too.
@@ -42,11 +43,13 @@ pub struct AttemptStatistics {
 }
 
 impl AttemptStatistics {
-    pub fn new(catalog: &Catalog) -> Self {
-        let rules = RuleSet::parse(&catalog.main.rules).unwrap_or_default();
-        let inherited = catalog.attempt().filter(|attempt| attempt.checkpoints > 0);
+    pub fn new(catalog: &Catalog, slot: Slot) -> Self {
+        let closure = catalog.run(slot).and_then(|run| run.closure.as_ref());
+        let rules = closure.and_then(|it| RuleSet::parse(&it.rules).ok()).unwrap_or_default();
+        let inherited = catalog.attempt(slot).filter(|attempt| attempt.checkpoints > 0);
         Self {
-            inherited: inherited.map(|attempt| (catalog.next_round() - 1, attempt.participants.len())),
+            slot,
+            inherited: inherited.map(|attempt| (catalog.next_round(slot) - 1, attempt.participants.len())),
             straggler: None,
             derived: BTreeMap::new(),
             names: Names::new(),
@@ -115,7 +118,7 @@ impl AttemptStatistics {
         let phases = self.phase_seconds.iter().copied().chain([("finish", rest)]);
         let load =
             Vec::from_iter(self.work.iter().map(|(node, work)| Load { node: node.0, work: work.clone() }));
-        let closure = catalog.main.run.iter().flat_map(|run| &run.closure);
+        let closure = catalog.run(self.slot).into_iter().flat_map(|run| &run.closure);
         let files = closure.flat_map(|closure| closure.partitions.iter().flatten());
         let details = tessera_api::Run {
             work_max_over_mean: Load::max_over_mean(&load),
@@ -201,7 +204,7 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
     ];
     for (case, busy, saving, is_straggler) in cases {
-        let mut statistics = AttemptStatistics::new(&Catalog::default());
+        let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
         for member in 0..3 {
             let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
             let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();
@@ -214,7 +217,7 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
 
 #[test]
 fn a_member_that_was_given_more_work_is_no_straggler() {
-    let mut statistics = AttemptStatistics::new(&Catalog::default());
+    let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
     for (member, seconds) in [(0, 10), (1, 10), (2, 80)] {
         let costs =
             Costs { busy_seconds: vec![seconds as f64], work: vec![seconds << 20], ..Costs::default() };

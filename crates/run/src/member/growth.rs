@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Member, spec};
+use super::Member;
 use crate::calls::{DiskUse, Fault, Growth};
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -29,9 +29,9 @@ impl Member {
     }
 
     fn bytes_of_earlier_attempts(&self) -> u64 {
-        let report = self.catalog.reports.get_max().map(|(_, report)| report);
+        let report = self.catalog.run(self.slot).and_then(|run| self.catalog.report(run.id));
         let first = report.and_then(|report| report.attempts.front()).map_or(self.attempt, |it| it.id);
-        let made = spec::start(&self.catalog).partitions.iter().flatten().filter(|id| id.job >= first);
+        let made = self.start().partitions.iter().flatten().filter(|id| id.job >= first);
         let files = made.map(|id| &self.catalog.files[id]);
         files.filter(|file| file.holders.contains(&self.id)).map(|file| file.bytes).sum()
     }

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Member;
 use crate::calls::{Fault, Ping};
-use crate::child::PORT_OFFSET;
+use crate::child::port_offset;
 
 /// A round that goes on for this long makes a member check its links.
 const QUIET_MAX: Duration = Duration::from_secs(1);
@@ -61,7 +61,7 @@ impl Member {
         let ping = async || self.node.network.call(&to, &Ping::default(), CHECK_TIME_MAX).await.is_ok();
         // The peer's kernel answers a knock, however busy its workers are. Even a refusal is an answer.
         let knock = || {
-            let address = offset_port(&to.address, PORT_OFFSET);
+            let address = offset_port(&to.address, port_offset(self.slot));
             let connect = async { TcpStream::connect(address?).await };
             self.node.network.urgently(async { timeout(CHECK_TIME_MAX, connect).await.is_ok() })
         };

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, JobId, NodeId, Placement};
+use tessera_catalog::{Catalog, ClosureFiles, Command, JobId, NodeId, Placement, Slot};
 use tessera_failpoints::failpoint;
 use tessera_node::Node;
 use tessera_peer::Addressee;
@@ -34,6 +34,7 @@ use super::pipe::{Event, Measurement, Order};
 struct Member {
     node: Arc<Node>,
     id: NodeId,
+    slot: Slot,
     attempt: JobId,
     /// The catalog as it was before the attempt's first checkpoint, which cannot be made without this member.
     catalog: Arc<Catalog>,
@@ -59,29 +60,31 @@ struct Pace {
     start_seconds: f64,
 }
 
-/// Takes part in every attempt that names this node, one after the other.
-pub async fn take_part(node: Arc<Node>) {
+/// Takes part in every attempt of a slot that names this node, one after the other.
+pub async fn take_part(node: Arc<Node>, slot: Slot) {
     let id = node.consensus.ready().await.node;
     let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
     loop {
         let is_new = |catalog: &Arc<Catalog>| {
-            catalog.attempt().is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
+            catalog.attempt(slot).is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
         };
         let mut process = None;
         let started = async { catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) };
         let catalog = tokio::select! {
             Ok(catalog) = started => catalog,
-            never = standby::keep_ready(&node, &mut process) => match never {},
+            never = standby::keep_ready(&node, &mut process), if slot == Slot::Live => match never {},
         };
-        let attempt = catalog.attempt().expect("it was waited for").id;
+        let (attempt, is_beside) =
+            catalog.attempt(slot).map(|it| (it.id, it.is_beside)).expect("it was waited for");
         last = Some(attempt);
-        let placement = catalog.layouts[&spec::start(&catalog).layout].clone();
+        let placement = catalog.layouts[&catalog.checkpointed(slot).layout].clone();
         let (orders, pending) = mpsc::unbounded_channel();
         let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
         let measurement = watch::Sender::default();
         let member = Member {
             node: node.clone(),
             id,
+            slot,
             attempt,
             catalog,
             placement,
@@ -93,7 +96,7 @@ pub async fn take_part(node: Arc<Node>) {
         };
 
         is_wary = false;
-        let memory = node.loans.begin_attempt(node.memory(), &node.audits);
+        let memory = node.loans.begin_attempt(node.memory(), &node.audits, is_beside).await;
         tokio::select! {
             () = attempt_ended(&node, attempt) => {}
             never = async {
@@ -118,7 +121,7 @@ impl Member {
         memory_bytes: u64,
         orders: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible, Fault> {
-        let spec = spec::prepare(&self.node, &self.catalog, self.id, memory_bytes)?;
+        let spec = spec::prepare(&self.node, &self.catalog, self.slot, self.id, memory_bytes)?;
         if spec.first_round > 0 {
             failpoint("attempt-resuming");
         }
@@ -172,12 +175,17 @@ impl Member {
     fn note_last_round(&self) {
         let (attempt, Some(last_round)) = (self.attempt, self.pace.lock().round) else { return };
         let catalog = self.node.consensus.local();
-        let mut reports = catalog.reports.values().rev().flat_map(|report| &report.attempts);
+        let mut reports = catalog.all_reports().flat_map(|(_, report)| &report.attempts);
         if reports.any(|report| report.id == attempt && report.last_round < last_round) {
             let consensus = self.node.consensus.clone();
             let command = Command::NoteRound { attempt, round: last_round };
             tokio::spawn(async move { consensus.propose(command).await });
         }
+    }
+
+    /// What the attempt starts from.
+    fn start(&self) -> &ClosureFiles {
+        self.catalog.checkpointed(self.slot)
     }
 
     fn order(&self, order: Order) {

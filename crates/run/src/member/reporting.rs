@@ -30,7 +30,7 @@ impl Member {
         loop {
             let catalog = self.node.consensus.local();
             let (attempt, term) = (self.attempt, catalog.term);
-            fold_checkpointed(&mut reports, catalog.next_round());
+            fold_checkpointed(&mut reports, catalog.next_round(self.slot));
             drop(catalog);
             let send = async |(saved, costs)| self.ask(&SavedRound { attempt, term, saved, costs }).await;
             let report = async {
@@ -38,7 +38,7 @@ impl Member {
                     send(report).await;
                 }
                 while let Some(report) = saved.recv().await {
-                    fold_checkpointed(&mut reports, self.node.consensus.local().next_round());
+                    fold_checkpointed(&mut reports, self.node.consensus.local().next_round(self.slot));
                     reports.insert(report.0.round, report.clone());
                     send(report).await;
                 }

@@ -177,7 +177,7 @@ impl Member {
         let (mut round, mut held) = (None, BTreeSet::new());
         loop {
             let catalog = catalogs.borrow_and_update().clone();
-            let checkpointed = catalog.main.run.as_ref().and_then(|run| run.round);
+            let checkpointed = catalog.run(self.slot).and_then(|run| run.round);
             if checkpointed > round && !catalog.is_closed(self.attempt) {
                 round = checkpointed;
                 self.order(Order::Checkpointed(round.expect("it is above none")));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_catalog::{Catalog, ClosureFiles, NodeId};
+use tessera_catalog::{Catalog, NodeId, Slot};
 use tessera_engine::Header;
 use tessera_failpoints::planted;
 use tessera_node::Node;
@@ -13,18 +13,14 @@ use tessera_node::Node;
 use crate::calls::Fault;
 use crate::pipe::AttemptSpec;
 
-/// What the open attempt starts from.
-pub fn start(catalog: &Catalog) -> &ClosureFiles {
-    catalog.main.run.as_ref().and_then(|run| run.closure.as_deref()).expect("an attempt has a closure")
-}
-
 pub fn prepare(
     node: &Node,
     catalog: &Catalog,
+    slot: Slot,
     member: NodeId,
     memory_bytes: u64,
 ) -> Result<AttemptSpec, Fault> {
-    let (attempt, closure) = (catalog.attempt().expect("an attempt is open"), start(catalog));
+    let (attempt, closure) = (catalog.attempt(slot).expect("an attempt is open"), catalog.checkpointed(slot));
     let homes = &catalog.layouts[&closure.layout].homes;
     let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
     let workers_of = |node| catalog.nodes[&node].profile.workers as usize;
@@ -48,6 +44,7 @@ pub fn prepare(
         config: node.config.clone(),
         memory_bytes,
         cluster: catalog.cluster,
+        slot,
         attempt: attempt.id,
         members: attempt
             .participants
@@ -57,8 +54,8 @@ pub fn prepare(
         process: process_of(member),
         rules: closure.rules.clone(),
         start,
-        first_round: catalog.next_round(),
-        is_rebuild: catalog.main.run.as_ref().is_some_and(|run| catalog.reports[&run.id].rebuild),
+        first_round: catalog.next_round(slot),
+        is_rebuild: catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild),
         workers,
         owners: homes.iter().map(owner).collect(),
         segments: closure.partitions.iter().zip(homes).map(own).collect(),

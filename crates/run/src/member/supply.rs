@@ -7,7 +7,7 @@ use tessera_engine::Changeset;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Member, spec};
+use super::Member;
 use crate::calls::{Fault, NextShare, Share, fault_of_files};
 use crate::pipe::{Bundled, Order};
 
@@ -28,7 +28,7 @@ impl Member {
     /// The segments that the checkpoint has in bundles, of the partitions that this node works on.
     async fn read_bundles(&self) -> Result<Vec<Bundled>, Fault> {
         let is_own = |partition: &u32| self.placement.homes[*partition as usize][0] == self.id;
-        let bundles = spec::start(&self.catalog).bundles.iter().filter(|it| it.partitions.iter().any(is_own));
+        let bundles = self.start().bundles.iter().filter(|it| it.partitions.iter().any(is_own));
         let contents = try_join_all(bundles.map(|bundle| self.node.read_file(bundle.label.id))).await;
         let mut own = Vec::new();
         for content in contents.map_err(|error| Fault::Lacks(error.to_string()))? {
@@ -41,7 +41,7 @@ impl Member {
 
     /// `wanted` is asked about this node's position among a partition's homes.
     async fn fetch_partitions(&self, wanted: fn(usize) -> bool) -> Result<(), Fault> {
-        let partitions = spec::start(&self.catalog).partitions.iter().zip(&self.placement.homes);
+        let partitions = self.start().partitions.iter().zip(&self.placement.homes);
         let partitions =
             partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
         let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();

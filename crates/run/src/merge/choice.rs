@@ -40,7 +40,8 @@ pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64, room_b
     let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let mut closures = catalog.main.closures.values().rev();
     let Some(latest) = closures.next() else { return Vec::new() };
-    let older = Vec::from_iter(closures.filter(|closure| closure.layout == latest.layout));
+    let older = closures.chain(catalog.previews.keys().filter_map(|number| catalog.kept_closure(*number)));
+    let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
     // Kept changes go early once old versions take more than is free, and no merge should bring that about.
     let is_short = LazyCell::new(|| catalog.old_version_bytes(me) > room_bytes / ROOM_OVER_OLD_VERSIONS);
     let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files[id].bytes));

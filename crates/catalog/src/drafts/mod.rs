@@ -1,0 +1,287 @@
+//! Drafts: lists of changes that no version holds until they are published.
+//!
+//! Invariants: a draft's batches are not among the catalog's `batches`, so no live run, list or read comes upon them. Its changes
+//! are only ever appended, so their number says which it has. An id has one content, in all drafts and outside them, since the id
+//! is the scope of the batch's blank nodes. No draft has the id of a live batch.
+
+mod previews;
+mod publication;
+mod runs;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::previews::{Preview, is_preview};
+pub use self::publication::PublishedDraft;
+pub(crate) use self::runs::{DraftRun, WaitingRun};
+use crate::{Batch, Catalog, JobId, Outcome, Refusal, Report, Rules, Upload, read_map};
+
+/// Each keeps the closure of its base from being dropped, and every command looks at them all.
+const DRAFTS_MAX: usize = 256;
+
+/// A draft.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Draft {
+    /// Tells it from any other that has had its name.
+    pub id: u64,
+    /// Who made its first change.
+    pub owner: String,
+    /// When that was, in Unix time.
+    pub created_ms: u64,
+    /// By their positions, from 0.
+    #[serde(deserialize_with = "read_map")]
+    pub changes: OrdMap<usize, Arc<DraftChange>>,
+    /// The version that they come after.
+    pub base: u64,
+    /// The reports of its last few runs, and of those that have not ended.
+    pub reports: BTreeMap<u64, Arc<Report>>,
+    /// The last sequence number that its base accounts for. In its closure its own batches count on from there.
+    pub(crate) base_sequence: u64,
+    /// The number of its last [`Preview`].
+    pub(crate) preview: Option<u64>,
+    /// The one before, which is kept for reads that have only just begun.
+    pub(crate) earlier_preview: Option<u64>,
+    /// The position of each of its batches.
+    #[serde(deserialize_with = "read_map")]
+    positions: OrdMap<String, usize>,
+}
+
+/// One of the changes of a draft.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DraftChange {
+    /// A batch was saved.
+    Batch {
+        /// Its id.
+        id: String,
+        /// Its sequence counts the draft's batches, and its version is 0.
+        record: Arc<Batch>,
+        /// If it came of an update that reads.
+        update: Option<DraftUpdate>,
+    },
+    /// The batch with this id was withdrawn. It is a live one, or the draft's own.
+    Withdrawal(String),
+    /// The rules were changed.
+    Rules(Rules),
+}
+
+/// What it takes to tell whether an update would do the same on another base.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftUpdate {
+    /// The base on which it was evaluated.
+    pub base: u64,
+    /// Its text and parameters, as JSON. A purge erases them.
+    pub request: Option<String>,
+}
+
+/// Names the draft that a change is for, and describes it if the change creates it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToDraft {
+    /// The draft's name.
+    pub name: String,
+    /// Who sent the change.
+    pub sender: String,
+    /// When, in Unix time.
+    pub at_ms: u64,
+    /// The change is refused unless this is still the [closure of the draft](Catalog::closure_of_draft).
+    pub if_closure: Option<u64>,
+}
+
+/// What the first so many changes of a draft come to.
+#[derive(Default)]
+pub struct DraftContents<'a> {
+    /// Its own batches, in order, even if they are withdrawn.
+    pub batches: Vec<(&'a String, &'a Arc<Batch>)>,
+    /// The ids that it withdraws.
+    pub withdrawn: BTreeSet<&'a String>,
+    /// Its rules, unless it follows those of its base.
+    pub rules: Option<&'a Rules>,
+}
+
+impl Draft {
+    /// The record of one of its own batches.
+    pub fn batch(&self, id: &str) -> Option<&Arc<Batch>> {
+        match &*self.changes[self.positions.get(id)?] {
+            DraftChange::Batch { record, .. } => Some(record),
+            _ => None,
+        }
+    }
+
+    /// What all of its changes come to.
+    pub fn contents(&self) -> DraftContents<'_> {
+        self.contents_after(self.changes.len())
+    }
+
+    /// The same for the first `count`.
+    pub fn contents_after(&self, count: usize) -> DraftContents<'_> {
+        let mut contents = DraftContents::default();
+        for change in self.changes.values().take(count) {
+            match &**change {
+                DraftChange::Batch { id, record, .. } => contents.batches.push((id, record)),
+                DraftChange::Withdrawal(id) => drop(contents.withdrawn.insert(id)),
+                DraftChange::Rules(rules) => contents.rules = Some(rules),
+            }
+        }
+        contents
+    }
+
+    fn push(&mut self, change: DraftChange) {
+        if let DraftChange::Batch { id, .. } = &change {
+            self.positions.insert(id.clone(), self.changes.len());
+        }
+        self.changes.insert(self.changes.len(), Arc::new(change));
+    }
+
+    fn rename(&mut self, old: &str, new: &str) {
+        let Some(first) = self.positions.remove(old) else { return };
+        self.positions.insert(new.to_owned(), first);
+        for position in first..self.changes.len() {
+            let mut change = DraftChange::clone(&self.changes[&position]);
+            if let DraftChange::Batch { id, .. } | DraftChange::Withdrawal(id) = &mut change
+                && id == old
+            {
+                new.clone_into(id);
+                self.changes.insert(position, Arc::new(change));
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// The draft of this name.
+    pub fn draft(&self, name: &str) -> Result<&Draft, Refusal> {
+        self.drafts.get(name).map(Arc::as_ref).ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))
+    }
+
+    /// The record of a batch that is live, or else in the `draft`.
+    pub fn batch_seen_from(&self, draft: Option<&str>, id: &str) -> Option<&Arc<Batch>> {
+        self.batches.get(id).or_else(|| self.drafts.get(draft?)?.batch(id))
+    }
+
+    /// The batches of all drafts.
+    pub fn draft_batches(&self) -> impl Iterator<Item = (&String, &Arc<Batch>)> {
+        self.drafts.values().flat_map(|draft| draft.contents().batches)
+    }
+
+    pub(crate) fn save_in_draft(
+        &mut self,
+        to: &ToDraft,
+        (job, id): (JobId, &str),
+        upload: &Upload,
+        request: Option<&String>,
+    ) -> Result<Outcome, Refusal> {
+        if let Some(before) = self.batch_seen_from(Some(&to.name), id).cloned() {
+            return self.repeat_batch(job, id, &before, upload);
+        }
+        self.check_unlike_drafts(id, upload)?;
+        let draft = self.open_draft(to)?;
+        let (sequence, base) = (draft.positions.len() as u64 + 1, draft.base);
+        self.finish(job)?;
+        let chunks =
+            upload.chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
+        let (content_hash, source) = (upload.content_hash, upload.source.clone());
+        let record = Arc::new(Batch { content_hash, chunks, sequence, source, ..Batch::default() });
+        let (outcome, update) =
+            (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
+        self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });
+        Ok(outcome)
+    }
+
+    pub(crate) fn withdraw_in_draft(&mut self, to: &ToDraft, id: &String) -> Result<(), Refusal> {
+        let batch =
+            self.batch_seen_from(Some(&to.name), id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
+        if self.draft(&to.name).is_ok_and(|draft| draft.contents().withdrawn.contains(id)) {
+            return Ok(());
+        }
+        if batch.purged.is_some() && batch.withdrawn.is_none() {
+            return Err(Refusal::Purged(id.clone()));
+        }
+        if self.purge.is_some() {
+            return Err(Refusal::Purging);
+        }
+        self.open_draft(to)?.push(DraftChange::Withdrawal(id.clone()));
+        Ok(())
+    }
+
+    pub(crate) fn set_rules_in_draft(&mut self, to: &ToDraft, rules: &Rules) -> Result<(), Refusal> {
+        self.check_own_id(rules)?;
+        let draft = self.open_draft(to)?;
+        if draft.contents().rules != Some(rules) {
+            draft.push(DraftChange::Rules(rules.clone()));
+        }
+        Ok(())
+    }
+
+    /// The draft that is about to get a change.
+    fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
+        if self.is_restoring() {
+            return Err(Refusal::Restoring);
+        }
+        let closure = match self.drafts.get(&to.name) {
+            Some(draft) => self.closure_of_draft(draft, None),
+            None => Some(self.latest().version),
+        };
+        if to.if_closure.is_some() && to.if_closure != closure {
+            return Err(Refusal::Changed(self.latest().version));
+        }
+        self.draft_changes += 1;
+        if !self.drafts.contains_key(&to.name) {
+            if self.drafts.len() >= DRAFTS_MAX {
+                return Err(Refusal::TooManyDrafts(DRAFTS_MAX));
+            }
+            let (id, owner) = (self.new_job_id().0, to.sender.clone());
+            let draft = Draft { id, owner, created_ms: to.at_ms, ..Draft::default() };
+            self.drafts.insert(to.name.clone(), Arc::new(draft));
+            self.rebase(&to.name);
+        }
+        Ok(self.draft_mut(&to.name))
+    }
+
+    pub(crate) fn discard_draft(&mut self, name: &str, id: u64) -> Result<(), Refusal> {
+        for (_, batch) in self.remove_draft(name, id)?.contents().batches {
+            batch.chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        }
+        Ok(())
+    }
+
+    fn remove_draft(&mut self, name: &str, id: u64) -> Result<Arc<Draft>, Refusal> {
+        let draft = self.drafts.get(name).filter(|draft| draft.id == id).cloned();
+        let draft = draft.ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))?;
+        self.end_runs_of(name);
+        self.drafts.remove(name);
+        self.drop_old_versions();
+        Ok(draft)
+    }
+
+    /// Refuses an id under which some draft has other content.
+    pub(crate) fn check_unlike_drafts(&self, id: &str, upload: &Upload) -> Result<(), Refusal> {
+        let mut namesakes = self.drafts.values().filter_map(|draft| draft.batch(id));
+        match namesakes.any(|other| other.content_hash != upload.content_hash) {
+            true => Err(Refusal::Conflict(id.to_owned())),
+            false => Ok(()),
+        }
+    }
+
+    /// A draft's batch has been saved as a live one too, with this `sequence`. It is still one of the draft's changes, and
+    /// may come after others there, so it takes another id.
+    pub(crate) fn free_id_in_drafts(&mut self, id: &str, sequence: u64) {
+        for (name, draft) in self.drafts.clone().iter().filter(|(_, draft)| draft.batch(id).is_some()) {
+            let start = &id[..id.floor_char_boundary(200)];
+            let mut others = (sequence..).map(|number| format!("{start}-again-{}-{number}", draft.id));
+            let is_free = |other: &String| {
+                !self.batches.contains_key(other) && self.drafts.values().all(|it| it.batch(other).is_none())
+            };
+            let other = others.find(is_free).expect("an endless range");
+            if self.is_running(name) {
+                self.end_attempt(crate::Slot::Side, "one of its batches was saved outside the draft too");
+            }
+            self.draft_mut(name).rename(id, &other);
+        }
+    }
+
+    pub(crate) fn draft_mut(&mut self, name: &str) -> &mut Draft {
+        Arc::make_mut(&mut self.drafts[name])
+    }
+}

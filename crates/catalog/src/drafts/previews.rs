@@ -1,0 +1,111 @@
+//! A *preview* is a closure of a draft. It is read like a version, under a number that no version has.
+//!
+//! Two drafts give one new id to different terms. But no number is ever used twice, so whatever a node remembers under a version's
+//! number stays right.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Catalog, ClosureFiles, Draft, JobId, Purpose, Version};
+
+/// The ids of jobs are below this, and so are the numbers of versions.
+const FIRST_NUMBER: u64 = 1 << 63;
+
+/// The closure of a draft's base and its first so many changes. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Preview {
+    /// The draft's name.
+    pub draft: String,
+    /// The version that it builds on.
+    pub base: u64,
+    /// How many of the draft's changes it has.
+    pub changes: usize,
+    /// The run that made it.
+    pub run: u64,
+    pub(crate) draft_id: u64,
+    pub(crate) base_sequence: u64,
+    /// It lists no batches.
+    pub(crate) record: Version,
+    pub(crate) files: Arc<ClosureFiles>,
+}
+
+/// Whether the number of a closure is that of a preview, and not of a version.
+pub fn is_preview(number: u64) -> bool {
+    number >= FIRST_NUMBER
+}
+
+/// Previews are numbered by their attempts, so later ones have higher numbers.
+pub(super) fn number_of(attempt: JobId) -> u64 {
+    FIRST_NUMBER + attempt.0
+}
+
+impl Catalog {
+    /// The number of the closure that has the first so many `changes` of a draft, or all. `None` until a run has made it.
+    pub fn closure_of_draft(&self, draft: &Draft, changes: Option<usize>) -> Option<u64> {
+        let changes = changes.unwrap_or(draft.changes.len());
+        let has_them = |number: &u64| {
+            let preview = &self.previews[number];
+            preview.changes == changes && !self.is_lost(&preview.files)
+        };
+        let mut previews = draft.preview.into_iter().chain(draft.earlier_preview);
+        if changes == 0 { Some(draft.base) } else { previews.find(has_them) }
+    }
+
+    /// Whether this snapshot is late enough to know of a version or preview, even if that has been dropped.
+    pub fn has_heard_of(&self, number: u64) -> bool {
+        match number.checked_sub(FIRST_NUMBER) {
+            Some(attempt) => self.is_closed(JobId(attempt)),
+            None => self.version(number).is_some(),
+        }
+    }
+
+    /// Whether a version or preview may be dropped soon, unless a job holds it.
+    pub fn is_superseded(&self, number: u64) -> bool {
+        let is_last = |it: &Preview| {
+            self.draft(&it.draft).is_ok_and(|draft| draft.preview == Some(number))
+                && !self.is_running(&it.draft)
+        };
+        match is_preview(number) {
+            true => !self.previews.get(&number).is_some_and(|it| is_last(it)) || self.publication().is_some(),
+            false => self.main.closures.last_key_value().is_some_and(|(latest, _)| *latest > number),
+        }
+    }
+
+    /// The batches of a preview, given those of its base, each with the sequence number that it has there.
+    pub fn batches_of_preview<'a>(
+        &'a self,
+        preview: &Preview,
+        mut batches: Vec<(&'a String, Arc<Batch>)>,
+    ) -> Vec<(&'a String, Arc<Batch>)> {
+        let draft = self.draft(&preview.draft).ok().filter(|draft| draft.id == preview.draft_id);
+        let contents = draft.map(|draft| draft.contents_after(preview.changes)).unwrap_or_default();
+        batches.retain(|(id, batch)| !contents.withdraws(id, batch));
+        for (id, batch) in contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id)) {
+            let sequence = preview.base_sequence + batch.sequence;
+            batches.push((id, Arc::new(Batch { sequence, ..Batch::clone(batch) })));
+        }
+        batches
+    }
+
+    /// Whether some draft needs the closure of a version.
+    pub(crate) fn is_a_base(&self, version: u64) -> bool {
+        self.drafts.values().any(|draft| draft.base == version)
+    }
+
+    pub(crate) fn drop_old_previews(&mut self) {
+        for (number, preview) in self.previews.clone() {
+            let is_recent = |draft: &Draft| [draft.preview, draft.earlier_preview].contains(&Some(number));
+            let is_wanted = self.draft(&preview.draft).is_ok_and(is_recent);
+            if is_wanted && self.is_beyond_repair(&preview.files) {
+                let draft = self.draft_mut(&preview.draft);
+                draft.preview.take_if(|it| *it == number);
+                draft.earlier_preview.take_if(|it| *it == number);
+            } else if is_wanted || self.jobs.values().any(|job| job.purpose == Purpose::Read(number)) {
+                continue;
+            }
+            self.previews.remove(&number);
+            self.drop_closure(Some(preview.files.clone()));
+        }
+    }
+}

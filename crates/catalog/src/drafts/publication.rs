@@ -1,0 +1,106 @@
+//! Publishes a draft: one command puts its changes at the end of the order, and makes its closure the next version.
+//!
+//! Invariant: that closure is the draft's on the latest version, with no live change waiting. So it is the very closure that a
+//! live run would have made, and what was checked in it holds for the version.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Catalog, JobId, Purpose, Refusal, Report, RunState};
+
+/// What the record of a version says of the draft that it came from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedDraft {
+    /// Its name.
+    pub name: String,
+    /// Its [id](crate::Draft::id).
+    pub id: u64,
+    /// Who published it.
+    pub published_by: String,
+    /// Whether its checks were skipped.
+    pub forced: bool,
+}
+
+impl Catalog {
+    /// The job of the publication that live changes are waiting for, and its draft. One whose node is down holds up nobody.
+    pub fn publication(&self) -> Option<(JobId, &String)> {
+        self.jobs.iter().find_map(|(id, job)| match &job.purpose {
+            Purpose::Publication(draft) if self.is_up(job.owner.node) && self.drafts.contains_key(draft) => {
+                Some((*id, draft))
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn check_no_publication(&self) -> Result<(), Refusal> {
+        self.publication().map_or(Ok(()), |(_, draft)| Err(Refusal::Publishing(draft.clone())))
+    }
+
+    /// Refuses a draft that withdraws a batch which a purge has since made final.
+    pub fn check_withdrawals(&self, name: &str) -> Result<(), Refusal> {
+        let is_final = |batch: &Arc<Batch>| batch.purged.is_some() && batch.withdrawn.is_none();
+        let mut withdrawn = self.draft(name)?.contents().withdrawn.into_iter();
+        let purged = withdrawn.find(|id| self.batches.get(*id).is_some_and(is_final));
+        purged.map_or(Ok(()), |id| Err(Refusal::Purged(id.clone())))
+    }
+
+    pub(crate) fn publish_draft(
+        &mut self,
+        job: JobId,
+        published: &PublishedDraft,
+        preview: u64,
+        at_ms: u64,
+    ) -> Result<u64, Refusal> {
+        let draft = self.draft(&published.name)?;
+        if !published.forced {
+            self.check_withdrawals(&published.name)?;
+        }
+        let is_quiet =
+            self.main.run.is_none() && self.purge.is_none() && !self.is_restoring() && !self.has_news();
+        let is_current = draft.base == self.latest().version && draft.base_sequence == self.last_sequence;
+        if !is_quiet || !is_current || self.closure_of_draft(draft, None) != Some(preview) {
+            return Err(Refusal::Outdated);
+        }
+        let preview = self.previews[&preview].clone();
+        if let Some(partition) = self.partition_short_of_copies(&preview.files) {
+            return Err(Refusal::PartitionShortOfCopies(partition));
+        }
+
+        let (draft, version) = (self.drafts[&published.name].clone(), self.next_version());
+        // From here on the version keeps the closure's files.
+        self.main.closures.insert(version, preview.files.clone());
+        self.remove_draft(&published.name, published.id)?;
+        self.close(job);
+        let contents = draft.contents();
+        for (id, batch) in contents.batches {
+            self.last_sequence += 1;
+            self.free_id_in_drafts(id, self.last_sequence);
+            self.record_batch(id, Batch { sequence: self.last_sequence, version, ..Batch::clone(batch) });
+        }
+        for id in contents.withdrawn {
+            let batch = self.batch(id)?;
+            if batch.withdrawn.is_none() && (batch.purged.is_none() || batch.version == version) {
+                self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
+                self.give_up_if_lost(id);
+            }
+        }
+        if let Some(rules) = contents.rules {
+            self.check_own_id(rules)?;
+            self.change_rules(rules, at_ms);
+        }
+        self.record_version(preview.files.clone(), preview.record.triples, Some(published.clone()), at_ms);
+        let report = draft.reports.get(&preview.run).map(|it| Report::clone(it));
+        let report =
+            report.unwrap_or(Report { started_ms: at_ms, ended_ms: Some(at_ms), ..Report::default() });
+        self.add_report(Report {
+            state: RunState::Published,
+            version,
+            changes: None,
+            contradictions: None,
+            ..report
+        });
+        self.drop_old_versions();
+        Ok(version)
+    }
+}

@@ -1,0 +1,234 @@
+//! The runs of drafts. They take the side slot one after another, in the order in which they were asked for.
+//!
+//! Invariant: a preview is recorded only by the open attempt, at a fixpoint of exactly the batches of the draft's base and the
+//! changes that the run began with. So a draft takes further changes at any time, and needs no seal.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::previews::number_of;
+use super::{Draft, DraftContents, Preview};
+use crate::Slot::Side;
+use crate::changesets::to_forget;
+use crate::{
+    Batch, Catalog, Changeset, ClosureFiles, FileId, Refusal, Report, Rules, Run, RunState, Version,
+};
+
+/// Of one draft's runs that have ended.
+const REPORTS_KEPT: usize = 4;
+
+/// The run in the side slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DraftRun {
+    pub run: Run,
+    pub draft: String,
+    /// How many of the draft's changes it takes in.
+    changes: usize,
+    /// The parts and the result of each merge since it began. Its closure takes them over, or it would keep the parts alone.
+    pub merges: Vec<(Vec<FileId>, FileId)>,
+}
+
+/// A run that waits for the side slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WaitingRun {
+    draft: String,
+    /// By default it takes in all that the draft has when its turn comes.
+    changes: Option<usize>,
+}
+
+impl DraftContents<'_> {
+    /// A live batch that a purge has made final stays, whatever the draft says.
+    pub(super) fn withdraws(&self, id: &String, batch: &Batch) -> bool {
+        self.withdrawn.contains(id) && (batch.purged.is_none() || batch.is_in_draft())
+    }
+}
+
+impl Catalog {
+    /// The draft that a recent run is of, with its name.
+    pub fn draft_of_run(&self, run: u64) -> Option<(&String, &Arc<Draft>)> {
+        self.drafts.iter().find(|(_, draft)| draft.reports.contains_key(&run))
+    }
+
+    pub(crate) fn start_draft_run(
+        &mut self,
+        name: &str,
+        (rebase, changes): (bool, Option<usize>),
+        at_ms: u64,
+    ) -> Result<u64, Refusal> {
+        if self.is_restoring() {
+            return Err(Refusal::Restoring);
+        }
+        if self.draft(name)?.base != self.latest().version && rebase {
+            self.rebase(name);
+        }
+        let draft = self.draft(name)?;
+        let count = changes.unwrap_or(draft.changes.len());
+        if count > draft.changes.len() {
+            return Err(Refusal::Superseded);
+        }
+        let wanted = WaitingRun { draft: name.to_owned(), changes };
+        let preview = self.closure_of_draft(draft, changes).and_then(|number| self.previews.get(&number));
+        let done = preview.map(|it| it.run).filter(|run| draft.reports.contains_key(run));
+        let running = self.side.as_ref().filter(|side| side.draft == name && side.changes == count);
+        let waiting = self.waiting_runs.iter().find(|(_, it)| **it == wanted);
+        if let Some(run) = done.or(running.map(|side| side.run.id)).or(waiting.map(|(run, _)| *run)) {
+            return Ok(run);
+        }
+        let report = Report { version: draft.base, started_ms: at_ms, ..Report::default() };
+        let run = self.new_run_id();
+        let reports = &mut self.draft_mut(name).reports;
+        let oldest = reports.keys().nth_back(REPORTS_KEPT - 1).copied().unwrap_or(0);
+        reports.retain(|run, report| *run >= oldest || report.state == RunState::Running);
+        reports.insert(run, Arc::new(report));
+        self.waiting_runs.insert(run, wanted);
+        Ok(run)
+    }
+
+    /// Makes the latest version the base of a draft, which loses its closure. A run of it starts again.
+    pub(crate) fn rebase(&mut self, name: &str) {
+        let base = self.latest().version;
+        let unpublished = self.pending_batches().filter(|(_, batch)| batch.version > base);
+        let base_sequence =
+            unpublished.map(|(_, batch)| batch.sequence - 1).min().unwrap_or(self.last_sequence);
+        let draft = self.draft_mut(name);
+        (draft.base, draft.base_sequence) = (base, base_sequence);
+        self.forget_closure_of(name, "the draft was given another base");
+    }
+
+    pub(crate) fn forget_closure_of(&mut self, name: &str, reason: &str) {
+        let draft = self.draft_mut(name);
+        (draft.preview, draft.earlier_preview) = (None, None);
+        if self.is_running(name) {
+            self.end_attempt(Side, reason);
+            self.note_lost_work(Side, reason);
+            self.go_to_start();
+        }
+        self.drop_old_versions();
+    }
+
+    /// Gives the latest version as their base to the drafts that have lost their own, and begins the run whose turn has come.
+    pub(crate) fn advance_drafts(&mut self) {
+        if self.drafts.is_empty() || self.is_restoring() || self.has_lost_history() {
+            return;
+        }
+        for (name, draft) in &self.drafts.clone() {
+            let is_kept = draft.base >= self.last_purge.version && self.closure(draft.base).is_some();
+            if !is_kept && draft.base != self.latest().version {
+                self.rebase(name);
+            }
+        }
+        while self.side.is_none()
+            && let Some((id, WaitingRun { draft, changes })) = self.waiting_runs.pop_first()
+        {
+            let changes = changes.unwrap_or(self.drafts[&draft].changes.len());
+            let is_done = self.closure_of_draft(&self.drafts[&draft], Some(changes)).is_some();
+            self.side = Some(DraftRun { run: Run::new(id), draft, changes, merges: Vec::new() });
+            self.go_to_start();
+            if is_done {
+                let at_ms = self.report_mut(Side).started_ms;
+                self.end_run(Side, "", RunState::Published, at_ms);
+            }
+        }
+    }
+
+    /// The run goes on from the draft's last closure, unless that has too many changes or other rules.
+    fn go_to_start(&mut self) {
+        let (draft, changes) = self.running_draft();
+        let previews =
+            draft.preview.iter().chain(&draft.earlier_preview).map(|number| &self.previews[number]);
+        let usable = previews.filter(|it| {
+            it.changes <= changes
+                && it.files.rules == *self.rules_of_running_draft()
+                && !self.is_lost(&it.files)
+        });
+        let (last, base) = (usable.max_by_key(|it| it.changes).map(|it| it.files.clone()), draft.base);
+        self.go_back_to(Side, last.or_else(|| self.start_from_version(Side)));
+        self.report_mut(Side).version = base;
+    }
+
+    pub(crate) fn is_running(&self, name: &str) -> bool {
+        self.side.as_ref().is_some_and(|side| side.draft == name)
+    }
+
+    /// The draft of the run in the side slot, and how many of its changes that takes in.
+    pub(crate) fn running_draft(&self) -> (&Draft, usize) {
+        let side = self.side.as_ref().expect("a run is in progress");
+        (&self.drafts[&side.draft], side.changes)
+    }
+
+    pub(crate) fn rules_of_running_draft(&self) -> &Rules {
+        let (draft, changes) = self.running_draft();
+        let of_base = || self.rules_of(self.version(draft.base).expect("a base has been published"));
+        draft.contents_after(changes).rules.unwrap_or_else(of_base)
+    }
+
+    /// A batch of a draft or of its base, with the sequence number that it has in the draft's closure.
+    pub(crate) fn input_of_draft<'a>(&'a self, draft: &'a Draft, id: &str) -> (u64, &'a Batch) {
+        match draft.batch(id) {
+            Some(own) => (draft.base_sequence + own.sequence, own),
+            None => (self.batches[id].sequence, &self.batches[id]),
+        }
+    }
+
+    /// The changeset that makes `closure` what the run in the side slot is to compute.
+    pub(crate) fn changeset_for_draft(&self, closure: &ClosureFiles) -> Changeset {
+        let (draft, changes) = self.running_draft();
+        let contents = draft.contents_after(changes);
+        // A live batch that came after the base may have the number of one of the draft's.
+        let is_of_base = |batch: &Batch| batch.is_held_by(draft.base);
+        let withdrawn = contents.withdrawn.iter().filter_map(|id| self.batches.get(*id));
+        let held = withdrawn.filter(|batch| is_of_base(batch) && closure.batches.contains(batch.sequence));
+        let first = if closure.batches.is_empty() { Some(0) } else { held.map(|batch| batch.sequence).min() };
+        let of_base = first.into_iter().flat_map(|first| {
+            self.batches.iter().filter(move |(_, batch)| batch.sequence >= first && is_of_base(batch))
+        });
+        let mut batches = Vec::from_iter(of_base);
+        batches.sort_by_key(|(_, batch)| batch.sequence);
+        batches.extend(&contents.batches);
+
+        let is_held = |id: &str| closure.batches.contains(self.input_of_draft(draft, id).0);
+        let all = batches.iter().map(|&(id, batch)| (id, &**batch, contents.withdraws(id, batch)));
+        let (forgotten, again) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));
+        let missing = all.filter(|&(id, _, is_withdrawn)| !is_withdrawn && !is_held(id));
+        Changeset {
+            batches: again.into_iter().chain(missing.map(|(id, ..)| id.clone())).collect(),
+            forgotten,
+        }
+    }
+
+    /// Makes the checkpoint of the run in the side slot the closure of its draft.
+    pub(crate) fn record_preview(&mut self, triples: u64, details: &str, at_ms: u64) {
+        let DraftRun { run, draft: name, changes, merges } = self.side.clone().expect("a run is in progress");
+        let number = number_of(run.attempt.expect("an attempt is open").id);
+        let mut files = run.closure.expect("an attempt has a closure");
+        for (parts, merged) in &merges {
+            if let Some(file) = self.files.get(merged) {
+                ClosureFiles::replace_parts(&mut files, file.content, parts, *merged);
+            }
+        }
+        let record = Version { version: number, triples, stamp: self.new_stamp(at_ms), ..Version::default() };
+        let draft = self.draft_mut(&name);
+        draft.earlier_preview = draft.preview.replace(number);
+        let &mut Draft { id: draft_id, base, base_sequence, .. } = draft;
+        let preview =
+            Preview { draft: name, base, changes, run: run.id, draft_id, base_sequence, record, files };
+        self.previews.insert(number, Arc::new(preview));
+        self.report_mut(Side).details = details.to_owned();
+        self.end_run(Side, "fixpoint", RunState::Published, at_ms);
+        self.drop_old_previews();
+    }
+
+    pub(crate) fn cancel_waiting_run(&mut self, run: u64, at_ms: u64) {
+        self.waiting_runs.remove(&run);
+        let report = self.report_of_mut(run).expect("a run that waits has a report");
+        (report.state, report.ended_ms) = (RunState::Cancelled, Some(at_ms));
+    }
+
+    pub(super) fn end_runs_of(&mut self, name: &str) {
+        self.waiting_runs.retain(|_, waiting| waiting.draft != name);
+        if self.is_running(name) {
+            self.end_run(Side, "the draft is gone", RunState::Cancelled, 0);
+        }
+    }
+}

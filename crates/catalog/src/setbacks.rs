@@ -1,0 +1,94 @@
+//! Changes that undo the work of the live run, and the guard that keeps them from doing so for ever.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Slot::Live;
+use crate::{Catalog, Refusal, Run};
+
+/// Names the guard that one setback has put on a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guard {
+    /// The run.
+    pub run: u64,
+    /// Which of its setbacks, from 1.
+    pub setback: u32,
+}
+
+impl Catalog {
+    /// The guard on the run in progress.
+    pub fn guard(&self) -> Option<Guard> {
+        self.main
+            .run
+            .as_ref()
+            .filter(|run| run.guarded)
+            .map(|run| Guard { run: run.id, setback: run.setbacks })
+    }
+
+    /// A batch may be withdrawn because the run has got out of hand. So the run does not carry on with what it has made of
+    /// the batch, but goes back to where it began.
+    pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
+        let Some(run) = &self.main.run else { return Ok(()) };
+        let is_held =
+            run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
+        let mut loaded = run
+            .attempt
+            .iter()
+            .flat_map(|attempt| &attempt.changesets)
+            .flat_map(|changeset| &changeset.batches);
+        let is_lost = is_held && run.round.is_some();
+        if is_lost || (is_held && run.attempt.is_some()) || loaded.any(|loaded| loaded == id) {
+            self.set_back("a batch was withdrawn")?;
+        }
+        match is_lost {
+            true if self.report_mut(Live).rebuild => self.restart_as_rebuild(Live),
+            true => self.go_back_to(Live, self.extensible_version(Live)),
+            false => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
+        if self
+            .main
+            .run
+            .as_ref()
+            .and_then(|run| run.closure.as_ref())
+            .is_some_and(|it| it.rules != self.main.rules)
+        {
+            self.set_back("the rules were changed")?;
+            self.restart_as_rebuild(Live);
+        }
+        Ok(())
+    }
+
+    /// If every change could undo the run, a stream of them would keep it from ending.
+    fn set_back(&mut self, reason: &str) -> Result<(), Refusal> {
+        self.check_unguarded()?;
+        self.note_setback();
+        self.end_attempt(Live, reason);
+        self.note_lost_work(Live, reason);
+        Ok(())
+    }
+
+    /// Refuses while a guard is on a run that has work to lose.
+    pub(crate) fn check_unguarded(&self) -> Result<(), Refusal> {
+        let can_resume = |run: &Run| run.round.is_some() && !self.is_unreachable(self.checkpointed(Live));
+        let has_work = |run: &Run| run.attempt.is_some() || can_resume(run);
+        if self.main.run.as_ref().is_some_and(|run| run.guarded && has_work(run)) {
+            Err(Refusal::Guarded)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn note_setback(&mut self) {
+        self.run_mut(Live).setbacks += 1;
+        self.run_mut(Live).guarded = true;
+    }
+
+    pub(crate) fn lift_guard(&mut self, guard: Guard) {
+        if self.guard() == Some(guard) {
+            self.run_mut(Live).guarded = false;
+        }
+    }
+}
