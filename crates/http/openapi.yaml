@@ -377,6 +377,32 @@ paths:
         "422": { $ref: "#/components/responses/Problem", description: "It holds, but the search for a proof was given up, or the proof is too large." }
         default: { $ref: "#/components/responses/Problem" }
 
+  /validation:
+    parameters:
+      - $ref: "#/components/parameters/PinnedVersion"
+      - { name: infer, in: query, schema: { type: boolean }, description: "Whether to validate the closure's canonical form, and not what is asserted. By default as the standing shapes were set, and false for a POST." }
+    get:
+      summary: The SHACL report of a version, for the standing shapes
+      responses:
+        "200":
+          description: The report, whether or not the data conforms. Comments at its end sum it up.
+          headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+          content: { text/turtle: {} }
+        "404": { $ref: "#/components/responses/Problem", description: "The cluster has no shapes, or no such version." }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      summary: The SHACL report of a version, for the shapes that are sent. Nothing is changed
+      security: [token: [write]]
+      requestBody: { required: true, content: { text/turtle: {} } }
+      responses:
+        "200":
+          description: The report.
+          headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
+          content: { text/turtle: {} }
+        "400": { $ref: "#/components/responses/Problem", description: Bad shapes. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /status:
     get:
       summary: The state of the cluster
@@ -465,6 +491,31 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         "400": { $ref: "#/components/responses/Problem", description: Bad rules. }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/shapes:
+    parameters: [$ref: "#/components/parameters/Turn"]
+    get:
+      summary: The standing shapes
+      security: [token: [admin]]
+      responses:
+        "200": { description: Their graph., content: { text/turtle: {} } }
+        "404": { $ref: "#/components/responses/Problem", description: There are none. }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Set the standing shapes, which apply at once to every version
+      security: [token: [admin]]
+      parameters:
+        - { name: infer, in: query, schema: { type: boolean, default: false }, description: "Validate the closure's canonical form, and not what is asserted." }
+      requestBody: { required: true, content: { text/turtle: {} } }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        "400": { $ref: "#/components/responses/Problem", description: "The shapes are ill-formed, have no target, or use what tessera lacks." }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Leave the cluster without shapes
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/copies:
     parameters: [$ref: "#/components/parameters/Turn"]
@@ -819,6 +870,14 @@ components:
         cluster: { type: [integer, "null"], description: The cluster that it was read from. }
         revision: { type: integer, description: "Of two histories of one cluster, the later has the higher revision." }
         rules: { $ref: "#/components/schemas/RuleSets", description: Those of the next version. }
+        shapes:
+          type: [object, "null"]
+          description: The standing shapes, unless they have never been set.
+          required: [number, infer, graph]
+          properties:
+            number: { type: integer, description: Shapes that were set later have a higher number. }
+            infer: { type: boolean }
+            graph: { type: string, description: As N-Triples. Empty if the shapes were cleared. }
         rule_changes:
           type: array
           items:

@@ -21,6 +21,9 @@ pub struct History {
     /// The purges of its cluster. A backup made by 0.2 has none.
     #[serde(default)]
     pub purges: Vec<PastPurge>,
+    /// The standing shapes, unless they have never been set. A salvage has none.
+    #[serde(default)]
+    pub shapes: Option<PastShapes>,
     /// The versions, oldest first.
     pub versions: Vec<PastVersion>,
     /// Every saved batch, withdrawn or not.
@@ -42,6 +45,17 @@ pub struct RuleChange {
     /// Those rules, if a salvage has found them.
     #[serde(default)]
     pub rules: Option<Vec<RuleSet>>,
+}
+
+/// The standing shapes in a [`History`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastShapes {
+    /// Shapes that were set later have a higher number.
+    pub number: u64,
+    /// Whether they are for the closure, and not for what is asserted.
+    pub infer: bool,
+    /// The shapes graph as N-Triples. Empty if the shapes were cleared.
+    pub graph: String,
 }
 
 /// A purge in a [`History`].

@@ -11,7 +11,7 @@ mod run;
 mod source;
 mod status;
 
-pub use backup::{History, PastBatch, PastPurge, PastVersion, Restore, RuleChange};
+pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RuleChange};
 pub use batches::{
     Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Withdrawal, Written,
 };

@@ -53,6 +53,8 @@ pub enum Command {
     KeepVersions { count: u64 },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64 },
+    /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.
+    SetShapes { shapes: crate::StandingShapes, is_restored: bool },
     /// Records what changed in the [next step](crate::Catalog::next_step).
     RecordStep { step: std::sync::Arc<crate::ChangeStep> },
     /// A disk needs the room of the versions that only readers and their changes keep.

@@ -37,6 +37,7 @@ mod rule_sets;
 mod runs;
 mod sequences;
 mod setbacks;
+mod shapes;
 #[cfg(test)]
 mod simulation;
 mod slots;
@@ -74,6 +75,7 @@ pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, Run};
 pub use sequences::Sequences;
 pub use setbacks::Guard;
+pub use shapes::StandingShapes;
 pub use slots::Slot;
 pub use state::Catalog;
 pub use stored::read_map;

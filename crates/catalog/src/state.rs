@@ -56,6 +56,9 @@ pub struct Catalog {
     pub last_purge: LastPurge,
     /// The latest restore, if any.
     pub restore: Option<Restore>,
+    /// The shapes that versions are validated against.
+    #[serde(default)]
+    pub shapes: crate::StandingShapes,
     /// History that nodes have shown the catalog to lack.
     pub lost: Arc<LostHistory>,
     /// What `copies` grows to with the machines: the numbers that an operator has named, or else the defaults.
@@ -159,6 +162,7 @@ impl Catalog {
             C::RaiseCopies { answering } => self.copies = self.copies_with(answering),
             C::KeepVersions { count } => self.keep_versions(*count)?,
             C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
+            C::SetShapes { shapes, is_restored } => self.set_shapes(shapes, *is_restored)?,
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),

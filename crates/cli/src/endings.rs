@@ -15,6 +15,8 @@ const FOREIGN: &str = "7z arrow avro br brf csv db feather hdt htm html ipc jell
 pub enum Content {
     /// N-Triples, which is Turtle too.
     Triples,
+    /// A report of SHACL.
+    Turtle,
     /// An RDF Patch.
     Patch,
     /// A report.
@@ -31,6 +33,7 @@ impl Content {
         let Some((_, ending)) = name.rsplit_once('.') else { return Ok(compression) };
         let (what, endings): (_, &[&str]) = match self {
             Self::Triples => ("N-Triples, without graphs,", &["nt", "ttl", "n3", "ntriples", "turtle"]),
+            Self::Turtle => ("Turtle", &["ttl", "n3", "turtle"]),
             Self::Patch => ("an RDF Patch", &["rdfp"]),
             Self::Json => ("JSON", &["json"]),
             Self::Figures => ("plain text", &["txt", "csv", "tsv"]),

@@ -12,6 +12,7 @@ mod imports;
 pub mod output;
 pub mod parallel;
 pub mod progress;
+pub mod shapes;
 pub mod table;
 mod terminal;
 pub mod units;

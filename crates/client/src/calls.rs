@@ -246,6 +246,19 @@ impl Client {
         self.open(Method::GET, &path, |request| request.query(&[("form", form)]).query(&[("since", since)]))
     }
 
+    /// The SHACL report of `version` or the latest, as Turtle, for some `shapes` or else the cluster's.
+    pub fn validation(
+        &self,
+        version: Option<u64>,
+        infer: bool,
+        shapes: Option<&str>,
+    ) -> Result<Stream<'_>, Error> {
+        self.open(if shapes.is_some() { Method::POST } else { Method::GET }, &["validation"], |request| {
+            let request = request.query(&[("version", version)]).query(&[("infer", infer.then_some(true))]);
+            shapes.into_iter().fold(request, |request, shapes| request.body(shapes.to_owned()))
+        })
+    }
+
     /// The answer to `query`, in a format that `accept` allows.
     pub fn query(&self, query: &Query, accept: &str) -> Result<Stream<'_>, Error> {
         self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))

@@ -97,6 +97,7 @@ impl Ordering {
             | C::SetCopies { .. }
             | C::KeepVersions { .. }
             | C::KeepChanges { .. }
+            | C::SetShapes { .. }
             | C::Drain { .. }
             | C::Remove { .. } => (Line::Clients, false),
             C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),

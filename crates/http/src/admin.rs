@@ -14,8 +14,8 @@ use tessera_sandbox::Ended;
 use crate::status::describe;
 use crate::{Caller, Problem};
 
-type WithCaller = Extension<Arc<Caller>>;
-type StatusAnswer = Result<Json<Status>, Problem>;
+pub(crate) type WithCaller = Extension<Arc<Caller>>;
+pub(crate) type StatusAnswer = Result<Json<Status>, Problem>;
 
 pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> StatusAnswer {
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
@@ -121,7 +121,7 @@ pub(crate) async fn recover(State(node): State<Arc<Node>>) -> StatusAnswer {
     Ok(Json(describe(&node, &node.consensus.local())))
 }
 
-async fn change(node: &Node, command: Command) -> StatusAnswer {
+pub(crate) async fn change(node: &Node, command: Command) -> StatusAnswer {
     node.propose(command).await?;
     Ok(Json(describe(node, &node.consensus.local())))
 }

@@ -18,13 +18,14 @@ use tessera_ingest::backup::{
 };
 use tessera_ingest::{Uploads, backup};
 use tessera_node::Node;
+use tessera_read::Reads;
 use tokio::task::spawn_blocking;
 
-use crate::Problem;
 use crate::admin::check_rules;
 use crate::body::reader;
 use crate::history_room::{HistoryRoom, HistoryRooms};
 use crate::unread::ChunkRoom;
+use crate::{Problem, validation};
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -45,6 +46,7 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     let text = serde_json::to_string(&api::History {
         cluster: Some(catalog.cluster),
         revision: catalog.revision,
+        shapes: validation::to_back_up(&catalog),
         ..history
     });
     // The batches come last, and are written as the client takes them.
@@ -99,13 +101,15 @@ async fn refillable(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::PastB
 async fn begin_restore(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(rooms): Extension<HistoryRooms>,
+    Extension(reads): Extension<Arc<Reads>>,
     body: Body,
 ) -> Result<Json<Vec<String>>, Problem> {
     let (node, body) = (&uploads.node, reader(&uploads.node, body));
     let mut room = HistoryRoom::new(rooms, node.clone());
     let read = spawn_blocking(move || room.read(body).map(|restore| (restore, room)));
     let (restore, room) = read.await.map_err(Problem::internal)??;
-    let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, rules } = restore;
+    let api::Restore { backup, last_seen, mut history, accept_data_loss, keep_lost_batches, rules } = restore;
+    let restore_shapes = validation::to_restore(&reads, history.shapes.take()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
     let (history, mut room) = records.await.map_err(Problem::internal)??;
@@ -116,18 +120,20 @@ async fn begin_restore(
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
     let chosen = rules.as_ref().unwrap_or(&history.rules).clone();
     check_rules(node, chosen).await.map_err(|problem| problem.advising(advice))?;
-    Ok(Json(
-        backup::begin_restore(
-            node,
-            backup,
-            last_seen,
-            history,
-            (accept_data_loss, keep_lost_batches),
-            changes,
-            rules,
-        )
-        .await?,
-    ))
+    let awaited = backup::begin_restore(
+        node,
+        backup,
+        last_seen,
+        history,
+        (accept_data_loss, keep_lost_batches),
+        changes,
+        rules,
+    )
+    .await?;
+    if let Some(command) = restore_shapes {
+        node.consensus.propose(command).await?;
+    }
+    Ok(Json(awaited))
 }
 
 async fn restore_batch(

@@ -99,7 +99,7 @@ pub(crate) fn room_for_queries(bytes: u64) -> Arc<Semaphore> {
     Arc::new(Semaphore::new((bytes.max(UPDATE_BYTES_MAX) >> 10) as usize))
 }
 
-/// How long a body at `/sparql` may be. Only a writer who says its length may have so much room that others have to wait.
+/// How long a body at `/sparql`, or one with shapes, may be. Only a writer who says its length may have so much room that others have to wait.
 pub(crate) fn bytes_max(extensions: &Extensions, body: &Body) -> u64 {
     let may_write = extensions.get::<Arc<Caller>>().is_some_and(|caller| caller.role >= Role::Write);
     let length = body.size_hint().exact().filter(|length| may_write && *length <= UPDATE_BYTES_MAX);
@@ -118,7 +118,7 @@ pub(crate) async fn make_room(
         .upper()
         .unwrap_or(u64::MAX)
         .min(bytes_max(request.extensions(), request.body()));
-    if request.uri().path() != "/sparql" || bytes <= SHORT_QUERY_BYTES {
+    if !["/sparql", "/validation"].contains(&request.uri().path()) || bytes <= SHORT_QUERY_BYTES {
         return Ok(next.run(request).await);
     }
     let taken = timeout(IDLE_TIME_MAX, room.acquire_many((bytes >> 10) as u32)).await;

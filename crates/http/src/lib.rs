@@ -31,6 +31,7 @@ mod store;
 mod turn;
 mod unread;
 mod update;
+mod validation;
 mod versions;
 mod write;
 
@@ -78,6 +79,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(console::routes())
         .merge(runs::routes())
         .merge(sparql::routes())
+        .merge(validation::routes())
         .merge(versions::routes())
 }
 

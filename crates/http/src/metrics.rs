@@ -115,6 +115,16 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
         ("query_tasks_total", "Tasks of heavy queries done on this node.", counters.query_tasks.get()),
         (
+            "whole_validations_total",
+            "Versions that this node, as leader, has validated whole.",
+            counters.whole_validations.get(),
+        ),
+        (
+            "validations_of_changes_total",
+            "Versions that this node, as leader, has validated by their changes.",
+            counters.validations_of_changes.get(),
+        ),
+        (
             "update_evaluations_total",
             "Evaluations of updates on this node, repeated ones included.",
             counters.update_evaluations.get(),

@@ -100,8 +100,9 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
     let pairs = head.uri.query().unwrap_or_default().split('&');
     let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
-    if let Some(pair) = pairs.first().filter(|_| !is_upload && path != "/runs" && !path.ends_with("/verify"))
-    {
+    let takes_any =
+        is_upload || ["/runs", "/validation", "/admin/shapes"].contains(&path) || path.ends_with("/verify");
+    if let Some(pair) = pairs.first().filter(|_| !takes_any) {
         return Err(not_obeyed(&name(pair)));
     }
     head.uri = format!("{path}?{}", pairs.join("&")).parse().map_err(Problem::bad_request)?;

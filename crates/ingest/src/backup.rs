@@ -45,6 +45,7 @@ pub fn describe_history<'a>(
         revision: 0,
         rules: rule_sets(rules),
         rule_changes: Vec::new(),
+        shapes: None,
         purges: Vec::new(),
         versions: versions.collect(),
         batches,

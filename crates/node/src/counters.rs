@@ -53,6 +53,8 @@ pub struct Counters {
     /// Refused, broken off, or given up by the client.
     pub failed_queries: Histogram,
     pub query_tasks: Counter,
+    pub whole_validations: Counter,
+    pub validations_of_changes: Counter,
     pub update_evaluations: Counter,
     pub requests: Counter,
     pub retry_answers: Counter,

@@ -19,7 +19,7 @@ pub mod sparql;
 pub use closure::{
     Closure,
     cache::Caches,
-    export::Form,
+    export::{Form, in_parallel},
     graphs::{GraphPage, Holding},
     mentions::Mentioned,
     names::Names,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
-use tessera_catalog::{Catalog, Rules};
+use tessera_catalog::{Batch, Catalog, Rules};
 use tessera_node::Error;
 use tessera_proof::{Fact, Origin, Verdict, explain};
 use tessera_query::{Closure, Error as QueryError, Holding};
@@ -138,17 +138,37 @@ fn origins(
     leaves: &[Fact],
     graphs: Vec<Vec<Holding>>,
 ) -> HashMap<Fact, Origin> {
-    let batches = batches_in(catalog, version);
-    // A replacement leaves no quad for a triple that it keeps, though it undoes all earlier additions to its graph.
-    let replacements = batches.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace);
-    let replaced = HashMap::<_, _>::from_iter(replacements.map(|(_, it)| (&it.source.graph, it.sequence)));
+    let senders = Senders::of(catalog, version);
     let origin = |(fact, held): (&Fact, Vec<Holding>)| {
-        let earliest =
-            held.iter().map(|it| it.since.max(replaced.get(&it.graph).copied().unwrap_or(0))).min();
-        let position =
-            earliest.and_then(|it| batches.binary_search_by_key(&it, |(_, batch)| batch.sequence).ok());
+        let earliest = held.iter().map(|it| senders.sequence(&it.graph, it.since)).min();
         let graphs = held.into_iter().map(|it| it.graph).collect();
-        (fact.clone(), Origin { batch: position.map(|at| batches[at].0.clone()), graphs })
+        (fact.clone(), Origin { batch: earliest.and_then(|it| senders.batch(it)), graphs })
     };
     leaves.iter().zip(graphs).map(origin).collect()
+}
+
+/// Tells which of a version's batches has put a triple in a graph.
+pub(crate) struct Senders<'a> {
+    batches: Vec<(&'a String, &'a Arc<Batch>)>,
+    /// The sequence number of the last replacement of each graph.
+    replaced: HashMap<&'a Option<String>, u64>,
+}
+
+impl<'a> Senders<'a> {
+    pub fn of(catalog: &'a Catalog, version: u64) -> Self {
+        let batches = batches_in(catalog, version);
+        let replacements = batches.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace);
+        Self { replaced: replacements.map(|(_, it)| (&it.source.graph, it.sequence)).collect(), batches }
+    }
+
+    /// The sequence number of the batch whose addition stands, if `graph` has held the triple `since` some batch.
+    pub fn sequence(&self, graph: &Option<String>, since: u64) -> u64 {
+        // A replacement leaves no quad for a triple that it keeps, though it undoes all earlier additions to its graph.
+        since.max(self.replaced.get(graph).copied().unwrap_or(0))
+    }
+
+    pub fn batch(&self, sequence: u64) -> Option<String> {
+        let position = self.batches.binary_search_by_key(&sequence, |(_, batch)| batch.sequence).ok()?;
+        Some(self.batches[position].0.clone())
+    }
 }

@@ -16,6 +16,7 @@ mod queries;
 mod reports;
 mod scatter;
 mod stream;
+mod validation;
 mod versions;
 
 use std::sync::Arc;
@@ -30,7 +31,7 @@ pub use self::change_log::NetChanges;
 pub use self::{
     batches::Batches,
     explain::ProofFormat,
-    queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest},
+    queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
     versions::{VersionReader, Versions, find_version},
 };
@@ -59,6 +60,7 @@ impl Reads {
             batches: Batches::start(&versions),
             versions,
         });
+        validation::start(&reads.queries);
         node.spawn("closing segments", reads.clone().keep_releasing());
         reads
     }

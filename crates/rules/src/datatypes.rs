@@ -40,6 +40,11 @@ static BASE64: LazyLock<Regex> = LazyLock::new(|| {
 
 const SPACES: [char; 4] = [' ', '\t', '\r', '\n'];
 
+/// Whether the datatype of `literal` is one of XML Schema's, and its text is not valid for that.
+pub fn is_ill_typed(literal: &Value) -> bool {
+    DataValue::of(literal) == Some(DataValue::IllTyped)
+}
+
 /// What a literal stands for. Two are equal if they are the same value.
 #[derive(PartialEq)]
 pub(crate) enum DataValue {

@@ -34,6 +34,7 @@ mod value_test;
 pub use atom::{ASSERTED, Atom, SAME_AS, Slot};
 pub use constructs::{Construct, Coverage, Omission};
 pub use cost::CostCheck;
+pub use datatypes::is_ill_typed;
 pub use error::{N3Error, RuleError, SrlError};
 pub use file::RuleFile;
 pub use lowering::LoweredRule;

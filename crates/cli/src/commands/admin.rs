@@ -35,6 +35,20 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Set the SHACL shapes against which versions are validated, in the place of any others
+    Shapes {
+        /// Files of shapes, in any format that `ingest` reads
+        #[arg(value_name = "FILE", required_unless_present = "clear")]
+        files: Vec<std::path::PathBuf>,
+        /// Validate the canonical form of the closure, and not just what is asserted
+        #[arg(long)]
+        infer: bool,
+        /// Leave the cluster without shapes
+        #[arg(long, conflicts_with_all = ["files", "infer"])]
+        clear: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Change the numbers of copies
     Copies {
         /// Copies of each batch
@@ -87,6 +101,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Rules { rules, connection } => {
             let sets = super::init::rule_sets(&rules)?;
             connection.client()?.call(Method::PUT, &["admin", "rules"], |it| it.json(&sets))?
+        }
+        Args::Shapes { clear: true, connection, .. } => {
+            connection.client()?.call(Method::DELETE, &["admin", "shapes"], |it| it)?
+        }
+        Args::Shapes { files, infer, connection, .. } => {
+            let shapes = crate::shapes::read(&files, &[])?;
+            connection.client()?.call(Method::PUT, &["admin", "shapes"], |it| {
+                it.query(&[("infer", infer)]).body(shapes.clone())
+            })?
         }
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };

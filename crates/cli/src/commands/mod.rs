@@ -15,6 +15,7 @@ mod graphs;
 mod ingest;
 mod init;
 mod inputs;
+mod machine;
 mod node;
 mod queries;
 mod query;
@@ -28,6 +29,7 @@ mod status;
 mod token;
 mod up;
 mod update;
+mod validate;
 mod verify;
 mod withdraw;
 
@@ -77,6 +79,8 @@ pub enum Command {
     Diff(export::DiffArgs),
     /// Show why a fact holds, down to asserted triples and their batches
     Explain(explain::Args),
+    /// Check files, or a version of a cluster, against SHACL shapes
+    Validate(validate::Args),
     /// Check a version against its checksums, its batches and its rules, and print its fingerprint
     Verify(verify::Args),
     /// Leave a batch out from the next version on
@@ -130,6 +134,7 @@ impl Command {
             Self::Export(args) => export::run(args),
             Self::Diff(args) => export::diff(args),
             Self::Explain(args) => explain::run(args),
+            Self::Validate(args) => validate::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Withdraw(args) => withdraw::run(args),
             Self::Erase(args) => erase::run(args),

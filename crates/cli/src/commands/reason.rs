@@ -2,34 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use tessera_api::{Attempt, Changes, Derivations, Load, Phase, Round, Run, RunState};
-use tessera_engine::{Error, RuleStatistics, Statistics, StoredClosure, Tuning};
+use tessera_engine::{RuleStatistics, Statistics, StoredClosure, Tuning};
 use tessera_query::{Form, VersionPair};
-use tessera_rdf::Source;
 use tessera_rules::{RuleFile, RuleSet};
-use tessera_store::{Layout, PARTITIONS_MAX, Partition};
+use tessera_store::{Layout, Partition};
 
 use super::inputs::Inputs;
+use super::machine::{Machine, engine_error};
 use super::report::rule_table;
 use crate::contradictions;
-use crate::host;
 use crate::output::{Content, Output, even_if_unread, tell};
 use crate::progress::Progress;
-use crate::units::{count, parse_size};
+use crate::units::count;
 
-/// Small partitions are numbered and sorted within a core's cache, but each costs every round a segment. So the number
-/// follows the size of the input, within this range.
-const PARTITIONS: [u64; 2] = [16, 64];
-const INPUT_BYTES_PER_PARTITION: u64 = 4 << 20;
-/// Each worker has one partition's candidates in memory at a time, whatever the budget.
-const PARTITIONS_WITHIN_BUDGET: usize = 512;
-/// What a worker needs for parsing and for its buffers.
-const WORKER_BYTES_MIN: u64 = 256 << 20;
 /// For each rule. The closure has them all.
 const CONTRADICTIONS_NAMED: usize = 1000;
 
@@ -37,12 +27,8 @@ const CONTRADICTIONS_NAMED: usize = 1000;
 pub struct Args {
     #[command(flatten)]
     inputs: Inputs,
-    /// Reasoning threads [default: one for each core, as far as the memory goes]
-    #[arg(long, value_name = "N")]
-    workers: Option<NonZeroUsize>,
-    /// Keep within about this much memory, such as 4GiB, by using files in TMPDIR
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    memory: Option<u64>,
+    #[command(flatten)]
+    machine: Machine,
     /// Write the statistics of the run as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -55,9 +41,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
-    host::fit_allocator(args.memory)?;
-    // Each part of a segment that does not fit the memory is an open file.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    let workers = args.machine.prepare()?;
     if args.fail_on_contradiction {
         args.inputs.rules.push("datatypes".to_owned());
         if !RuleFile::is_el_alone(&args.inputs.rule_files()?) {
@@ -65,9 +49,6 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         }
     }
     let inputs = &args.inputs;
-    let cores = host::cores();
-    let affordable = args.memory.map_or(cores, |bytes| (bytes / WORKER_BYTES_MIN).max(1) as usize);
-    let workers = host::workers(args.workers, cores.min(affordable));
     let output = inputs.output()?;
     let report_file = args.report.as_deref().map(|path| Output::create(path, Content::Json)).transpose()?;
 
@@ -127,22 +108,10 @@ fn write_report(report: &Run, mut output: Output) -> anyhow::Result<()> {
 }
 
 fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(StoredClosure, Run)> {
-    let (inputs, memory_bytes, describe_plans) = (&args.inputs, args.memory, args.plan);
-    let (source, progress) = (inputs.source()?, Progress::start());
-    let for_input = source.bytes().unwrap_or(u64::MAX) / INPUT_BYTES_PER_PARTITION;
-    let for_input = for_input.clamp(PARTITIONS[0], PARTITIONS[1]).next_power_of_two() as usize;
-    let partitions = if memory_bytes.is_some() { PARTITIONS_WITHIN_BUDGET } else { for_input };
-    let partitions = partitions.next_multiple_of(workers).min(PARTITIONS_MAX);
-    let piece_bytes =
-        memory_bytes.map(|bytes| (bytes / workers as u64 / 16).clamp(1 << 20, 32 << 20) as usize);
-    let source = piece_bytes.into_iter().fold(source, Source::with_piece_bytes);
-    let tuning = Tuning {
-        memory_bytes,
-        compress_terms: false,
-        keep_graphs: false,
-        describe_plans,
-        ..Tuning::default()
-    };
+    let (machine, describe_plans) = (&args.machine, args.plan);
+    let (source, progress) = (machine.fit(args.inputs.source()?, workers), Progress::start());
+    let partitions = machine.partitions(source.bytes(), workers);
+    let tuning = Tuning { keep_graphs: false, describe_plans, ..machine.tuning() };
     let input = || {
         progress.show("reading", source.fraction_read());
         Ok(source.next_chunk()?)
@@ -169,12 +138,7 @@ fn close(args: &Args, rules: &RuleSet, workers: usize) -> anyhow::Result<(Stored
             ));
             progress.show(format!("round {}", round + 1), None);
         });
-    let closure = outcome.map_err(|error| match error {
-        Error::Host(error) => {
-            error.downcast::<tessera_rdf::Error>().map_or_else(|other| anyhow!(other), |bad| (*bad).into())
-        }
-        other => other.into(),
-    })?;
+    let closure = outcome.map_err(engine_error)?;
     source.notices().iter().for_each(|notice| progress.line(notice));
 
     let load = vec![Load { node: 0, work }];

@@ -21,6 +21,7 @@ mod service;
 mod spelling;
 mod stages;
 mod updates;
+mod validation;
 mod virtuoso;
 mod w3c;
 mod w3c_update;

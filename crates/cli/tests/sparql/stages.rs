@@ -36,7 +36,7 @@ fn groups() -> Vec<String> {
     (0..10).map(|group| format!("{group}\t50")).collect()
 }
 
-fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
+pub fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
     let (text, start) = (retried(|| cluster.get(node, "/metrics")).text, format!("tessera_{name} "));
     text.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).expect("a metric")
 }

@@ -18,6 +18,7 @@ const GENES: &str =
     "PREFIX owl: <http://www.w3.org/2002/07/owl#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
     <x:Gene> rdfs:subClassOf <x:Locus> . <x:a> a <x:Gene> ; owl:sameAs <x:b> .";
 
+const SHAPES: &str = "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetNode <x:a> ; sh:class <x:Other> .";
 const EMPTY_BACKUP: &str = r#"{"backup": "b", "last_seen": 0,
     "history": {"rules": [], "versions": [{"version": 0, "triples": 0}], "batches": []}}"#;
 
@@ -80,7 +81,14 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("delete /queries/1f", "", "", 404),
     ("get /prefixes", "", "", 200),
     ("get /graphs?version=1&from=0&limit=5", "", "", 200),
+    ("get /validation", "", "", 404),
+    ("put /admin/shapes", TURTLE, GENES, 400),
+    ("put /admin/shapes?infer=false", TURTLE, SHAPES, 200),
+    ("get /admin/shapes", "", "", 200),
+    ("get /validation?infer=true", "", "", 200),
+    ("post /validation?version=0", TURTLE, SHAPES, 200),
     ("get /admin/backup", "", "", 200),
+    ("delete /admin/shapes", "", "", 200),
     ("get /admin/restore", "", "", 200),
     ("get /admin/backup/batches/genes/9", "", "", 404),
     ("get /status", "", "", 200),

@@ -209,7 +209,7 @@ pub(crate) fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
 }
 
 /// Does `work` for each of `partitions`, and starts no more once one has failed.
-pub(crate) fn in_parallel<T: Send>(
+pub fn in_parallel<T: Send>(
     partitions: &[usize],
     threads: usize,
     work: impl Fn(usize) -> Result<T> + Sync,

@@ -3,6 +3,7 @@
 mod blank_nodes;
 pub(crate) mod cache;
 mod cliques;
+mod edges;
 mod effect;
 pub(crate) mod export;
 pub(crate) mod graphs;

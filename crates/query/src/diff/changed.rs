@@ -94,7 +94,7 @@ impl<'a> ChangedTriples<'a> {
             let mut own = Vec::from_iter(renamed.iter().copied().filter(is_here));
             own.sort_unstable();
             for keys in own.chunks(TERMS_AT_ONCE) {
-                let request = |span| Request::ScanKeys(order, span, keys.to_vec());
+                let request = |span| Request::ScanKeys(View::Stored, order, span, keys.to_vec());
                 self.here.for_each_reply(partition, order, span, request, &mut |it| {
                     take_for(Some(position), it)
                 })?;

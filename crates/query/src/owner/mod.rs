@@ -18,10 +18,12 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, gu
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
 use crate::request::pattern::{route, span};
-use crate::{Pattern, Reply, Request};
+use crate::{Pattern, Reply, Request, View};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
+/// Small, since many partitions are asked at once.
+const DIFFERING_ENTRIES_MAX: usize = 1 << 13;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
 /// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
@@ -81,7 +83,8 @@ pub fn answer(
             }
             Reply::Scan(page, rest)
         }
-        Request::ScanKeys(order, span, keys) => scan_keys(partition.reader(*order), *span, keys),
+        Request::ScanKeys(view, order, span, keys) => scan_keys(partition.reader(*order), *view, *span, keys),
+        &Request::Differing(_, view, span) => differing(partition, other, view, span),
         Request::Compare(_, span) => compare(partition, other, *span),
         &Request::Predicates(span) => Reply::Predicates(
             partition.reader(Order::BySubject).predicates(span).take(SCAN_ENTRIES_MAX).collect(),
@@ -147,7 +150,7 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: u
 }
 
 /// The answer to [`Request::ScanKeys`]. It goes through one predicate after another, and so reads no block twice.
-fn scan_keys(mut reader: Reader, mut rest: Span, keys: &[Id]) -> Reply {
+fn scan_keys(mut reader: Reader, view: View, mut rest: Span, keys: &[Id]) -> Reply {
     let (mut page, mut entries) = (Vec::new(), Vec::new());
     while page.len() < SCAN_ENTRIES_MAX {
         let Some(next) = reader.first_from(rest.start).filter(|&next| next < rest.end) else {
@@ -160,25 +163,41 @@ fn scan_keys(mut reader: Reader, mut rest: Span, keys: &[Id]) -> Reply {
         let mut of_key = Span::key(next.predicate(), key);
         of_key.start = of_key.start.max(rest.start);
         while page.len() < SCAN_ENTRIES_MAX && reader.read(&mut of_key, &mut entries) {
-            page.extend(entries.iter().filter(|entry| entry.is_live()));
+            page.extend(entries.iter().filter(|&&entry| view.shows(entry)));
         }
         rest.start = if page.len() < SCAN_ENTRIES_MAX { of_key.end } else { of_key.start };
     }
     Reply::Scan(page, rest)
 }
 
-/// The answer to [`Request::Compare`].
-fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply {
+/// Readers of the segments that only one of two versions has, and of each version. Also says whether `there` has all those of `here`.
+fn readers_to_compare<'a>(here: &'a Partition, there: Option<&'a Partition>) -> ([Reader<'a>; 3], bool) {
     let (ours, theirs) = (&here.segments[..], there.map_or(&[][..], |there| &there.segments));
     let shared = ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count();
-    // Then what `unshared` shows as live is live in the other version, which spares most look-ups after a night.
-    let are_all_theirs = shared == ours.len();
     // Both sides count: a merge forgets a triple that came and went within the segments that it replaces.
-    let [mut unshared, mut ours, mut theirs] =
-        [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
-            Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))
-                .with_upper_facts()
-        });
+    let readers = [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
+        Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))
+            .with_upper_facts()
+    });
+    (readers, shared == ours.len())
+}
+
+/// The answer to [`Request::Differing`].
+fn differing(here: &Partition, there: Option<&Partition>, view: View, mut span: Span) -> Reply {
+    let ([mut unshared, mut ours, mut theirs], _) = readers_to_compare(here, there);
+    let shows = |reader: &mut Reader, entry| reader.get(entry).is_some_and(|it| view.shows(it));
+    let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
+    while examined < DIFFERING_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
+        examined += entries.len();
+        page.extend(entries.iter().filter(|&&entry| shows(&mut ours, entry) != shows(&mut theirs, entry)));
+    }
+    Reply::Scan(page, span)
+}
+
+/// The answer to [`Request::Compare`].
+fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply {
+    // If all are theirs, what `unshared` shows as live is live in the other version, which spares most look-ups after a night.
+    let ([mut unshared, mut ours, mut theirs], are_all_theirs) = readers_to_compare(here, there);
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
     while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
         examined += entries.len();

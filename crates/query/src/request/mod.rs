@@ -79,12 +79,14 @@ pub enum Request {
     FewMatches(View, Option<Id>, Vec<Pattern>),
     /// As `Sizes`, from a reader that will not ask again, so that each is looked up and no list of all cliques is made.
     CountedSizes(Vec<Id>),
-    /// The first page of the live entries that have one of some sorted keys, under any predicate of a span.
-    ScanKeys(Order, Span, Vec<Id>),
+    /// The first page of the entries of a view that have one of some sorted keys, under any predicate of a span.
+    ScanKeys(View, Order, Span, Vec<Id>),
     /// How many terms there are.
     TermCount,
     /// For some sorted triples, each with a graph that holds it, the sequence number of the batch since which it has.
     HeldSince(Vec<(Entry, Id)>),
+    /// As `Compare`, but the entries that a view shows in just one of the two versions, whichever that is.
+    Differing(u64, View, Span),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -99,6 +101,14 @@ fn deserialize_lower<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<R
 }
 
 impl Request {
+    /// The other version that it needs, and the span that is compared with it.
+    pub fn compared(&self) -> Option<(u64, Span)> {
+        match *self {
+            Self::Compare(other, span) | Self::Differing(other, _, span) => Some((other, span)),
+            _ => None,
+        }
+    }
+
     /// Whether its reply may have more than `bytes` of terms, because some are known to be long.
     pub fn wants_more_text_than(&self, bytes: usize) -> bool {
         match self {

@@ -15,6 +15,7 @@ mod evaluate;
 mod footprint;
 mod parse;
 mod plan;
+mod prebound;
 mod results;
 mod row;
 pub(crate) mod service;
@@ -29,6 +30,7 @@ pub use budget::Limits;
 pub use dataset::Dataset;
 pub use evaluate::run_task;
 pub use parse::QUERY_BYTES_MAX;
+pub use prebound::{Chain, PreboundQuery, Solution};
 pub use results::{Format, ResultKind};
 pub use update::{Outline, Update};
 

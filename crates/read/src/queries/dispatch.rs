@@ -27,7 +27,7 @@ use super::leases::{Leases, QueryInfo, Renew};
 use super::shared::Queries;
 use super::spill;
 use super::spill::SpillError;
-use super::tasks::{RunTask, TaskFailure, run};
+use super::tasks::{RunTask, TaskFailure, TaskKind, run};
 use crate::admission::task_permits;
 use crate::gate::SenderId;
 use crate::versions::{Replicas, too_late};
@@ -136,10 +136,9 @@ impl<'a> Dispatch<'a> {
         let holder = self.queries.versions.node.consensus.holder();
         Ok(holder.ok_or_else(|| Error::Unavailable("the node is catching up".to_owned()))?.node)
     }
-}
 
-impl Cluster for Dispatch<'_> {
-    fn start(&self, Stage { plan, tasks }: Stage) -> Result<(), Error> {
+    /// [`Cluster::start`], for tasks of any kind.
+    pub fn start_as(&self, kind: TaskKind, Stage { plan, tasks }: Stage) -> Result<(), Error> {
         let (routes, me) = (self.replicas.routes()?, self.me()?);
         let holders = |partition| routes.servers(self.clock.0.version, partition).to_vec();
         let waiting = tasks.into_iter().map(|task| WaitingTask {
@@ -152,6 +151,7 @@ impl Cluster for Dispatch<'_> {
         let queue = Arc::new(TaskQueue {
             queries: self.queries.clone(),
             clock: self.clock,
+            kind,
             plan: plan.into_vec().into(),
             waiting: Mutex::new(waiting.collect()),
             has_changed: Notify::new(),
@@ -173,6 +173,12 @@ impl Cluster for Dispatch<'_> {
         let slots = JoinSet::from_iter(slots.into_iter().map(|(_, slot)| queue.clone().serve(slot)));
         self.stage.replace(Some(RunningStage { outputs, _slots: slots }));
         Ok(())
+    }
+}
+
+impl Cluster for Dispatch<'_> {
+    fn start(&self, stage: Stage) -> Result<(), Error> {
+        self.start_as(TaskKind::Query, stage)
     }
 
     fn next(&self) -> Result<ByteBuf, Error> {
@@ -249,6 +255,7 @@ async fn keep_lease(
 struct TaskQueue {
     queries: Arc<Queries>,
     clock: Clock,
+    kind: TaskKind,
     plan: Bytes,
     waiting: Mutex<Vec<WaitingTask>>,
     has_changed: Notify,
@@ -321,7 +328,7 @@ impl TaskQueue {
     /// `None` if the node is lost.
     async fn run(&self, slot: &TaskSlot, task: &WaitingTask) -> Option<Result<Bytes, TaskFailure>> {
         let (node, query) = (&self.queries.versions.node, self.clock.now());
-        let call = RunTask { query, plan: self.plan.clone(), share: task.share.clone() };
+        let call = RunTask { query, kind: self.kind, plan: self.plan.clone(), share: task.share.clone() };
         if node.network.is_own_name(slot.to.name) {
             return Some(run(self.queries.clone(), call, !slot.is_own).await);
         }

@@ -8,6 +8,7 @@ mod negotiate;
 mod running;
 mod sandboxed;
 mod service;
+mod shapes;
 mod shared;
 mod spill;
 mod supervisor;
@@ -21,11 +22,13 @@ use tessera_sandbox::{Entry, entry};
 pub use self::{
     answer::{QueryOutput, QueryRequest},
     running::{Principal, Running},
+    shapes::unpack_shapes,
     shared::Queries,
     update::UpdateRequest,
 };
 pub(crate) use self::{
     sandboxed::{ReadGrant, SandboxCall},
+    shapes::ClusterWorkers,
     supervisor::Supervisor,
 };
 use crate::versions::Versions;
@@ -39,8 +42,9 @@ pub(crate) fn start(versions: &Arc<Versions>) -> Arc<Queries> {
 }
 
 /// What sandboxes do for them.
-pub(crate) fn sandbox_entries() -> [Entry; 4] {
+pub(crate) fn sandbox_entries() -> [Entry; 5] {
     [
+        entry::<shapes::ShapesPacking>(),
         entry::<answer::QueryEvaluation>(),
         entry::<tasks::TaskEvaluation>(),
         entry::<update::OutlineEvaluation>(),

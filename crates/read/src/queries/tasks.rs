@@ -19,10 +19,18 @@ use super::supervisor::Supervisor;
 use crate::admission::Weight;
 use crate::versions::catch_up;
 
+/// What a task is a part of, which says how to read its plan and its share.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum TaskKind {
+    Query,
+    Validation,
+}
+
 /// Only a sandbox may decode the plan, since that compiles a client's expressions.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RunTask {
     pub query: QueryInfo,
+    pub kind: TaskKind,
     pub plan: Bytes,
     pub share: Bytes,
 }
@@ -45,7 +53,7 @@ pub(super) enum TaskFailure {
 
 pub(super) async fn run(
     queries: Arc<Queries>,
-    RunTask { query, plan, share }: RunTask,
+    RunTask { query, kind, plan, share }: RunTask,
     needs_permit: bool,
 ) -> Result<Bytes, TaskFailure> {
     let arrived = Instant::now();
@@ -66,7 +74,7 @@ pub(super) async fn run(
         failpoint("query-before-task");
         let query = QueryInfo { elapsed: query.elapsed + arrived.elapsed(), ..query };
         let supervisor = Supervisor::of_task(&queries, &reader, query)?;
-        let output = supervisor.run(&TaskEvaluation { grant: supervisor.grant(), plan, share }, Ok)?;
+        let output = supervisor.run(&TaskEvaluation { grant: supervisor.grant(), kind, plan, share }, Ok)?;
         versions.node.counters.query_tasks.add(1);
         Ok(output)
     });
@@ -84,6 +92,7 @@ pub(super) async fn run(
 #[derive(Serialize, Deserialize)]
 pub(super) struct TaskEvaluation {
     grant: ReadGrant,
+    kind: TaskKind,
     plan: Bytes,
     share: Bytes,
 }
@@ -98,7 +107,11 @@ impl Task for TaskEvaluation {
             let work = || {
                 priority::lower();
                 let limits = Limits { memory_bytes, proceed: &|| Ok(()) };
-                tessera_query::sparql::run_task(closure, limits, &self.plan, &self.share).map(Bytes::from)
+                let run = match self.kind {
+                    TaskKind::Query => tessera_query::sparql::run_task,
+                    TaskKind::Validation => super::shapes::run_job,
+                };
+                run(closure, limits, &self.plan, &self.share).map(Bytes::from)
             };
             // The sandbox may next be given a look-up, and there is no way back from a low priority.
             std::thread::scope(|scope| {

@@ -57,7 +57,7 @@ fn work_out(
         Ok::<_, FileError>(Partition::new(*index, segments))
     };
     let own = files_of(version.number)?;
-    let other = if let Request::Compare(other, _) = request { Some(files_of(*other)?) } else { None };
+    let other = request.compared().map(|(other, _)| files_of(other)).transpose()?;
     let (here, there) = (partition(own)?, other.map(partition).transpose()?);
     let aliases = &versions.alias_counts(version, *index);
     tessera_query::answer(version.closure.layout(), &here, there.as_ref(), aliases, request).map_err(

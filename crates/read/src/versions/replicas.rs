@@ -232,7 +232,7 @@ impl Replicas {
 
     /// An edit leaves most partitions with the same segments, and then nobody need compare them.
     fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
-        let &Request::Compare(other, span) = request else { return None };
+        let (other, span) = request.compared()?;
         let catalog = self.versions.node.consensus.local();
         let segments = |version| catalog.main.closures.get(&version)?.partitions.get(*partition);
         (segments(self.version.number)? == segments(other)?)

@@ -37,6 +37,7 @@ use spargebra::term::{GroundTerm, TermPattern, TriplePattern};
 
 use self::builder::PlanBuilder;
 use self::cardinality::{Cardinality, CostEstimate};
+pub(super) use self::rewrite::parts_mut;
 use self::statistics::Statistics;
 use super::algebra::{Subtree, positions};
 use super::budget::Budget;
@@ -48,7 +49,7 @@ use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
 /// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
-const STORED_BLANK: &str = "urn:tessera:blank:";
+pub(super) const STORED_BLANK: &str = "urn:tessera:blank:";
 
 /// A dataset that is `given` overrides that of the query. A plan that `is_shown` counts its solutions.
 pub(super) fn compile(

@@ -44,7 +44,9 @@ pub(super) fn is_marker(variable: &Variable) -> bool {
     variable.as_str().starts_with(MARKER_PREFIX)
 }
 
-fn parts_mut(pattern: &mut GraphPattern) -> (Vec<&mut GraphPattern>, Vec<&mut Expression>) {
+pub(in crate::sparql) fn parts_mut(
+    pattern: &mut GraphPattern,
+) -> (Vec<&mut GraphPattern>, Vec<&mut Expression>) {
     use GraphPattern::*;
     match pattern {
         Bgp { .. } | Path { .. } | Values { .. } | Service { .. } => Default::default(),

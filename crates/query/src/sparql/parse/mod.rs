@@ -74,6 +74,16 @@ pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     }
 }
 
+/// Whether a subquery says `SELECT *`, which the parser forgets.
+pub(super) fn has_nested_star(query: &str) -> bool {
+    let query = unescape(query);
+    let words = tokens(&query).filter(|it| it.kind != TokenKind::Comment).map(|it| it.text);
+    let inside = Vec::from_iter(words.skip_while(|&word| word != "{"));
+    let selects =
+        |word: &str| ["SELECT", "DISTINCT", "REDUCED"].iter().any(|it| word.eq_ignore_ascii_case(it));
+    inside.windows(2).any(|pair| selects(pair[0]) && pair[1] == "*")
+}
+
 /// One operation of an update as it was written, which the parser may have rewritten into several.
 pub(super) struct UpdateStatement {
     pub operations: Vec<GraphUpdateOperation>,

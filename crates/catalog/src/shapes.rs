@@ -1,0 +1,39 @@
+//! The standing shapes. They belong to no version: the latest ones apply to every version that can be read.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Refusal};
+
+/// The SHACL shapes against which a cluster validates its versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandingShapes {
+    /// Rises with each change, and is no less than its time. So it also orders a backup's shapes and a cluster's. 0 before the first.
+    pub number: u64,
+    /// Whether they are for the closure's canonical form, and not for what is asserted.
+    pub infer: bool,
+    /// Whether their results depend on more than the version, such as the time. Nothing can then be kept of a validation.
+    pub may_vary: bool,
+    /// The shapes graph, which only nodes know how to read. Empty if there are no shapes.
+    #[serde(with = "crate::stored::shared_bytes")]
+    pub packed: Arc<[u8]>,
+}
+
+impl Catalog {
+    /// The standing shapes, if there are any.
+    pub fn standing_shapes(&self) -> Option<&StandingShapes> {
+        Some(&self.shapes).filter(|it| !it.packed.is_empty())
+    }
+
+    pub(crate) fn set_shapes(&mut self, shapes: &StandingShapes, is_restored: bool) -> Result<(), Refusal> {
+        if !is_restored {
+            self.check_serving()?;
+            let number = shapes.number.max(self.shapes.number.saturating_add(1));
+            self.shapes = StandingShapes { number, ..shapes.clone() };
+        } else if shapes.number > self.shapes.number {
+            self.shapes = shapes.clone();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! `tessera validate`, on files and on a cluster with standing shapes.
+
+use std::process::Command;
+
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::stages::{armed, metric};
+use crate::{BINARY, publish};
+
+const SHAPES: &str = "@prefix sh: <http://www.w3.org/ns/shacl#> .
+    <e:S> sh:targetClass <e:Sample> ; sh:property [ sh:path <e:from> ; sh:minCount 1 ; sh:class <e:Patient> ] ;
+        sh:sparql [ sh:message 'No consent from {?value}' ; sh:select 'SELECT $this ?value { $this <e:from> ?value . ?value <e:consents> false }' ] .";
+const SOUND: &str = "<e:s1> a <e:Sample> ; <e:from> <e:ann> . <e:ann> a <e:Patient> .";
+const RANGE: &str = "<e:from> <http://www.w3.org/2000/01/rdf-schema#range> <e:Patient> .";
+
+fn file(cluster: &Cluster, name: &str, text: &str) -> String {
+    let path = cluster.directory().join(name);
+    std::fs::write(&path, text).unwrap();
+    path.display().to_string()
+}
+
+/// Runs a command that must end with `status`, and gives all that it has printed.
+#[track_caller]
+fn printed(mut command: Command, status: i32) -> String {
+    let output = command.output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(status), "{text}");
+    text
+}
+
+#[track_caller]
+fn assert_has(text: &str, parts: &[&str]) {
+    assert!(parts.iter().all(|part| text.contains(part)), "{parts:?} are not all in {text}");
+}
+
+#[test]
+fn files_are_validated_together_and_each_result_names_its_file() {
+    let place = Cluster::stopped(BINARY, 1);
+    let [shapes, sound] =
+        [("shapes.ttl", SHAPES), ("sound.ttl", &[SOUND, RANGE].concat())].map(|it| file(&place, it.0, it.1));
+    let faulty = file(&place, "a delivery.trig", "<e:s2> a <e:Sample> ; <e:from> <e:ann>, <e:bob> .");
+    let validate =
+        |more: &[&str], status| printed(place.command(&[&["validate", &sound], more].concat()), status);
+    assert_has(&validate(&["--shapes", &shapes], 0), &["sh:conforms true", "The data conforms."]);
+    let report = validate(&[&faulty, "--shapes", &shapes], 1);
+    assert_has(&report, &["sh:value <e:bob>", "/a%20delivery.trig>", "Results: 1."]);
+    validate(&[&faulty, "--shapes", &shapes, "--infer"], 0);
+    let misspelt = file(&place, "misspelt.ttl", &SHAPES.replace("minCount", "mincount"));
+    assert_has(&validate(&["--shapes", &misspelt], 2), &["sh:mincount"]);
+    validate(&[&file(&place, "broken.ttl", "<e:a> oops"), "--shapes", &shapes], 2);
+}
+
+#[test]
+fn a_report_follows_the_changes_and_outlasts_a_leader_a_purge_and_a_restore() {
+    let mut cluster = Cluster::start(BINARY, 3);
+    let shapes = file(&cluster, "shapes.ttl", SHAPES);
+    assert_eq!(retried(|| cluster.get(0, "/validation")).status, 404);
+    printed(cluster.command(&["admin", "shapes", &file(&cluster, "data.ttl", SOUND)]), 2);
+    cluster.tessera(&["admin", "shapes", &shapes]);
+    printed(cluster.command(&["validate"]), 0);
+    publish(&cluster, "sound", SOUND);
+    let total = |cluster: &Cluster, name| (0..3).map(|node| metric(cluster, node, name)).sum::<u64>();
+    wait_until("the first version has been validated", || total(&cluster, "whole_validations_total") > 0);
+    printed(cluster.command(&["validate"]), 0);
+
+    publish(&cluster, "delivery?graph=e:lab", "<e:secret> a <e:Sample> . <e:ann> <e:consents> false .");
+    wait_until("its changes have been validated", || total(&cluster, "validations_of_changes_total") > 0);
+    let report = printed(cluster.command(&["validate"]), 1);
+    let origin = r#"tessera:graph <e:lab> ; tessera:batch "delivery""#;
+    assert_has(&report, &["Results: 2.", "sh:focusNode <e:secret>", origin, "No consent from <e:ann>"]);
+    printed(cluster.command(&["validate", "--version", "1"]), 0);
+    assert_has(&printed(cluster.command(&["validate", "--shapes", &shapes]), 1), &["Results: 2."]);
+
+    let (leader, report) = (cluster.leader(), retried(|| cluster.get(0, "/validation")).text);
+    cluster.kill(leader);
+    cluster
+        .running()
+        .into_iter()
+        .for_each(|node| assert_eq!(retried(|| cluster.get(node, "/validation")).text, report));
+    cluster.start_all();
+    cluster.wait_ready();
+
+    cluster.tessera(&["update", "DELETE WHERE { GRAPH ?g { <e:secret> ?p ?o } }"]);
+    cluster.tessera(&["admin", "purge"]);
+    let report = printed(cluster.command(&["validate"]), 1);
+    assert!(report.contains("Results: 1.") && !report.contains("secret"), "{report}");
+
+    let (backup, restored) =
+        (cluster.directory().join("backup").display().to_string(), Cluster::start(BINARY, 1));
+    cluster.tessera(&["backup", &backup]);
+    restored.tessera(&["restore", &backup, "--last-seen", "10"]);
+    assert_has(&printed(restored.command(&["validate"]), 1), &["Results: 1.", "No consent from <e:ann>"]);
+    restored.tessera(&["admin", "shapes", "--clear"]);
+    assert_eq!(restored.get(0, "/validation").status, 404);
+}
+
+#[test]
+fn a_node_that_fails_while_it_validates_changes_no_report() {
+    for fault in ["query-before-task=crash@2", "query-before-task=stop@2"] {
+        let cluster = armed(["", "", fault]);
+        publish(
+            &cluster,
+            "samples",
+            &String::from_iter((0..3000).map(|it| format!("<e:s{it}> a <e:Sample> ."))),
+        );
+        assert_eq!(retried(|| cluster.send(0, "PUT", "/admin/shapes", "text/turtle", SHAPES)).status, 200);
+        wait_until("the fault has struck", || {
+            let report = retried(|| cluster.get(0, "/validation?infer=true")).text;
+            assert_eq!(report.matches("sh:focusNode").count(), 3000, "{fault}: {report:.300}");
+            assert_eq!(retried(|| cluster.get(1, "/validation")).text, report);
+            cluster.log(2).contains("failpoint")
+        });
+    }
+}

@@ -1,0 +1,205 @@
+//! Queries in which some variables are *pre-bound*, as SHACL defines that (its appendix A).
+//!
+//! The standard evaluates a query once for each row of values, which it joins to each basic pattern. Here a whole table of rows is
+//! joined in their place. Every solution then carries its row, so solutions of different rows never meet, and one evaluation serves all.
+//! Only a `LIMIT` or an `OFFSET` would count across rows, so such a query is given one row at a time.
+
+mod reads;
+
+use std::mem::take;
+
+use oxrdf::{NamedNode, Term, Variable};
+use spargebra::Query;
+use spargebra::algebra::{Expression, Function, GraphPattern};
+use spargebra::term::GroundTerm;
+
+pub use self::reads::Chain;
+use super::algebra::{SEARCH, Subtree, has_predicate};
+use super::budget::{Budget, Limits};
+use super::compile::{STORED_BLANK, compile, parts_mut};
+use super::evaluate::Evaluator;
+use super::parse::{has_nested_star, parse};
+use super::plan::QueryForm;
+use crate::error::Result;
+use crate::{Closure, Error, View};
+
+/// The variables that a solution binds, each with its value.
+pub type Solution = Vec<(Variable, Term)>;
+
+/// A `SELECT` or an `ASK`, and which of its variables are pre-bound.
+#[derive(Debug)]
+pub struct PreboundQuery {
+    pattern: GraphPattern,
+    base_iri: Option<oxiri::Iri<String>>,
+    prebound: Vec<Variable>,
+    /// Whether it is an `ASK`. Its solutions are then the rows for which it is true.
+    pub is_ask: bool,
+}
+
+impl PreboundQuery {
+    /// Refuses what SHACL forbids in such a query, and what names graphs.
+    pub fn parse(text: &str, prebound: &[&str]) -> Result<Self> {
+        let prebound = Vec::from_iter(prebound.iter().copied().map(Variable::new_unchecked));
+        let refuse = |what: &str| Err(Error::BadQuery(format!("it may not have {what}")));
+        let (pattern, base_iri, is_ask) = match parse(text, None)?.query {
+            Query::Select { pattern, base_iri, dataset: None } => (pattern, base_iri, false),
+            Query::Ask { pattern, base_iri, dataset: None } => {
+                let inner = match pattern {
+                    GraphPattern::Project { inner, .. } => inner,
+                    other => other.into(),
+                };
+                (GraphPattern::Project { inner, variables: prebound.clone() }, base_iri, true)
+            }
+            _ => return refuse("FROM, CONSTRUCT or DESCRIBE"),
+        };
+        let mut query = Self { pattern, base_iri, prebound, is_ask };
+        select_too(&mut query.pattern, &query.prebound);
+        if has_nested_star(text) {
+            return refuse("SELECT * in a subquery");
+        }
+        let forbidden = query.parts().find_map(|part| query.forbidden(part));
+        forbidden.map_or(Ok(query), |what| refuse(&what))
+    }
+
+    fn parts(&self) -> impl Iterator<Item = Subtree<'_>> {
+        Subtree::Pattern(&self.pattern).descendants().map(|(part, _)| part)
+    }
+
+    fn forbidden(&self, part: Subtree) -> Option<String> {
+        let Subtree::Pattern(pattern) = part else { return None };
+        Some(match pattern {
+            GraphPattern::Minus { .. } => "MINUS: write FILTER NOT EXISTS".into(),
+            GraphPattern::Values { .. } => "VALUES: write FILTER with IN".into(),
+            GraphPattern::Service { .. } => "SERVICE".into(),
+            GraphPattern::Graph { .. } => "GRAPH, since the data graph is the union of all graphs".into(),
+            GraphPattern::Extend { variable, .. } if self.prebound.contains(variable) => {
+                format!("AS {variable}")
+            }
+            GraphPattern::Project { variables, .. } => {
+                format!(
+                    "a subquery that does not select {}",
+                    self.prebound.iter().find(|it| !variables.contains(it))?
+                )
+            }
+            GraphPattern::Group { variables, .. } if variables.is_empty() => {
+                format!("an aggregate without GROUP BY {}", self.prebound[0])
+            }
+            _ => return None,
+        })
+    }
+
+    /// The pre-bound variables, in the order of a row.
+    pub fn prebound(&self) -> &[Variable] {
+        &self.prebound
+    }
+
+    /// Whether it uses the variable of this name.
+    pub fn mentions(&self, name: &str) -> bool {
+        Subtree::Pattern(&self.pattern).mentioned().iter().any(|it| it.as_str() == name)
+    }
+
+    /// All the ways along which it reads triples. `None` if its answer depends on more, such as the time.
+    pub fn reads(&self) -> Option<Vec<Chain>> {
+        let is_unsteady = |part| match part {
+            Subtree::Expression(Expression::FunctionCall(Function::Now, _)) => true,
+            Subtree::Pattern(GraphPattern::Bgp { patterns }) => {
+                patterns.iter().any(|it| has_predicate(it, SEARCH))
+            }
+            _ => false,
+        };
+        let varies = Subtree::Pattern(&self.pattern).is_volatile() || self.parts().any(is_unsteady);
+        (!varies).then(|| reads::chains(&self.pattern, &self.prebound))
+    }
+
+    /// Hands `take` the solutions for all `rows`, which must differ. Each has the values of its row, whether or not they are selected.
+    pub fn solutions(
+        &self,
+        closure: &Closure,
+        view: View,
+        limits: Limits,
+        rows: &[Vec<Term>],
+        take: &mut dyn FnMut(Solution) -> Result<()>,
+    ) -> Result<()> {
+        let has_slice = self.parts().any(|part| matches!(part, Subtree::Pattern(GraphPattern::Slice { .. })));
+        let (budget, closure) = (Budget::new(limits), &closure.within(limits.memory_bytes));
+        for rows in rows.chunks(if has_slice { 1 } else { usize::MAX }) {
+            let bindings =
+                rows.iter().map(|row| row.iter().map(|term| Some(ground(term))).collect()).collect();
+            let mut pattern = self.pattern.clone();
+            self.insert(&GraphPattern::Values { variables: self.prebound.clone(), bindings }, &mut pattern);
+            let query = Query::Select { pattern, base_iri: self.base_iri.clone(), dataset: None };
+            let program = compile(&query, closure, view, None, &budget, false)?;
+            let QueryForm::Select(columns) = &program.output else { unreachable!("it is a SELECT") };
+            Evaluator::new(closure, &budget, &program).for_each(&program.plan, |row| {
+                let cell =
+                    |(name, at): &(Variable, usize)| Some((name.clone(), row.values[*at].term()?.parsed()));
+                (0..row.count).try_for_each(|_| take(columns.iter().filter_map(cell).collect()))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Makes each solution of `pattern` extend a row of `table`. An `EXISTS` gets the values from the solution that it tests.
+    fn insert(&self, table: &GraphPattern, pattern: &mut GraphPattern) {
+        use GraphPattern::*;
+        match pattern {
+            Bgp { .. } | Path { .. } => {
+                *pattern = Join { left: table.clone().into(), right: take(pattern).into() }
+            }
+            Join { left, right } | LeftJoin { left, right, .. } => {
+                self.insert(table, left);
+                if self.needs_table(right) {
+                    self.insert(table, right);
+                }
+            }
+            _ => parts_mut(pattern).0.into_iter().for_each(|part| self.insert(table, part)),
+        }
+    }
+
+    /// Whether it is not enough to join the values to the solutions of `pattern` afterwards.
+    fn needs_table(&self, pattern: &GraphPattern) -> bool {
+        use GraphPattern::*;
+        let is_plain = |part| {
+            matches!(
+                part,
+                Subtree::Path(_) | Subtree::Pattern(Bgp { .. } | Path { .. } | Join { .. } | Union { .. })
+            )
+        };
+        Subtree::Pattern(pattern).mentioned().iter().any(|it| self.prebound.contains(it))
+            && !Subtree::Pattern(pattern).descendants().all(|(part, _)| is_plain(part))
+    }
+}
+
+/// Adds `prebound` to what the outermost `SELECT` selects, and to what it groups by.
+fn select_too(pattern: &mut GraphPattern, prebound: &[Variable]) {
+    use GraphPattern::*;
+    let add = |to: &mut Vec<Variable>| {
+        to.extend(Vec::from_iter(prebound.iter().filter(|it| !to.contains(it)).cloned()))
+    };
+    let (mut part, mut is_inside) = (pattern, false);
+    loop {
+        part = match part {
+            Project { inner, variables } if !is_inside => {
+                add(variables);
+                is_inside = true;
+                inner
+            }
+            Group { variables, .. } if !variables.is_empty() => return add(variables),
+            Slice { inner, .. }
+            | Distinct { inner }
+            | Reduced { inner }
+            | OrderBy { inner, .. }
+            | Extend { inner, .. }
+            | Filter { inner, .. } => inner,
+            _ => return,
+        };
+    }
+}
+
+fn ground(term: &Term) -> GroundTerm {
+    match term {
+        Term::NamedNode(iri) => iri.clone().into(),
+        Term::BlankNode(node) => NamedNode::new_unchecked([STORED_BLANK, node.as_str()].concat()).into(),
+        Term::Literal(literal) => literal.clone().into(),
+    }
+}

@@ -1,0 +1,92 @@
+//! Validates versions against shapes. A report is made when it is asked for, from the version itself, so no node keeps any term of one.
+
+mod suspects;
+
+use std::sync::Arc;
+
+use tessera_catalog::StandingShapes;
+use tessera_node::Error;
+use tessera_query::Error as QueryError;
+use tessera_shacl::{ReportWriter, ValidationResult};
+
+pub(crate) use self::suspects::{KeptSuspects, start};
+use self::suspects::{can_follow_changes, with_workers};
+use crate::admission::QUEUE_TIME_MAX;
+use crate::explain::Senders;
+use crate::gate::SenderId;
+use crate::queries::{ClusterWorkers, Queries};
+use crate::stream::{Output, output};
+use crate::versions::VersionReader;
+
+const VIOLATIONS_LISTED: usize = 10;
+
+impl Queries {
+    /// The report of the version of `reader` as Turtle, which is written as its client takes it.
+    pub async fn validation_report(
+        self: &Arc<Self>,
+        reader: VersionReader,
+        shapes: StandingShapes,
+    ) -> Result<Output, Error> {
+        let turn = self.versions.admission.export().await?;
+        let suspects = self.suspects_from_leader(reader.version, &shapes).await?;
+        let (catalog, workers) = (self.versions.node.consensus.local(), self.workers(reader, &shapes));
+        let written = output(workers.reader.replicas.cancelled.clone(), move |out| {
+            let (_until_done, validation) = (turn, workers.validation());
+            let suspects = suspects.map_or_else(|| validation.failing(), Ok)?;
+            let senders = Senders::of(&catalog, workers.reader.version);
+            let mut report = ReportWriter::start(out).map_err(QueryError::from)?;
+            validation.results(&suspects, &mut |results| {
+                Ok(results
+                    .into_iter()
+                    .try_for_each(|result| report.write(&with_batches(result, &senders)))?)
+            })?;
+            Ok(report.finish().map_err(QueryError::from)?)
+        });
+        written.await
+    }
+
+    /// If version `later` has violations of the standing shapes that version `base` lacks, a text that counts them and lists the first.
+    /// `later` must have been made from `base`.
+    pub async fn new_violations(self: &Arc<Self>, base: u64, later: u64) -> Result<Option<String>, Error> {
+        let catalog = self.versions.node.consensus.local();
+        let Some(shapes) = catalog.standing_shapes() else { return Ok(None) };
+        let _permit = self.versions.admission.heavy_query(SenderId::default(), QUEUE_TIME_MAX).await?;
+        let open =
+            |version| self.versions.open_in(&catalog, Some(version)).map(|it| self.workers(it, shapes));
+        let (before, after) = (open(base)?, open(later)?);
+        let _stop = before.reader.stop_on_drop();
+        let compare = with_workers(after, move |validation| {
+            let changed = if can_follow_changes(&catalog, base, later) {
+                validation.failing_since(base)?
+            } else {
+                None
+            };
+            let suspects = changed.map_or_else(|| validation.failing(), Ok)?;
+            let (senders, mut count, mut lines) = (Senders::of(&catalog, later), 0, String::new());
+            validation.violations_beyond(before.validation(), &suspects, &mut |results| {
+                let wanted = VIOLATIONS_LISTED.saturating_sub(count);
+                count += results.len();
+                lines.extend(
+                    results.into_iter().take(wanted).map(|it| format!("\n  {}", with_batches(it, &senders))),
+                );
+                Ok(())
+            })?;
+            Ok((count > 0)
+                .then(|| format!("violations of the shapes that version {base} lacks: {count}{lines}")))
+        });
+        compare.await
+    }
+
+    fn workers(self: &Arc<Self>, reader: VersionReader, shapes: &StandingShapes) -> ClusterWorkers {
+        ClusterWorkers { queries: self.clone(), reader, shapes: shapes.clone() }
+    }
+}
+
+fn with_batches(mut result: ValidationResult, senders: &Senders) -> ValidationResult {
+    for origin in &mut result.origins {
+        origin.since = senders.sequence(&origin.graph, origin.since);
+        origin.batch = senders.batch(origin.since);
+    }
+    result.origins.dedup();
+    result
+}

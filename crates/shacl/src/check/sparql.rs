@@ -1,0 +1,75 @@
+//! Applies a constraint of SHACL-SPARQL, by one query for the whole batch.
+
+use hashbrown::{HashMap, HashSet};
+use oxrdf::Term;
+use tessera_query::sparql::Solution;
+use tessera_store::{Id, Order};
+
+use super::{BLAMED_MAX, Batch, Finding};
+use crate::data::{Node, Result};
+use crate::shapes::{Link, SparqlConstraint};
+
+/// The value that `solution` gives to the variable of this name.
+pub(crate) fn bound<'a>(solution: &'a Solution, name: &str) -> Option<&'a Term> {
+    solution.iter().find(|(variable, _)| variable.as_str() == name).map(|(_, term)| term)
+}
+
+impl Batch<'_> {
+    pub(super) fn query(&self, constraint: &SparqlConstraint) -> Result<Vec<Finding>> {
+        let (data, SparqlConstraint { query, parameters, .. }) = (self.data, constraint);
+        let values = if query.is_ask { self.nodes() } else { &[] };
+        let texts = data.texts(self.focus.iter().chain(values).copied())?;
+        let term = |node: &Node| tessera_rdf::from_text(texts.of(*node)).expect("a term in canonical text");
+        let row = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(term).chain(parameters.iter().cloned()));
+        let prebound =
+            |solution: &Solution, name| bound(solution, name).expect("a solution has its row").clone();
+
+        if query.is_ask {
+            let rows = Vec::from_iter(self.values.iter().map(|it| row(&[self.focus[it.from], it.node])));
+            let mut passed = HashSet::new();
+            query.solutions(data.closure, data.view, data.limits, &rows, &mut |solution| {
+                passed.insert(["this", "value"].map(|name| prebound(&solution, name)));
+                Ok(())
+            })?;
+            let failed = self.values.iter().zip(rows).filter(|(_, row)| !passed.contains(&row[..2]));
+            let solution = |row| Vec::from_iter(query.prebound().iter().cloned().zip(row)).into();
+            return Ok(failed
+                .map(|(value, row)| Finding { solution: Some(solution(row)), ..self.about_value(value) })
+                .collect());
+        }
+
+        let (rows, mut findings) = (Vec::from_iter(self.focus.chunks(1).map(row)), Vec::new());
+        let positions = HashMap::<_, _>::from_iter(rows.iter().map(|row| &row[0]).zip(0..));
+        query.solutions(data.closure, data.view, data.limits, &rows, &mut |solution| {
+            let this = prebound(&solution, "this");
+            if bound(&solution, "failure") == Some(&oxrdf::Literal::from(true).into()) {
+                let shape = &data.shapes.shapes[self.shape].name;
+                return Err(tessera_query::Error::BadQuery(format!(
+                    "a query of the shape {shape} reports a ?failure"
+                )));
+            }
+            findings
+                .push(Finding { solution: Some(solution.into()), ..self.about_focus(positions[&this], &[]) });
+            data.hold(findings.len())
+        })?;
+        self.blame_values(&mut findings).map(|()| findings)
+    }
+
+    /// A query does not say which triples it has used. Those that link the focus node to the `?value` are taken to be at fault.
+    fn blame_values(&self, findings: &mut [Finding]) -> Result<()> {
+        let value = |it: &Finding| Some(tessera_rdf::to_text(bound(it.solution.as_ref()?, "value")?));
+        let (findings, values): (Vec<_>, Vec<_>) =
+            findings.iter_mut().filter_map(|it| value(it).map(|value| (it, value))).unzip();
+        let keys =
+            self.data.closure.keys(self.data.view, &Vec::from_iter(values.iter().map(Vec::as_slice)))?;
+        let any = Link { predicate: None, order: Order::BySubject };
+        let mut links = HashMap::<(Node, Option<Id>), Vec<[Id; 3]>>::new();
+        for entry in self.data.entries(any, findings.iter().map(|it| it.focus))? {
+            links.entry((entry.key().into(), Some(entry.value()))).or_default().push(entry.triple(any.order));
+        }
+        for (finding, key) in findings.into_iter().zip(keys) {
+            finding.blamed.extend(links.get(&(finding.focus, key)).into_iter().flatten().take(BLAMED_MAX));
+        }
+        Ok(())
+    }
+}

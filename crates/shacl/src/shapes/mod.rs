@@ -1,0 +1,156 @@
+//! Shapes as data. Reading them refuses whatever is ill-formed or would not be checked, so no constraint is silently left out.
+
+mod constraints;
+mod graph;
+mod parse;
+mod path;
+mod sparql;
+mod text_test;
+
+use std::cmp::Ordering;
+use std::ops::RangeInclusive;
+
+use indexmap::IndexSet;
+use oxrdf::{Literal, Term};
+use tessera_query::sparql::PreboundQuery;
+use tessera_rdf::Kind;
+
+pub(crate) use self::graph::SH;
+pub(crate) use self::path::{Link, Path};
+pub(crate) use self::text_test::{TextTest, compare};
+
+/// Why some shapes cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ShapesError(String);
+
+type Result<T> = std::result::Result<T, ShapesError>;
+
+/// The position of a term among [`Shapes::constants`].
+pub(crate) type Constant = usize;
+/// The position of a shape among [`Shapes::shapes`].
+pub(crate) type ShapeId = usize;
+
+/// `rdf:type`
+pub(crate) const TYPE: Constant = 0;
+/// `rdfs:subClassOf`
+pub(crate) const SUBCLASS_OF: Constant = 1;
+
+/// A shapes graph, ready to be applied to any version.
+#[derive(Debug)]
+pub struct Shapes {
+    /// Each comes after those that it refers to.
+    pub(crate) shapes: Vec<Shape>,
+    pub(crate) targets: Vec<(Target, Constant, ShapeId)>,
+    /// The terms that are looked for in the data, as canonical text.
+    pub(crate) constants: IndexSet<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    Node,
+    Class,
+    SubjectsOf,
+    ObjectsOf,
+}
+
+#[derive(Debug)]
+pub(crate) struct Shape {
+    pub name: String,
+    /// That of a property shape, and how Turtle writes it.
+    pub path: Option<(Path, String)>,
+    pub severity: String,
+    pub messages: Vec<Literal>,
+    /// Each with the name of its component.
+    pub constraints: Vec<(String, Constraint)>,
+    /// How deep the shapes in it are nested, itself included.
+    pub height: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Constraint {
+    Class(Constant),
+    Kind(&'static [Kind]),
+    In(Vec<Constant>),
+    Text(TextTest),
+    /// To how many of these shapes each value must conform: `sh:node`, `sh:not`, `sh:and`, `sh:or` and `sh:xone`.
+    Conforms(Vec<ShapeId>, RangeInclusive<usize>),
+    Count(RangeInclusive<usize>),
+    /// How many values must conform to the shape, and to none of its siblings.
+    Qualified {
+        shape: ShapeId,
+        siblings: Vec<ShapeId>,
+        count: RangeInclusive<usize>,
+    },
+    HasValue(Constant),
+    UniqueLang,
+    /// Compares the values with those that the focus node has for a predicate.
+    Pair(Pairing, Constant),
+    /// With the predicates that are allowed.
+    Closed(Vec<Constant>),
+    Property(ShapeId),
+    Sparql(Box<SparqlConstraint>),
+}
+
+impl Constraint {
+    /// The shapes against which it validates the values.
+    pub fn shapes(&self) -> Vec<ShapeId> {
+        match self {
+            Self::Conforms(shapes, _) => shapes.clone(),
+            Self::Qualified { shape, siblings, .. } => [&[*shape], &siblings[..]].concat(),
+            Self::Property(shape) => vec![*shape],
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Pairing {
+    Equals,
+    Disjoint,
+    Ordered(fn(Ordering) -> bool),
+}
+
+/// A `sh:sparql`, or a use of a constraint component.
+#[derive(Debug)]
+pub(crate) struct SparqlConstraint {
+    /// `$this` is pre-bound, then `$value` if it is an `ASK`, and then the parameters.
+    pub query: PreboundQuery,
+    pub parameters: Vec<Term>,
+    /// The value of `sh:sparql`.
+    pub source: Option<String>,
+    pub messages: Vec<Literal>,
+    /// All that it reads, unless its answer also depends on something else, such as the time.
+    pub reads: Option<Vec<(Start, Path)>>,
+}
+
+/// From where a query follows a path.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Start {
+    Focus,
+    Value,
+    Anywhere,
+}
+
+impl Shapes {
+    /// Reads a shapes graph in Turtle.
+    pub fn parse(turtle: &str) -> Result<Self> {
+        parse::shapes(&graph::Graph::parse(turtle)?)
+    }
+
+    /// The same graph as sorted N-Triples. Every blank node then has a label, so each reading gives shapes of the same names.
+    pub fn labelled(turtle: &str) -> Result<String> {
+        Ok(graph::Graph::parse(turtle)?.to_string())
+    }
+
+    /// Whether any node can be a focus node. If not, all data conforms.
+    pub fn have_targets(&self) -> bool {
+        !self.targets.is_empty()
+    }
+
+    /// Whether the results follow from the triples near each focus node, so that suspects can be carried to the next version.
+    pub fn are_steady(&self) -> bool {
+        let mut constraints = self.shapes.iter().flat_map(|shape| &shape.constraints);
+        !constraints.any(|(_, it)| matches!(it, Constraint::Sparql(sparql) if sparql.reads.is_none()))
+    }
+}

@@ -1,0 +1,77 @@
+//! What neither the W3C's tests nor pySHACL decide.
+
+use tessera_query::View;
+use tessera_shacl::Threads;
+
+use crate::fixture::{results, shapes, threads, version};
+
+#[test]
+fn what_is_ill_formed_or_would_not_be_checked_is_refused() {
+    // (the rest of a shape, a part of the error)
+    for (turtle, expected) in [
+        (
+            "sh:property [ sh:path :p ; sh:mincount 1 ]",
+            "a blank node for <http://e/p> in <http://e/S> has sh:mincount",
+        ),
+        ("sh:target [ a sh:SPARQLTarget ]", "sh:target,"),
+        ("sh:rule []", "sh:rule"),
+        ("sh:property [ sh:path :p ; sh:node :S ]", "refers to itself"),
+        ("sh:property [ sh:minCount 1 ]", "sh:path"),
+        ("sh:minCount 1", "needs a sh:path"),
+        ("sh:path :p ; sh:minCount '1'", "not an integer"),
+        ("sh:path :p, :q", "more than one sh:path"),
+        ("sh:path _:p . _:p sh:inversePath _:p", "at most 256 parts"),
+        ("sh:path ( :p )", "at least two"),
+        ("sh:in :list", "not a list"),
+        ("sh:in _:l . _:l rdf:first 1 ; rdf:rest _:l", "not a list"),
+        ("sh:class 'C'", "not an IRI"),
+        ("sh:closed 'true'", "not true or false"),
+        ("sh:nodeKind :Other", "kind of node"),
+        ("sh:pattern '('", "sh:pattern"),
+        ("sh:minInclusive '3'^^:metres", "not a number"),
+        ("sh:entailment :rdfs", "--infer"),
+        ("owl:imports :more", "nothing is fetched"),
+        ("sh:sparql [ sh:select 'SELECT $this {' ]", "sh:select"),
+        ("sh:sparql [ sh:select 'ASK {}' ]", "another form"),
+        ("sh:sparql [ sh:select 'SELECT $this { GRAPH ?g { $this ?p ?o } }' ]", "GRAPH"),
+        ("sh:sparql [ sh:select 'SELECT $this { $this ?p ?o FILTER <e:unknown>(?o) }' ]", "e:unknown"),
+        (":size 1 . :Own a sh:ConstraintComponent ; sh:parameter [ sh:path :size ]", "no sh:nodeValidator"),
+    ] {
+        let error = shapes(&format!(":S sh:targetClass :C ; {turtle} .")).expect_err(turtle).to_string();
+        assert!(error.contains(expected), "{turtle}: {error}");
+    }
+}
+
+#[test]
+fn rules_and_equality_apply_only_if_they_are_asked_for() {
+    let shapes =
+        shapes(":S sh:targetClass :C ; sh:property [ sh:path :p ; sh:minCount 1 ; sh:maxCount 1 ] .")
+            .unwrap();
+    let data = version(":twice a :C ; :p :x, :y . :x owl:sameAs :y . :q rdfs:domain :C . :implied :q 1 .");
+    for (view, expected) in [(View::Asserted, "<http://e/twice>"), (View::Canonical, "<http://e/implied>")] {
+        let found = results(&threads(&shapes, &data, view), None);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| &it.focus_node)), [expected]);
+    }
+}
+
+#[test]
+fn little_memory_and_large_results_change_no_report() {
+    let message = "x".repeat(1000);
+    let shapes = shapes(&format!(
+        ":S sh:targetSubjectsOf :p ; sh:path [ sh:oneOrMorePath :p ] ; sh:class :C ; sh:message '{message}' ."
+    ))
+    .unwrap();
+    let data = version(&String::from_iter((0..100).map(|it| format!(":n{it} :p :n{} .", it + 1))));
+    let ample = threads(&shapes, &data, View::Asserted);
+    let found = results(&Threads { memory_bytes: 128 << 10, ..ample }, None);
+    assert_eq!(found.len(), 5050);
+    assert!(found == results(&ample, None));
+}
+
+#[test]
+fn an_inverted_sequence_is_followed_from_its_end() {
+    let shapes = shapes(":S sh:targetNode :c ; sh:path [ sh:inversePath ( :p :q ) ] ; sh:in () .").unwrap();
+    let data = version(":a :p :b . :b :q :c . :x :q :y . :y :p :c .");
+    let found = results(&threads(&shapes, &data, View::Asserted), None);
+    assert_eq!(Vec::from_iter(found.iter().flat_map(|it| &it.value)), ["<http://e/a>"]);
+}
