@@ -7,6 +7,8 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
+    num::NonZero,
+    ops::Range,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, OpenOptionsExt},
@@ -29,6 +31,8 @@ const LOOKS_MAX: u32 = 36;
 const SYNC_LOOKS_MAX: u32 = 360;
 /// Reads and writes are cut to this size, so that a large one is not taken for one that hangs.
 const CALL_BYTES_MAX: usize = 1 << 20;
+/// On some disks Linux ignores what one piece of advice asks for beyond this.
+const FETCH_BYTES_MAX: u64 = 128 << 10;
 /// The address, the offset and the length of a read around the page cache are multiples of this.
 const DIRECT_BYTES: usize = 4096;
 
@@ -112,6 +116,19 @@ fn not_regular() -> io::Error {
 /// Without this a check would read the page cache, and not the disk. It is only advice, so a failure is no error.
 pub fn forget_cached(file: &File) {
     _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+/// From now on the system reads no more of the `file` than is asked for, or [fetched](fetch).
+pub fn stop_reading_ahead(file: &File) {
+    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+}
+
+/// Has the disk begin to read some `bytes` into the page cache, and does not wait for them.
+pub fn fetch(file: &File, bytes: Range<u64>) {
+    for offset in bytes.clone().step_by(FETCH_BYTES_MAX as usize) {
+        let length = NonZero::new(FETCH_BYTES_MAX.min(bytes.end - offset));
+        _ = watched(|| Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::WillNeed)?));
+    }
 }
 
 /// Hands `take` the first `bytes` of a file, a piece at a time, as they are on the disk. What the page cache holds stays there,

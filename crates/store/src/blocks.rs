@@ -3,6 +3,7 @@
 //! Files are read, not mapped: a truncated file is then an error rather than a signal, damage is noticed
 //! however late it happens, and the page cache does not count against a memory budget.
 
+mod ahead;
 mod hot;
 
 use std::{
@@ -12,35 +13,25 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, PoisonError},
+    time::Instant,
 };
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use tessera_disk as disk;
 
-use self::hot::{Extent, HotBlocks};
+pub(crate) use self::ahead::ReadAhead;
+use self::{
+    ahead::{CACHED_READ_TIME_MAX, SEEK_BYTES},
+    hot::HotBlocks,
+};
 use crate::{Error, Table, contents::Contents, scratch, table::Finger};
-
-/// The most blocks that are read at a time.
-const BLOCKS_AT_ONCE: usize = 32;
-/// One call to the system costs as much as reading this many blocks in vain.
-const NEAR_BLOCKS: usize = 6;
 
 /// Blocks go to a file, and are copied from one, so many bytes at a time. A call costs as much as writing 4 KiB.
 const PIECE_BYTES: usize = 256 << 10;
 
-/// Blocks that have been read before they were asked for. A reader gets the more of them, the longer it has kept asking
-/// for blocks that are near each other.
-#[derive(Debug, Default)]
-pub(crate) struct ReadAhead {
-    /// The block after the last one that was asked for.
-    next: usize,
-    streak: usize,
-    offset: u64,
-    bytes: Vec<u8>,
-    cached: Option<Arc<Extent>>,
-    ends: Ends,
-}
+/// At most so much is fetched for one [announcement](Blocks::announce), lest it be evicted before it is read.
+const ANNOUNCED_BYTES_MAX: u64 = 8 << 20;
 
 type Ends = Finger<(u64, u32)>;
 
@@ -80,6 +71,13 @@ impl OpenFile {
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
         disk::read(&self.file, offset, bytes).map_err(|error| self.unreadable(error))
+    }
+
+    /// The same for a page of a table, whose neighbours come from the disk with it.
+    pub fn read_page(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
+        let around = 2 * SEEK_BYTES;
+        disk::fetch(&self.file, offset - offset % around..(offset - offset % around).saturating_add(around));
+        self.read(offset, bytes)
     }
 
     fn unreadable(&self, error: io::Error) -> Error {
@@ -215,20 +213,55 @@ impl Blocks {
                 return Cow::Owned(extent.bytes[within(extent.offset)].to_vec());
             }
         }
-        let is_near = (ahead.next..ahead.next + NEAR_BLOCKS).contains(&index);
-        (ahead.next, ahead.streak) = (index + 1, if is_near { ahead.streak + 1 } else { 0 });
+        let (copied_end, fetched) = ahead.plan(start..end);
+        fetched.inspect(|bytes| self.fetch(bytes.clone()));
         if start < ahead.offset || end > ahead.offset + ahead.bytes.len() as u64 {
-            let count = ahead.streak.saturating_sub(1).saturating_mul(NEAR_BLOCKS).clamp(1, BLOCKS_AT_ONCE);
-            if count == 1 {
-                let mut block = Vec::new();
-                self.read_unchecked(start..end, &mut block);
-                self.checked(&block, checksum);
-                return Cow::Owned(block);
+            let began = Instant::now();
+            self.read_unchecked(start..copied_end.min(self.bytes()), &mut ahead.bytes);
+            if began.elapsed() > CACHED_READ_TIME_MAX {
+                ahead.has_waited |= *ahead.fetched.get_or_insert(0) < end;
             }
             ahead.offset = start;
-            self.read_unchecked(start..self.start(self.len().min(index + count), ends), &mut ahead.bytes);
+            if copied_end == end {
+                self.checked(&ahead.bytes, checksum);
+                return Cow::Owned(std::mem::take(&mut ahead.bytes));
+            }
         }
         Cow::Owned(self.checked(&ahead.bytes[within(ahead.offset)], checksum).to_vec())
+    }
+
+    /// If the reader has had to wait, has the disk fetch all at once the rising `blocks` that it will want next.
+    #[inline]
+    pub(crate) fn announce(&self, blocks: impl Iterator<Item = usize>, ahead: &mut ReadAhead) {
+        let Some(fetched) = ahead.fetched.as_mut().filter(|_| std::mem::take(&mut ahead.has_waited)) else {
+            return;
+        };
+        *fetched = self.fetch_each(blocks).max(*fetched);
+    }
+
+    /// Returns where it stopped.
+    #[cold]
+    fn fetch_each(&self, blocks: impl Iterator<Item = usize>) -> u64 {
+        let (mut request, mut bytes, ends) = (0..0, 0, &mut Ends::default());
+        for block in blocks {
+            let (start, end) = (self.start(block, ends), self.ends.at_with(ends, block).0);
+            if request.is_empty() || start > request.end + SEEK_BYTES {
+                bytes += request.end - request.start;
+                self.fetch(std::mem::replace(&mut request, start..end));
+            }
+            request.end = end;
+            if bytes + (end - request.start) >= ANNOUNCED_BYTES_MAX {
+                break;
+            }
+        }
+        self.fetch(request.clone());
+        request.end
+    }
+
+    fn fetch(&self, Range { start, end }: Range<u64>) {
+        if let Some((source, offset)) = self.file() {
+            disk::fetch(&source.file, offset + start..offset + end.min(self.bytes()));
+        }
     }
 
     /// Reads some `blocks` from the file, and checks them. Returns where they start.

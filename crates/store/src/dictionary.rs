@@ -22,8 +22,10 @@ use crate::{
     blocks::{Blocks, ReadAhead},
     contents::{Contents, SectionWriter},
     frames::RecordWriter,
+    gallop,
     id::TERMS_MAX,
     symbols::Unpacker,
+    table::Finger,
     term_list::{DistinctTerms, Key, TermList},
 };
 
@@ -231,6 +233,18 @@ impl Dictionary {
         }
     }
 
+    /// The blocks that have the sorted `wanted`.
+    fn blocks_of(&self, mut wanted: &[WantedTerm]) -> impl Iterator<Item = usize> {
+        let mut finger = Finger::default();
+        std::iter::from_fn(move || {
+            let sequence = wanted.first()?.0;
+            let next = self.firsts.partition_point_with(&mut finger, 0, |first| first <= sequence);
+            let end = self.firsts.get_with(&mut finger, next).unwrap_or(u32::MAX);
+            wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it].0 < end)..];
+            Some(next - 1)
+        })
+    }
+
     fn try_to_visit(
         &self,
         mut wanted: &[WantedTerm],
@@ -247,6 +261,7 @@ impl Dictionary {
             let has_this_table = |&block: &usize| self.tables.get(later).is_none_or(|table| block < table);
             while let Some(block) = wanted.first().map(block_of).filter(has_this_table) {
                 let (bytes, end) = (self.text.get_next(block, &mut ahead), self.firsts.get(block + 1));
+                self.text.announce(self.blocks_of(wanted), &mut ahead);
                 let (mut rest, mut stored, mut next) = (&bytes[..], None, self.firsts.at(block));
                 while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|end| it.0 < end)) {
                     if let Some(skipped) = term.0.checked_sub(next) {

@@ -6,7 +6,7 @@ use tessera_rdf::{Kind, Terms, packing::PackedTerms};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, TermList,
-    dictionary::WantedTerm, id::TERMS_MAX,
+    dictionary::WantedTerm, id::TERMS_MAX, term_list::Key,
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -121,10 +121,12 @@ impl Partition {
         }
         // Any number of terms may have one hash. So each stored one is listed once, and is then searched for among the wanted.
         let groups = Vec::from_iter(list.keys.chunk_by(|a, b| a.hash() == b.hash()));
+        let span_of = |group: &[Key]| Span::key(Id::MIN, Id::from_bits(group[0].hash().into()));
         let mut index = self.term_index();
         let (mut candidates, mut entries) = (Vec::new(), Vec::new());
         for (number, group) in groups.iter().enumerate() {
-            let mut span = Span::key(Id::MIN, Id::from_bits(group[0].hash().into()));
+            let mut span = span_of(group);
+            index.announce(groups[number..].iter().map(|group| span_of(group).start));
             while index.read(&mut span, &mut entries) {
                 candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, number)));
             }

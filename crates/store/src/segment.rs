@@ -201,6 +201,7 @@ impl Segment {
             FORMAT => Self::listed_in(Directory::read(source, &footer)?)?,
             _ => format_9::read(source, &footer)?,
         };
+        disk::stop_reading_ahead(&source.file);
         if segment.is_consistent() { Ok(segment) } else { Err(source.misfit()) }
     }
 

@@ -118,6 +118,13 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Says where the next look-ups start, in rising order. If the last one had to wait for the disk, that fetches their blocks
+    /// together. Otherwise `targets` is not looked at.
+    #[inline]
+    pub fn announce(&mut self, targets: impl Iterator<Item = Entry> + Clone) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.announce(targets.clone()));
+    }
+
     /// The least bare entry at or after `start` for which some run has an entry, live or not.
     #[inline]
     pub fn first_from(&mut self, start: Entry) -> Option<Entry> {

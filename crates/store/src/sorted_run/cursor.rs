@@ -121,6 +121,7 @@ impl<'a> Cursor<'a> {
             if let Some(stored) = self.get(target.bare()) {
                 found(all.len() - wanted.len() - 1, stored);
             }
+            self.announce(wanted.iter().copied());
             if self.index < self.block.entries {
                 self.block.find_each(self.index, self.block_end, &mut wanted, &mut |left, stored| {
                     if passes(stored.flags(), needed) {
@@ -131,6 +132,19 @@ impl<'a> Cursor<'a> {
                 wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it] < self.block_end)..];
             }
         }
+    }
+
+    /// Says which rising `targets` come next, so that a disk can fetch their blocks together.
+    #[inline]
+    pub fn announce(&mut self, targets: impl Iterator<Item = Entry>) {
+        let (run, mut begun, (mut firsts, mut headers)) = (self.run, self.blocks_begun, Default::default());
+        let block_of = |target: Entry| {
+            begun = run.firsts.partition_point_with(&mut firsts, begun, |first| first <= target.bare());
+            let (block, first) = (begun.checked_sub(1)?, run.firsts.at_with(&mut firsts, begun - 1));
+            (first <= target && !run.headers.at(&mut headers, block).ends_before(first, target))
+                .then_some(block)
+        };
+        run.blocks.announce(targets.filter_map(block_of), &mut self.ahead);
     }
 
     /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.

@@ -252,7 +252,8 @@ impl<T: TableItem> Rest<T> {
         shelf.get_or_read(number % PAGE_ITEMS, || {
             let place = self.places.at(number);
             let file = &self.files[place.file as usize];
-            let bytes = file.read(place.offset, place.bytes as usize).unwrap_or_else(|error| error.raise());
+            let bytes =
+                file.read_page(place.offset, place.bytes as usize).unwrap_or_else(|error| error.raise());
             if xxh3_64(&bytes) != place.checksum {
                 file.corrupt("a page of its table of contents fails its checksum").raise();
             }

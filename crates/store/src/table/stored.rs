@@ -275,7 +275,8 @@ impl<T: TableItem> Stored<T> {
 
     #[cold]
     fn read(&self, place: Place, ends: [T; 2], count: usize, shift: u32) -> Page<T> {
-        let packed = self.file.read(place.offset, place.bytes.into()).unwrap_or_else(|error| error.raise());
+        let packed =
+            self.file.read_page(place.offset, place.bytes.into()).unwrap_or_else(|error| error.raise());
         if xxh3_64(&packed) as u32 != place.checksum {
             self.file.corrupt("a page of its table of contents fails its checksum").raise();
         }
