@@ -9,6 +9,9 @@ const BLOCKS_PER_READ: usize = 8;
 /// So many triples are looked for in one run after another. They stay in the core's own cache meanwhile.
 const WANTED_MAX: usize = 1 << 11;
 
+/// Takes the place of the position of a wanted triple.
+const FOUND: usize = usize::MAX;
+
 /// Looks things up in one order of a partition. Any sequence of look-ups is right; a rising one is fastest.
 ///
 /// It yields the newest entry for each triple, retired or not: filter by [`Entry::is_live`] for the closure
@@ -104,16 +107,27 @@ impl<'a> Reader<'a> {
         if self.upper.is_some() { self.get_upper(entry).or(stored) } else { stored }
     }
 
-    /// Calls `found` with the position and the stored entry of each of the sorted `entries` whose triple is stored. If several
-    /// runs have it, the newest comes last. This is quicker than asking for each, since it goes through one run at a time.
+    /// Calls `found` with the position and the stored entry of each of the sorted `entries` whose triple is stored. This is
+    /// quicker than asking for each, since it goes through one run at a time. An older run is asked only for what the newer lack.
     pub fn get_each(&mut self, entries: &[Entry], mut found: impl FnMut(usize, Entry)) {
         if self.upper.is_some() {
             let stored = entries.iter().enumerate().filter_map(|(at, &it)| Some((at, self.get(it)?)));
             return stored.for_each(|(position, stored)| found(position, stored));
         }
-        for (number, portion) in entries.chunks(WANTED_MAX).enumerate() {
-            for cursor in &mut self.cursors {
-                cursor.get_each(portion, |position, stored| found(number * WANTED_MAX + position, stored));
+        let (mut wanted, mut positions) = (Vec::new(), Vec::new());
+        for (start, portion) in (0..).step_by(WANTED_MAX).zip(entries.chunks(WANTED_MAX)) {
+            portion.clone_into(&mut wanted);
+            positions.clear();
+            positions.extend(start..start + portion.len());
+            for (older, cursor) in self.cursors.iter_mut().enumerate().rev() {
+                let mut first_found = wanted.len();
+                cursor.get_each(&wanted, |place, stored| {
+                    found(std::mem::replace(&mut positions[place], FOUND), stored);
+                    first_found = first_found.min(place);
+                });
+                if older > 0 {
+                    drop_found(&mut wanted, &mut positions, first_found);
+                }
             }
         }
     }
@@ -165,6 +179,17 @@ impl<'a> Reader<'a> {
         span.start = Span::predicate(first.predicate()).end;
         Some(first.predicate())
     }
+}
+
+/// None has been found before the place `first`.
+fn drop_found(wanted: &mut Vec<Entry>, positions: &mut Vec<usize>, first: usize) {
+    let mut left = first;
+    for place in first..wanted.len() {
+        (wanted[left], positions[left]) = (wanted[place], positions[place]);
+        left += usize::from(positions[place] != FOUND);
+    }
+    wanted.truncate(left);
+    positions.truncate(left);
 }
 
 /// Merges sorted stretches, oldest first, into one entry for each triple.
