@@ -203,7 +203,12 @@ fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply
         examined += entries.len();
         entries.retain(|entry| !(are_all_theirs && entry.is_live()));
         let gone = entries.iter().filter(|&&entry| !theirs.get(entry).is_some_and(Entry::is_live));
-        page.extend(gone.filter_map(|&entry| ours.get(entry).filter(|entry| entry.is_live())));
+        // An amendment says that the triple was live, so the large old segments need not be read.
+        let mut was_live = |entry: Entry| {
+            (are_all_theirs && entry.flags().has(Flags::AMENDS))
+                || ours.get(entry).is_some_and(Entry::is_live)
+        };
+        page.extend(gone.filter(|&&entry| was_live(entry)).map(|entry| entry.bare()));
     }
     Reply::Scan(page, span)
 }
