@@ -11,19 +11,21 @@ use crate::Node;
 const BYTES_PER_SECOND: f64 = 32e6;
 /// However much there is to read, the pause is this many times as long as the pass: 100 GB in nine hours.
 const PAUSE_OVER_PASS: u32 = 9;
+/// A file is read in one go, at the full speed of the disk. So during a run the wait after it follows its size.
+const SLOWER_DURING_RUN: u32 = 9;
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
-        let mut pass = Duration::ZERO;
+        let (mut pass, mut share) = (Duration::ZERO, Duration::ZERO);
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
             let mut catalog = node.consensus.watch();
             let idle = async { drop(catalog.wait_for(|catalog| !catalog.is_reasoning()).await) };
-            let _ = tokio::time::timeout(Duration::from_secs(1), idle).await;
+            let _ = tokio::time::timeout(Duration::from_secs(1) + SLOWER_DURING_RUN * share, idle).await;
             if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);
-                let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+                share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
                 pass += share;
                 tokio::time::sleep(share).await;
             }
