@@ -20,7 +20,7 @@ static SOUND: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
     let mut entries = Vec::new();
     Reader::new([&tessera_fuzz::segment(false).by_subject]).for_each(Span::ALL, |entry| entries.push(entry));
     let quads = Vec::from_iter(QuadReader::new([&tessera_fuzz::segment(false).quads]).history(Span::ALL));
-    [file(false), file(true), Entry::pack(&entries), Quad::pack(&quads)]
+    [file(false), file(true), Entry::pack(&entries), Quad::pack(quads.into_iter())]
 });
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {

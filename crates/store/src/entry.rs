@@ -80,7 +80,7 @@ impl Entry {
     const PREDICATE_SHIFT: u32 = Self::KEY_SHIFT + Id::BITS;
     const FLAGS_MASK: u128 = (1 << Flags::BITS) - 1;
     /// Above every entry.
-    pub(crate) const END: Self = Self(u128::MAX);
+    pub const END: Self = Self(u128::MAX);
 
     /// An entry without flags.
     #[inline]

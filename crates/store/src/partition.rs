@@ -44,7 +44,7 @@ impl Partition {
 
     /// A reader of the quads that [lie here](crate::Layout::graphs_partition).
     pub fn quads(&self) -> QuadReader<'_> {
-        QuadReader::new(self.segments.iter().map(|segment| &segment.quads))
+        QuadReader::of(&self.segments)
     }
 
     /// The same for only some `graphs`, which must be sorted.

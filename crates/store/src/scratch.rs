@@ -5,7 +5,7 @@
 
 use std::{cell::RefCell, path::Path, sync::Arc};
 
-use crate::{Blocks, Error, QuadRun, SortedRun, blocks::OpenFile};
+use crate::{Blocks, Error, SortedRun, blocks::OpenFile};
 
 thread_local! {
     static SHARED: RefCell<Option<SharedScratch>> = const { RefCell::new(None) };
@@ -16,9 +16,9 @@ thread_local! {
 pub struct SharedScratch(Option<Arc<OpenFile>>);
 
 impl SharedScratch {
-    /// The file that one of these parts of a segment is in already, if any.
-    pub fn of(entries: &SortedRun, quads: &QuadRun) -> Self {
-        Self([&entries.blocks, &quads.blocks].into_iter().find_map(Blocks::file).map(|it| it.0.clone()))
+    /// The file that these `entries` of a segment are in already, if any.
+    pub fn of(entries: &SortedRun) -> Self {
+        Self(entries.blocks.file().map(|it| it.0.clone()))
     }
 
     /// Whatever blocks `work` writes or spills on this thread go to this file. A list that begins before the last one is

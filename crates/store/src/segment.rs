@@ -13,8 +13,7 @@ use std::{
 use tessera_disk as disk;
 
 use crate::{
-    Dictionary, Error, Flags, Order, QuadReader, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter,
-    Span, Table,
+    Dictionary, Error, Flags, Order, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, OpenFile},
     contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
     format_9, guarded, scratch,
@@ -106,22 +105,27 @@ impl Segment {
             SortedRunWriter::new(scratch.filter(|_| segments.iter().any(|it| !it.ranges.is_empty())));
         Reader::new(segments.iter().map(|it| &it.ranges)).for_each(Span::ALL, |entry| ranges.push(entry));
         let ranges = ranges.finish();
-        let quads = QuadReader::new(segments.iter().map(|it| &it.quads)).enumerate();
+        let by_subject = merged(Order::BySubject);
+        let quads = QuadRun::merged(segments, &by_subject, scratch, pause);
         let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
         Self {
-            by_subject: merged(Order::BySubject),
+            by_subject,
             by_object: merged(Order::ByObject),
             dictionary: Dictionary::concatenate(&dictionaries, scratch),
-            quads: QuadRun::of_sorted(quads.inspect(|it| _ = pause_after(it.0)).map(|it| it.1), scratch),
+            quads,
             ranges,
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,
         }
     }
 
-    /// The segment without its entries, as one of generation 0, unless nothing would be left.
+    /// The segment without its entries, as one of generation 0, unless nothing would be left. Its quads can be read, but must
+    /// be packed anew to be saved.
     pub fn terms_and_quads(&self) -> Option<Self> {
-        let (dictionary, quads) = (self.dictionary.clone(), self.quads.clone());
+        let (dictionary, mut quads) = (self.dictionary.clone(), self.quads.clone());
+        if quads.bytes() > 0 {
+            quads.lender.get_or_insert_with(|| self.by_subject.clone());
+        }
         Some(Self { dictionary, quads, ..Self::default() }).filter(|rest| rest.bytes() > 0)
     }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tessera_rdf::Kind;
-use tessera_store::{Change, Entry, Id, PARTITIONS_MAX, Partition, Quad, QuadRun, Segment, Span, Stamp};
+use tessera_store::{
+    Change, Entry, Flags, Id, PARTITIONS_MAX, Partition, Quad, QuadReader, QuadRun, QuadWriter, Segment,
+    SortedRun, Span, Stamp,
+};
 
 const CHANGES: [Change; 3] = [Change::Added, Change::Deleted, Change::Forgotten];
 
@@ -17,6 +20,44 @@ fn ids(rng: &mut Rng, most: usize) -> Vec<Id> {
         Id::new(kind, rng.usize(..PARTITIONS_MAX), rng.u32(..sequences))
     };
     (0..count).map(id).collect()
+}
+
+/// A segment in which most triples of the `quads` are asserted, and few of the `others`.
+fn with_entries(quads: &QuadRun, others: Vec<Entry>, rng: &mut Rng) -> Segment {
+    let rarity = [2, 1000, usize::MAX][rng.usize(..3)];
+    let mut entries = BTreeMap::from_iter(others.into_iter().map(|it| (it, rng.usize(..rarity) == 0)));
+    entries.extend(QuadReader::new([quads]).map(|quad| (quad.triple, rng.usize(..rarity) > 0)));
+    let entry = |(triple, is_asserted): (Entry, _)| {
+        triple.with(if is_asserted { Flags::ASSERTED } else { Flags::MARKED })
+    };
+    beside(quads, entries.into_iter().map(entry).collect())
+}
+
+fn beside(quads: &QuadRun, by_subject: SortedRun) -> Segment {
+    let (mut reader, mut writer) = (QuadReader::new([quads]), QuadWriter::new(None));
+    writer.copy_beside(&mut reader, &by_subject);
+    writer.copy(&mut reader);
+    Segment { quads: writer.finish(), by_subject, ..Segment::default() }
+}
+
+#[test]
+fn quads_take_little_room_beside_their_entries_even_after_a_merge_with_deletions() {
+    let rng = &mut Rng::with_seed(1);
+    let term = |sequence| Id::new(Kind::Iri, 0, sequence);
+    let triples =
+        Vec::from_iter((0..50_000).map(|it| Entry::new(term(0), term(it), term(rng.u32(..1 << 24)))));
+    let segment = |step, stamp, flags| {
+        let triples = triples.iter().copied().step_by(step);
+        let quads =
+            QuadRun::of_sorted(triples.clone().map(|triple| Quad { triple, graph: term(1), stamp }), None);
+        (quads.bytes(), Arc::new(beside(&quads, triples.map(|it| it.with(flags)).collect())))
+    };
+    let (plain_bytes, added) = segment(1, Stamp::new(1, Change::Added), Flags::ASSERTED);
+    let (_, deleted) = segment(200, Stamp::new(2, Change::Deleted), Flags::RETIRED | Flags::AMENDS);
+    assert!(added.quads.bytes() < plain_bytes / 20);
+    let merged = Segment::merge(&[added, deleted], u64::MAX, &std::env::temp_dir());
+    assert!(merged.quads.bytes() < plain_bytes / 5);
+    assert_eq!(Partition::new(0, vec![merged.into()]).quads().within(Span::ALL).count(), 49_750);
 }
 
 #[test]
@@ -40,7 +81,8 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
                 graph,
                 stamp: Stamp::new(time, change),
             });
-            segments.push(Arc::new(Segment { quads: QuadRun::of_sorted(quads, None), ..Segment::default() }));
+            let others = Vec::from_iter((0..rng.usize(..3000)).map(|_| triple(rng)));
+            segments.push(Arc::new(with_entries(&QuadRun::of_sorted(quads, None), others, rng)));
             history.extend(changes);
         }
         let mut held = BTreeSet::new();
@@ -58,7 +100,8 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
         let reopened = [&segments[..kept], &[Arc::new(Segment::open(&path).unwrap())]].concat();
 
         let some = Vec::from_iter(BTreeSet::from_iter((0..3).map(|_| pick(rng, &graphs))));
-        for partition in [segments, reopened].map(|segments| Partition::new(0, segments)) {
+        let parted = Vec::from_iter(reopened.iter().filter_map(|it| it.terms_and_quads()).map(Arc::new));
+        for partition in [segments, reopened, parted].map(|segments| Partition::new(0, segments)) {
             let latest = history.keys().copied().filter(|key| key.2 == 2);
             assert!(partition.quads().only_at(&[2]).map(|quad| quad.key()).eq(latest), "{seed}");
             let (mut all, mut few) = (partition.quads(), partition.quads_of(&some));
@@ -86,7 +129,7 @@ fn messages_keep_quads_and_damaged_ones_do_no_harm() {
     for _ in 0..300 {
         let mut quads = Vec::from_iter(ids(rng, 700).windows(3).map(quad));
         quads.sort_by_key(|quad| quad.triple);
-        let (mut bytes, mut unpacked) = (Quad::pack(&quads), Vec::new());
+        let (mut bytes, mut unpacked) = (Quad::pack(quads.iter().copied()), Vec::new());
         assert_eq!(Quad::unpack(&bytes, |block| unpacked.extend_from_slice(block)), Some(()));
         assert_eq!(unpacked, quads);
         bytes.insert(rng.usize(..=bytes.len().min(60)), rng.u8(..));

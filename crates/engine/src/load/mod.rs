@@ -4,6 +4,7 @@
 //! A triple becomes a candidate only when it gains its first graph. In a rebuild, every triple that some graph holds is a
 //! candidate.
 
+mod gains;
 mod graphs;
 mod hubs;
 mod numbering;
@@ -13,15 +14,16 @@ use tessera_rdf::PackedChunk;
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, Span};
 
+use self::{
+    gains::send_gains,
+    graphs::{ChangeOutbox, Netted, move_quads},
+    numbering::NumberedChunk,
+};
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::{graphs::Changes, numbering::Ids};
 pub(crate) use self::{
     graphs::{ALIASES, take_aliases},
     numbering::{Numbered, number, number_made_terms},
-};
-use self::{
-    graphs::{ChangeOutbox, Netted, move_quads},
-    numbering::NumberedChunk,
 };
 use crate::{
     dataflow::{Exchange, Sum},
@@ -61,20 +63,25 @@ pub(crate) fn load(
             received.store_moved(place, store);
             let stored = &store.partitions[place].stored;
             let aliases = take_aliases(&mut received.aliases, stored.index, store.execution);
-            let send = |triple, exchange: &mut Exchange| assert_triple(triple, &mut candidates, exchange);
-            let Netted { mut quads, lost } = for_each_numbered(&aliases, exchange, send, |take| {
-                if !is_new || stored.quads().within(Span::ALL).next().is_none() {
-                    return received.net(changeset, stored, take);
-                }
-                let netted = received.net(changeset, stored, &mut drop);
-                let runs = stored.segments.iter().map(|segment| &segment.quads).chain([&netted.quads]);
-                let mut quads = QuadReader::new(runs);
-                loaded += quads.within(Span::ALL).map(|quad| take(quad.triple)).count() as u64;
-                netted
-            });
+            let takes_over = is_new && stored.quads().within(Span::ALL).next().is_some();
+            let Netted { mut quads, lost } = match takes_over {
+                true => received.net(changeset, stored, &mut |_| {}),
+                false => send_gains((&aliases, &layout), &mut candidates, exchange, |gain| {
+                    received.net(changeset, stored, gain)
+                }),
+            };
             losses.push(lost);
             store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
-            store.partitions[place].new_quads = quads;
+            if is_new {
+                store.renew_quads(place);
+            }
+            let runs = &mut store.partitions[place].new_quads.runs;
+            runs.push(quads);
+            if takes_over {
+                loaded += send_gains((&aliases, &layout), &mut candidates, exchange, |gain| {
+                    QuadReader::new(&*runs).within(Span::ALL).map(|quad| gain(&[quad])).count() as u64
+                });
+            }
         }
     } else {
         let mut take = with_asserted(&store.execution.rules, |it, exchange| {

@@ -208,7 +208,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         let of_hubs = self.send_twins(&mut entries, self.store.partitions[place].stored.index);
         self.statistics.work += (entries.len() + of_hubs.len()) as u64;
         let of_hubs = (!of_hubs.is_empty()).then(|| self.exchange.keep(of_hubs));
-        Added { by_subject: self.store.pack_beside((place, &SortedRun::default()), &entries, &[]), of_hubs }
+        Added { by_subject: self.store.pack(&entries, &[]), of_hubs }
     }
 
     /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`. Returns the twins
@@ -254,8 +254,9 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         let ((by_object, amended, passed_on), (hubs, updates, counts_are_pending, ())) = (entries, news);
         hubs::receive(hubs.into_items(), self.store);
         self.statistics.work += broadcast.receive(updates.into_items());
-        file(added, [by_object, amended], self.store, self.statistics);
-        PassOutcome { passed_on, changed, is_pending: is_pending || counts_are_pending, is_exhausted }
+        let is_pending = is_pending || counts_are_pending;
+        file(added, [by_object, amended], !is_pending, self.store, self.statistics);
+        PassOutcome { passed_on, changed, is_pending, is_exhausted }
     }
 }
 
@@ -269,6 +270,7 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 fn file(
     added: Vec<Added>,
     [mut twins, mut amendments]: [Arrivals<Vec<Entry>>; 2],
+    is_last: bool,
     store: &mut Store,
     statistics: &mut Statistics,
 ) {
@@ -279,10 +281,10 @@ fn file(
             (twins.take_entries(address, Entry::flipped), amendments.take_entries(address, |entry| entry));
         statistics.work += (twins.len() + amendments.len()) as u64;
         let by_object =
-            store.pack_beside((place, &by_subject), &twins, &of_hubs.map(Delivery::open).unwrap_or_default());
+            store.pack_beside(&by_subject, &twins, &of_hubs.map(Delivery::open).unwrap_or_default());
         let amended = store.pack(&amendments, &[]);
         let (dictionary, quads) =
-            (store.take_new_terms(place), mem::take(&mut store.partitions[place].new_quads));
+            (store.take_new_terms(place), store.take_new_quads(place, &by_subject, is_last));
         let segments = [
             Segment { by_subject, by_object, dictionary, quads, generation, retracts, ..Segment::default() },
             Segment { by_subject: amended, generation, retracts, ..Segment::default() },

@@ -15,7 +15,7 @@ mod rows;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::{candidates::PRODUCTS, join::ROWS};
 pub(crate) use self::{
-    candidates::{CandidateOutbox, Candidates, Derivations, Portion, SentFilter, Waiting},
+    candidates::{CANDIDATES, CandidateOutbox, Candidates, Derivations, Portion, SentFilter, Waiting},
     components::{Forest, Known, Link, Links, Roots, StoredVertex, Vertex, union_find},
     insert::{Inserted, amend, insert, link},
     join::{Doubling, JoinInput, Neighbours, RunAhead, fetch_texts, join},

@@ -10,6 +10,7 @@ mod cardinalities;
 mod degrees;
 pub(crate) mod hubs;
 mod made_terms;
+mod new_quads;
 mod store;
 
 pub(crate) use self::{

@@ -13,11 +13,14 @@ use std::{
 use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
-    Dictionary, Entry, Flags, Id, Layout, Order, Partition, QuadRun, Reader, Segment, SharedScratch,
-    SortedRun, segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, SharedScratch, SortedRun,
+    segments_to_merge,
 };
 
-use super::made_terms::{MadeTerms, SPILLED_BYTES_MIN};
+use super::{
+    made_terms::{MadeTerms, SPILLED_BYTES_MIN},
+    new_quads::NewQuads,
+};
 use crate::{
     algorithms::BloomFilter,
     execution::{Error, Execution, Host},
@@ -62,7 +65,7 @@ pub(crate) struct OwnedPartition {
     /// The same for terms that a join has made.
     made_terms: RefCell<MadeTerms>,
     /// Changes to graphs that were just loaded, and go there too.
-    pub new_quads: QuadRun,
+    pub new_quads: NewQuads,
     /// A position in the stack, and a filter of all the by-subject entries of the segments from there on.
     filter: Option<(usize, BloomFilter)>,
     /// What a filter has saved or would have, since the last was made: the searches in segments, less one for each test of
@@ -87,6 +90,13 @@ impl OwnedPartition {
             spared_searches: Cell::new(0),
             stopped_surplus: Cell::new(0),
         }
+    }
+
+    pub(super) fn drop_empty_segments(&mut self) {
+        for count in [&mut self.at_start, &mut self.inherited] {
+            *count = self.stored.segments[..*count].iter().filter(|segment| segment.bytes() > 0).count();
+        }
+        self.stored.segments.retain(|segment| segment.bytes() > 0);
     }
 
     fn terms(&self) -> &Partition {
@@ -289,15 +299,14 @@ impl<'a> Store<'a> {
         run
     }
 
-    /// The same for the next segment of the partition at `place`, which has `other` entries already. If the run spills, it joins
-    /// that segment's other parts, in what will be its file.
-    pub fn pack_beside(
-        &mut self,
-        (place, other): (usize, &SortedRun),
-        entries: &[Entry],
-        others: &[Entry],
-    ) -> SortedRun {
-        SharedScratch::of(other, &self.partitions[place].new_quads).fill(|| self.pack(entries, others))
+    /// The same for a segment that has `other` entries already. If the run spills, it joins those, in what will be the segment's file.
+    pub fn pack_beside(&mut self, other: &SortedRun, entries: &[Entry], others: &[Entry]) -> SortedRun {
+        SharedScratch::of(other).fill(|| self.pack(entries, others))
+    }
+
+    /// Frees the room of something that was [fitted](Self::fit).
+    pub(super) fn give_back(&mut self, bytes: u64) {
+        self.room_bytes = (self.room_bytes + bytes).min(self.execution.budget().segment_bytes);
     }
 
     /// Finds room in memory for a part of a segment, or has it spill.

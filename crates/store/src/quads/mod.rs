@@ -8,13 +8,14 @@
 mod block;
 mod format_9;
 mod reader;
+mod writer;
 
 use std::{io, path::Path};
 
 use self::block::{BLOCK_QUADS, QuadPacker, QuadUnpacker};
-pub use self::reader::QuadReader;
+pub use self::{reader::QuadReader, writer::QuadWriter};
 use crate::{
-    Entry, Error, Id, Table,
+    Entry, Error, Id, SortedRun, Table,
     blocks::Blocks,
     contents::{Contents, SectionWriter},
 };
@@ -87,9 +88,14 @@ impl Quad {
     }
 
     /// Quads as a message. They pack best if those of each predicate come together, and in order.
-    pub fn pack(quads: &[Self]) -> Vec<u8> {
-        let (mut bytes, mut packer) = (Vec::with_capacity(8 * quads.len()), QuadPacker::default());
-        quads.chunks(BLOCK_QUADS).for_each(|quads| packer.pack(quads, &mut bytes));
+    pub fn pack(mut quads: impl ExactSizeIterator<Item = Self>) -> Vec<u8> {
+        let (mut bytes, mut packer) = (Vec::with_capacity(4 * quads.len()), QuadPacker::default());
+        let mut block = Vec::new();
+        while quads.len() > 0 {
+            block.clear();
+            block.extend(quads.by_ref().take(BLOCK_QUADS));
+            packer.pack(&block, &mut bytes);
+        }
         bytes.shrink_to_fit();
         bytes
     }
@@ -118,6 +124,10 @@ pub struct QuadRun {
     pub(crate) blocks: Blocks,
     /// Whether the blocks are coded as in [`format_9`].
     is_old: bool,
+    /// How many quads it has. For a run in an earlier coding, it is how many its blocks have room for.
+    len: u64,
+    /// The entries that it borrows from, once it has been [parted](crate::Segment::terms_and_quads) from their segment.
+    pub(crate) lender: Option<SortedRun>,
 }
 
 /// Lets a search for a few graphs pass over most of the blocks that have none of them.
@@ -127,26 +137,37 @@ fn graph_bit(graph: Id) -> u64 {
 
 impl QuadRun {
     pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
-        out.coding((!self.is_old).into());
+        assert!(self.lender.is_none(), "quads are saved only with the entries that they borrow from");
+        out.coding(if self.is_old { 0 } else { 2 });
         out.table(&self.firsts)?;
         out.table(&self.graph_bits)?;
         out.table(&self.latest)?;
+        if !self.is_old {
+            out.value(&self.len);
+        }
         out.blocks(&self.blocks)
     }
 
     pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
+        let (coding, firsts) = (contents.coding(2)?, contents.table(<[_]>::is_sorted)?);
         Some(Self {
-            is_old: contents.coding(1)? == 0,
-            firsts: contents.table(<[_]>::is_sorted)?,
+            is_old: coding == 0,
             graph_bits: contents.table(|_| true)?,
             latest: contents.table(|_| true)?,
+            len: match coding {
+                0 => (firsts.len() * format_9::BLOCK_QUADS) as u64,
+                1 => (firsts.len() * BLOCK_QUADS) as u64,
+                _ => contents.value()?,
+            },
             blocks: contents.blocks()?,
+            firsts,
+            lender: None,
         })
     }
 
-    /// How many quads its blocks have room for. All but the last are full.
+    /// How many quads it has, or up to a block more.
     pub fn len_at_most(&self) -> u64 {
-        (self.firsts.len() * if self.is_old { format_9::BLOCK_QUADS } else { BLOCK_QUADS }) as u64
+        self.len
     }
 
     /// The run of `quads`, which must be in order. With a `scratch` directory, it is written to a nameless file there.
@@ -175,54 +196,5 @@ impl QuadRun {
         self.firsts.len() == self.blocks.len()
             && self.graph_bits.len() == self.blocks.len()
             && self.latest.len() == self.blocks.len()
-    }
-}
-
-/// Packs a [`QuadRun`].
-#[derive(Debug)]
-pub struct QuadWriter {
-    run: QuadRun,
-    pending: Vec<Quad>,
-    packer: QuadPacker,
-    packed: Vec<u8>,
-    last: Option<(Entry, Id, u64)>,
-}
-
-impl QuadWriter {
-    /// With a `scratch` directory, the run is written to a nameless file there instead of to memory.
-    pub fn new(scratch: Option<&Path>) -> Self {
-        let run = QuadRun { blocks: Blocks::new(scratch), ..QuadRun::default() };
-        Self { run, pending: Vec::new(), packer: QuadPacker::default(), packed: Vec::new(), last: None }
-    }
-
-    /// Appends a quad, which must come after all so far.
-    #[inline]
-    pub fn push(&mut self, quad: Quad) {
-        let key = Some(quad.key());
-        assert!(self.last < key, "a run must be sorted and free of duplicates");
-        self.last = key;
-        self.pending.push(quad);
-        if self.pending.len() == BLOCK_QUADS {
-            self.write_pending();
-        }
-    }
-
-    /// The run of all that was pushed.
-    pub fn finish(mut self) -> QuadRun {
-        self.write_pending();
-        self.run.blocks.shrink_to_fit();
-        self.run
-    }
-
-    fn write_pending(&mut self) {
-        let Some(first) = self.pending.first() else { return };
-        self.packed.clear();
-        self.packer.pack(&self.pending, &mut self.packed);
-        self.run.firsts.push(first.triple);
-        let labels = &self.packer.labels;
-        self.run.latest.push(labels.iter().map(|(_, stamp)| stamp.time()).fold(0, u64::max));
-        self.run.graph_bits.push(labels.iter().fold(0, |bits, &(graph, _)| bits | graph_bit(graph)));
-        self.pending.clear();
-        self.run.blocks.push(&self.packed);
     }
 }

@@ -1,7 +1,9 @@
 //! Reads a stack of sorted runs of quads as if it were one.
 
+use std::sync::Arc;
+
 use super::{Change, Quad, QuadRun, block::QuadUnpacker, format_9, graph_bit};
-use crate::{Entry, Id, Span, blocks::ReadAhead};
+use crate::{Entry, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop};
 
 /// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
 /// Any sequence of look-ups is right; a rising one reads each block at most once.
@@ -18,6 +20,9 @@ pub struct QuadReader<'a> {
 #[derive(Debug)]
 struct QuadCursor<'a> {
     run: &'a QuadRun,
+    /// The entries that its blocks may borrow their triples from.
+    lender: Option<&'a SortedRun>,
+    lender_ahead: ReadAhead,
     /// The graphs that are wanted, and their bits, unless all are.
     wanted: Option<(&'a [Id], u64)>,
     /// The times that are wanted, unless all are.
@@ -33,8 +38,19 @@ struct QuadCursor<'a> {
 impl<'a> QuadReader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a QuadRun>) -> Self {
-        let cursor = |run| QuadCursor {
+        Self::borrowing(runs.into_iter().map(|run| (run, None)))
+    }
+
+    /// The same for the quads of `segments`.
+    pub fn of(segments: &'a [Arc<Segment>]) -> Self {
+        Self::borrowing(segments.iter().map(|segment| (&segment.quads, Some(&segment.by_subject))))
+    }
+
+    fn borrowing(runs: impl Iterator<Item = (&'a QuadRun, Option<&'a SortedRun>)>) -> Self {
+        let cursor = |(run, entries): (&'a QuadRun, _)| QuadCursor {
             run,
+            lender: run.lender.as_ref().or(entries),
+            lender_ahead: ReadAhead::default(),
             wanted: None,
             times: None,
             next_block: 0,
@@ -43,7 +59,7 @@ impl<'a> QuadReader<'a> {
             quads: Vec::new(),
             passed: 0,
         };
-        let cursors = runs.into_iter().filter(|run| run.bytes() > 0).map(cursor).collect();
+        let cursors = runs.filter(|(run, _)| run.bytes() > 0).map(cursor).collect();
         Self { cursors, start: Entry::default(), untouched: Entry::default() }
     }
 
@@ -97,8 +113,38 @@ impl<'a> QuadReader<'a> {
         self.cursors.iter_mut().filter_map(first).min().unwrap_or(Entry::END)
     }
 
+    /// Some of the next quads, whatever their changes. There are none only if the next triple is not before `end`.
     #[inline]
-    fn go_to(&mut self, start: Entry) {
+    pub fn stretch_before(&mut self, end: Entry) -> &[Quad] {
+        // The cursor with the least quad, and the least of the other cursors' quads.
+        let (start, mut first, mut second) = (self.start, None::<(usize, Quad)>, None::<Quad>);
+        for (position, cursor) in self.cursors.iter_mut().enumerate() {
+            let Some(head) = cursor.head(start, end) else { continue };
+            if first.is_none_or(|(_, other)| head.key() <= other.key()) {
+                second = first.replace((position, head)).map(|(_, other)| other);
+            } else if second.is_none_or(|other| head.key() < other.key()) {
+                second = Some(head);
+            }
+        }
+        let Some((position, first)) = first else { return &[] };
+        if second.is_some_and(|second| second.key() == first.key()) {
+            self.cursors[..position].iter_mut().for_each(|older| older.pass_if_at(first));
+        }
+        let (cursor, end) = (&mut self.cursors[position], second.map_or(end, |second| second.triple));
+        let from = cursor.passed;
+        cursor.passed = gallop(from + 1, cursor.quads.len(), |it| cursor.quads[it].triple < end);
+        self.untouched = cursor.quads[cursor.passed - 1].triple.successor();
+        &cursor.quads[from..cursor.passed]
+    }
+
+    /// Where to [go](Self::go_to) with another reader to get the triples that this one has not come to.
+    pub fn position(&self) -> Entry {
+        self.untouched
+    }
+
+    /// Goes on with the first quad of the bare triple `start`, or of a later one.
+    #[inline]
+    pub fn go_to(&mut self, start: Entry) {
         if start < self.untouched {
             self.cursors.iter_mut().for_each(|cursor| cursor.rewind(start));
         }
@@ -114,9 +160,7 @@ impl<'a> QuadReader<'a> {
             }
         }
         let first = first?;
-        for cursor in &mut self.cursors {
-            cursor.passed += usize::from(cursor.quads.get(cursor.passed).map(Quad::key) == Some(first.key()));
-        }
+        self.cursors.iter_mut().for_each(|cursor| cursor.pass_if_at(first));
         self.untouched = first.triple.successor();
         Some(first)
     }
@@ -139,6 +183,11 @@ impl QuadCursor<'_> {
             self.seek(start, end);
         }
         self.quads.get(self.passed).copied().filter(|quad| quad.triple < end)
+    }
+
+    #[inline]
+    fn pass_if_at(&mut self, quad: Quad) {
+        self.passed += usize::from(self.quads.get(self.passed).map(Quad::key) == Some(quad.key()));
     }
 
     fn seek(&mut self, start: Entry, end: Entry) {
@@ -165,7 +214,9 @@ impl QuadCursor<'_> {
         let bytes = &mut &self.run.blocks.get_next(block, &mut self.ahead)[..];
         let unpacked = match self.run.is_old {
             true => format_9::unpack(bytes, &mut self.quads),
-            false => self.unpacker.unpack(bytes, &mut self.quads),
+            false => {
+                self.unpacker.unpack_stored(bytes, (self.lender, &mut self.lender_ahead), &mut self.quads)
+            }
         };
         if unpacked.is_none() {
             self.run.blocks.refuse("a block of quads does not unpack");

@@ -1,5 +1,6 @@
 //! Sorted entries, packed so that any one can be found by unpacking only a few of its neighbours.
 
+mod asserted;
 pub(crate) mod births;
 mod block;
 mod cursor;

@@ -17,6 +17,7 @@ mod net;
 mod outbox;
 mod received;
 mod short;
+mod sorted;
 
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::messages::Changes;

@@ -1,11 +1,12 @@
 //! Compares sorted changes with what is stored about a partition's graphs.
 
-use std::{collections::BTreeMap, iter, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use tessera_store::{
     Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, SortedRun, SortedRunWriter, Span, Stamp,
 };
 
+use super::sorted::SortedChanges;
 use crate::execution::Changeset;
 
 /// The places in the changeset at which each graph is cleared, in order.
@@ -20,50 +21,59 @@ pub(crate) struct Netted {
     pub lost: SortedRun,
 }
 
-/// Tells `gain` each triple that no graph held before, and some graph holds now. With a `scratch` directory, the results are written to nameless files there.
+/// Tells `gain` one quad of each triple that no graph held before, and some graph holds now.
+/// With a `scratch` directory, the results are written to nameless files there.
 pub(super) fn net(
-    changes: impl Iterator<Item = Quad>,
+    mut changes: SortedChanges,
     (changeset, clearings): (&Changeset, &Clearings),
     mut stored: QuadReader,
     scratch: Option<&Path>,
-    gain: &mut dyn FnMut(Entry),
+    gain: &mut dyn FnMut(&[Quad]),
 ) -> Netted {
     let (mut quads, mut lost) = (QuadWriter::new(scratch), SortedRunWriter::new(scratch));
-    let (mut changes, mut history) = (changes.peekable(), History::default());
+    let mut history = History::default();
     // No triple from the present one up to this has stored quads.
     let mut next_stored = Entry::default();
     // The last label that added a new triple, and its stamp in a segment.
     let mut adding = None;
-    while let Some(first @ Quad { triple, graph, stamp }) = changes.next() {
+    while let Some(first @ Quad { triple, .. }) = changes.peek() {
         if triple >= next_stored {
             next_stored = stored.first_possible(triple);
         }
         // Nearly every change adds a triple that is new.
-        if triple < next_stored && changes.peek().is_none_or(|next| next.triple != triple) {
-            if adding.is_none_or(|(label, _)| label != (graph, stamp)) {
-                let adds = stamp.change() == Change::Added && is_after_clearings(first, clearings);
-                adding = adds.then(|| {
-                    ((graph, stamp), Stamp::new(changeset.sequence_at(stamp.time()), Change::Added))
-                });
+        let (ahead, mut plain) = (changes.ahead(), 0);
+        while let [change, next, ..] = &mut ahead[plain..]
+            && change.triple < next_stored.min(next.triple)
+        {
+            let label = (change.graph, change.stamp);
+            if adding.is_none_or(|(known, _)| known != label) {
+                let adds = change.stamp.change() == Change::Added && is_after_clearings(*change, clearings);
+                adding =
+                    adds.then(|| (label, Stamp::new(changeset.sequence_at(label.1.time()), Change::Added)));
             }
-            if let Some((_, stamp)) = adding {
-                quads.push(Quad { triple, graph, stamp });
-                gain(triple);
-                continue;
-            }
+            let Some((_, stamp)) = adding else { break };
+            change.stamp = stamp;
+            plain += 1;
+        }
+        if plain > 0 {
+            let added = changes.take(plain);
+            quads.extend(added);
+            gain(added);
+            continue;
         }
         let mut old = stored.history(Span::triple(triple)).peekable();
-        let same = iter::from_fn(|| changes.next_if(|change| change.triple == triple));
-        let mut changes = iter::once(first).chain(same).peekable();
         let (mut was_asserted, mut is_asserted) = (false, false);
         // These come with the first graph, and count as deletions from that and from each of the others.
         let mut deleted_everywhere = Vec::new();
-        while let Some(graph) = changes.peek().into_iter().chain(old.peek()).map(|it| it.graph).min() {
+        while let Some(graph) =
+            changes.peek().iter().filter(|it| it.triple == triple).chain(old.peek()).map(|it| it.graph).min()
+        {
             history.clear();
             while let Some(quad) = old.next_if(|quad| quad.graph == graph) {
                 history.old.push(quad.stamp);
             }
-            while let Some(quad) = changes.next_if(|change| change.graph == graph) {
+            while let Some(quad) = changes.next_if(|change| (change.triple, change.graph) == (triple, graph))
+            {
                 match quad.stamp.change() {
                     Change::DeletedEverywhere => {
                         deleted_everywhere.push(Stamp::new(quad.stamp.time(), Change::Deleted))
@@ -81,7 +91,7 @@ pub(super) fn net(
             history.write_difference(triple, graph, &mut quads);
         }
         match (was_asserted, is_asserted) {
-            (false, true) => gain(triple),
+            (false, true) => gain(&[first]),
             (true, false) => lost.push(triple),
             _ => {}
         }

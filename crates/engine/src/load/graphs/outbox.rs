@@ -121,7 +121,7 @@ impl<'a> QuadOutbox<'a> {
     }
 
     /// Returns the partition that `quad` goes to.
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, exchange: &mut Exchange, quad: Quad) -> usize {
         let partition = self.layout.graphs_partition(quad.triple);
         self.by_partition[partition].push(self.abbreviations.shorten(quad));
@@ -143,8 +143,7 @@ impl<'a> QuadOutbox<'a> {
         let quads = &mut self.by_partition[partition];
         if !quads.is_empty() {
             ShortQuad::group(quads);
-            let packed =
-                Quad::pack(&Vec::from_iter(quads.iter().map(|&quad| self.abbreviations.expand(quad))));
+            let packed = Quad::pack(quads.iter().map(|&quad| self.abbreviations.expand(quad)));
             let message = Changes { count: quads.len(), packed };
             exchange.send(self.channel, Address::Partition(partition), message);
             quads.clear();

@@ -1,15 +1,17 @@
 //! Sorts the changes that a worker was sent, in portions that fit its memory.
 
-use std::{iter, mem, path::Path, sync::Arc};
+use std::{mem, path::Path, sync::Arc};
 
 use tessera_store::{
-    Change, Entry, Partition, Quad, QuadReader, QuadRun, Segment, SortedRun, Span, Stamp, segments_to_merge,
+    Change, Entry, Partition, Quad, QuadReader, QuadRun, QuadWriter, Segment, SortedRun, Span, Stamp,
+    segments_to_merge,
 };
 
 use super::{
     messages::Changes,
     net::{Clearings, Netted, net},
     short::{Abbreviations, ShortQuad},
+    sorted::{STRETCH_QUADS, SortedChanges},
 };
 use crate::{
     algorithms::consolidate,
@@ -26,6 +28,14 @@ const PORTION_QUADS_MAX: usize = 16 << 20;
 /// About the most that the changes in `messages` take in a run.
 fn packed_bytes(messages: &[Delivery<Changes>]) -> u64 {
     messages.iter().map(|message| (message.items * size_of::<ShortQuad>()) as u64).sum()
+}
+
+fn run_of(mut changes: SortedChanges, scratch: Option<&Path>) -> QuadRun {
+    let mut writer = QuadWriter::new(scratch);
+    while let count @ 1.. = changes.ahead().len() {
+        writer.extend(changes.take(count));
+    }
+    writer.finish()
 }
 
 /// What all [`ChangeOutbox`](super::ChangeOutbox)es sent to one worker.
@@ -45,44 +55,44 @@ impl<'a> Received<'a> {
             return;
         }
         let scratch = self.scratch_for(packed_bytes(&messages));
-        let (runs, last_portion) = self.sort(messages);
-        for mut quads in runs.into_iter().chain([QuadRun::of_sorted(last_portion, scratch)]) {
-            store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
-            store.push_loaded(place, Segment { quads, ..Segment::default() });
-        }
+        let mut quads = self.sort(messages, Vec::new(), |sorted| run_of(sorted, scratch));
+        store.fit(quads.memory_bytes(), |scratch| quads.spill(scratch));
+        store.push_loaded(place, Segment { quads, ..Segment::default() });
     }
 
     /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.
-    pub fn net(&mut self, changeset: &Changeset, stored: &Partition, gain: &mut dyn FnMut(Entry)) -> Netted {
+    pub fn net(
+        &mut self,
+        changeset: &Changeset,
+        stored: &Partition,
+        gain: &mut dyn FnMut(&[Quad]),
+    ) -> Netted {
         let messages = self.changes.take(Address::Partition(stored.index));
         let cleared = Vec::from_iter(self.clearings.keys().copied());
         let touched = [
             (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
             (!changeset.forgotten.is_empty()).then(|| stored.quads().only_at(&changeset.forgotten)),
         ];
-        let mut changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
+        let changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
         let scratch =
             self.scratch_for(changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(&messages));
-        let (changeset, (runs, unpacked)) = ((changeset, &self.clearings), self.sort(messages));
-        changes.extend(runs);
-        if changes.is_empty() {
-            return net(unpacked, changeset, stored.quads(), scratch, gain);
-        }
-        let (mut packed, mut unpacked) = (QuadReader::new(&changes).peekable(), unpacked.peekable());
-        let merged = iter::from_fn(|| {
-            let next = unpacked.peek();
-            packed.next_if(|quad| next.is_none_or(|next| quad < next)).or_else(|| unpacked.next())
-        });
-        net(merged, changeset, stored.quads(), scratch, gain)
+        self.sort(messages, changes, |sorted| {
+            net(sorted, (changeset, &self.clearings), stored.quads(), scratch, gain)
+        })
     }
 
-    /// The changes in sorted portions. The last, which is usually the only one, is not worth packing.
-    fn sort(&self, messages: Vec<Delivery<Changes>>) -> (Vec<QuadRun>, impl Iterator<Item = Quad> + use<>) {
+    /// Hands over the changes of the `messages` and the `runs` in order. Usually they are sorted at once, and need not be packed again.
+    fn sort<T>(
+        &self,
+        messages: Vec<Delivery<Changes>>,
+        mut runs: Vec<QuadRun>,
+        take: impl FnOnce(SortedChanges) -> T,
+    ) -> T {
         let scratch = self.scratch_for(packed_bytes(&messages));
         let room = self.execution.budget().sorted_entries.min(PORTION_QUADS_MAX);
         let mut left = messages.iter().map(|message| message.items).sum::<usize>();
-        let (mut messages, mut runs) = (messages.into_iter().peekable(), Vec::new());
-        loop {
+        let (mut messages, marks) = (messages.into_iter().peekable(), runs.len());
+        while left > 0 {
             let (mut portion, mut abbreviations) =
                 (Vec::with_capacity(left.min(room)), Abbreviations::default());
             while let Some(next) = messages.next_if(|next| {
@@ -93,23 +103,32 @@ impl<'a> Received<'a> {
                 Quad::unpack(&next.open().packed, take).expect("changes as they were packed");
             }
             left -= portion.len();
-            let sorted = abbreviations.sort(portion);
-            if left == 0 {
-                return (runs, sorted);
+            let mut refill = abbreviations.sort(&mut portion);
+            if left == 0 && runs.is_empty() {
+                return take(SortedChanges::new(&mut refill));
             }
-            runs.push(QuadRun::of_sorted(sorted, scratch));
-            if let Some(range) =
-                segments_to_merge(&Vec::from_iter(runs.iter().map(QuadRun::bytes)), MERGE_FAN_IN)
-            {
-                let merged = QuadRun::of_sorted(QuadReader::new(&runs[range.clone()]), scratch);
-                runs.splice(range, [merged]);
+            runs.push(run_of(SortedChanges::new(&mut refill), scratch));
+            let bytes = Vec::from_iter(runs[marks..].iter().map(QuadRun::bytes));
+            if let Some(range) = segments_to_merge(&bytes, MERGE_FAN_IN) {
+                let mut merged = QuadWriter::new(scratch);
+                merged.copy(&mut QuadReader::new(&runs.split_off(marks + range.start)));
+                runs.push(merged.finish());
             }
         }
+        let mut reader = QuadReader::new(&runs);
+        take(SortedChanges::new(&mut |all| {
+            while all.len() < STRETCH_QUADS
+                && let stretch @ [_, ..] = reader.stretch_before(Entry::END)
+            {
+                all.extend_from_slice(stretch);
+            }
+        }))
     }
 
     /// A change that does nothing for each triple and graph of some `stored` quads, so that netting looks at them.
     fn mark(&self, mut quads: QuadReader, stored: &Partition) -> QuadRun {
-        let scratch = self.scratch_for(stored.segments.iter().map(|segment| segment.quads.bytes()).sum());
+        let scratch = self
+            .scratch_for(stored.segments.iter().map(|segment| segment.quads.len_at_most()).sum::<u64>() * 4);
         let marks =
             quads.history(Span::ALL).map(|quad| Quad { stamp: Stamp::new(0, Change::Forgotten), ..quad });
         let mut last = None;

@@ -9,6 +9,7 @@ use bytemuck::{Pod, Zeroable};
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Quad, Stamp};
 
+use super::sorted::STRETCH_QUADS;
 use crate::algorithms::sort_numbers;
 
 const PLACE_BITS: u32 = (u128::BITS - 2 * Id::BITS) / 2;
@@ -72,16 +73,17 @@ impl Abbreviations {
         Quad { triple: Entry::new(self.predicates.items[predicate], subject, object), graph, stamp }
     }
 
-    /// The `quads` in order, each once.
-    pub fn sort(mut self, mut quads: Vec<ShortQuad>) -> impl Iterator<Item = Quad> {
+    /// Sorts the `quads`, and drops repeats. Each call of the result appends the next few to a list.
+    pub fn sort(mut self, quads: &mut Vec<ShortQuad>) -> impl FnMut(&mut Vec<Quad>) {
         let (predicates, labels) = (self.predicates.sort(), self.labels.sort());
-        for quad in &mut quads {
+        for quad in &mut *quads {
             let (predicate, ends, label) = quad.parts();
             *quad = ShortQuad::new(predicates[predicate], ends, labels[label]);
         }
-        ShortQuad::group(&mut quads);
+        ShortQuad::group(quads);
         quads.dedup();
-        quads.into_iter().map(move |quad| self.expand(quad))
+        let mut stretches = quads.chunks(STRETCH_QUADS);
+        move |all| all.extend(stretches.next().unwrap_or_default().iter().map(|&quad| self.expand(quad)))
     }
 }
 
