@@ -30,7 +30,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Batch"]
     put:
       summary: Save a batch
-      description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch.
+      description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch. `tessera ingest` sends a large file as `application/vnd.tessera.chunks`, a form that may change with any release.
       security: [token: [write]]
       parameters:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }

@@ -1,13 +1,14 @@
 //! Streams a batch to the cluster, from the start again if a node fails on the way.
 
 use std::io::{self, BufWriter, Write};
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use reqwest::{Body, Method, StatusCode};
 use tessera_api::Batch;
-use tessera_rdf::{Compression, Format};
+use tessera_rdf::{Chunk, Compression, Format, Scope, Source};
 use tokio::sync::mpsc;
 
 use crate::retry::Failure;
@@ -79,7 +80,47 @@ impl Client {
         (format, compression): (Format, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, imports, again, since } = target.into();
+        self.put_batch(target.into(), (format.media_type(), compression), content)
+    }
+
+    /// Saves a file of N-Triples or N-Quads by parsing it here, on so many `threads`, and sending its chunks. `on_progress` is told
+    /// which share of it has been read, and last of all `None`. If that fails, nothing is saved.
+    ///
+    /// The result is `None` if the file must go as text: the settings forbid compression, or the node has refused the chunks,
+    /// as one with very little memory may.
+    pub fn upload_parsed(
+        &self,
+        target: Target<'_>,
+        (path, threads): (&Path, usize),
+        mut on_progress: impl FnMut(Option<f64>) -> io::Result<()>,
+    ) -> Result<Option<Saved>, Error> {
+        if self.settings.compress == Some(false) {
+            return Ok(None);
+        }
+        let saved = self.put_batch(target, (Chunk::MEDIA_TYPE, Compression::None), |body| {
+            let scope = Scope::of_batch(target.again.unwrap_or(target.id)).in_graph(target.graph)?;
+            let source = Source::of_batch(path, scope)?;
+            let send = |bytes: Vec<u8>| {
+                body.write_all(&bytes)?;
+                body.flush()?;
+                on_progress(source.fraction_read().or(Some(0.0)))
+            };
+            let sent = source.for_each_in_order(threads, |chunk| chunk.encode_to_send(), send);
+            on_progress(None).and(sent)
+        });
+        match saved {
+            Err(error) if error.status() == Some(400) => Ok(None),
+            saved => saved.map(Some),
+        }
+    }
+
+    fn put_batch(
+        &self,
+        target: Target<'_>,
+        coding: (&str, Compression),
+        content: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        let Target { id, graph, replace, imports, again, since } = target;
         let since = since.map(|sequence| sequence.to_string());
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
@@ -89,7 +130,7 @@ impl Client {
             ("again", again),
             ("since", since.as_deref()),
         ];
-        self.put(&["batches", id], &parameters, (format.media_type(), compression), content)
+        self.put(&["batches", id], &parameters, coding, content)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.

@@ -17,7 +17,7 @@ use tessera_api::{Batch, BatchKind, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
 use tessera_node::{Node, now_ms};
-use tessera_rdf::{Compression, Format};
+use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
 use crate::body::{reader, while_wanted};
@@ -116,8 +116,13 @@ pub(crate) async fn save_body(
     headers: &HeaderMap,
     body: Body,
 ) -> Result<(bool, Batch), Problem> {
-    let (format, compression) = encoding(headers)?;
     let (body, _until_answered) = while_wanted(body);
+    if headers.get(CONTENT_TYPE).is_some_and(|it| it == Chunk::MEDIA_TYPE)
+        && !headers.contains_key(CONTENT_ENCODING)
+    {
+        return Ok(uploads.save_encoded(new, reader(&uploads.node, body)).await?);
+    }
+    let (format, compression) = encoding(headers)?;
     Ok(uploads.save_text(new, reader(&uploads.node, body), format, compression).await?)
 }
 

@@ -5,7 +5,7 @@
 //! is the batch acknowledged. Until then the chunks belong to the upload's job, and are deleted if that ends,
 //! so a failed upload leaves nothing behind.
 //!
-//! One core parses text faster than a network carries it, so it is parsed where it arrives.
+//! One core parses text faster than a network carries it, so it is parsed where it arrives, unless the client has done that.
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 pub mod backup;
@@ -135,6 +135,26 @@ impl Uploads {
         }
         let pace = Pace::default();
         let pieces = Pieces::new(Timed(text, pace.clone()), format, compression, scope, &self.memory);
+        self.save_pieces(new, pieces, pace).await
+    }
+
+    /// The same for `chunks` that the client has [made](Chunk::encode_to_send) of its text.
+    pub async fn save_encoded(
+        self: &Arc<Self>,
+        new: NewBatch,
+        chunks: impl Read + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        let pace = Pace::default();
+        let pieces = Pieces::of_chunks(Timed(chunks, pace.clone()), new.scope()?, &self.memory);
+        self.save_pieces(new, pieces, pace).await
+    }
+
+    async fn save_pieces(
+        self: &Arc<Self>,
+        new: NewBatch,
+        pieces: Pieces<'static>,
+        pace: Pace,
+    ) -> Result<(bool, Batch), Error> {
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
         let (room, sender) = (pieces.room(), new.sender.clone());
         tokio::select! {

@@ -70,7 +70,7 @@ struct Closing {
     known: Option<u64>,
 }
 
-/// Turns a parsed chunk into the one to save.
+/// Turns a parsed chunk into the one to save. It may only leave triples out.
 type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
 
 pub(crate) const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
@@ -374,9 +374,11 @@ impl Uploads {
     ) -> Result<(ContentHash, Option<NewChunk>), Error> {
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
-            let (hash, chunk) = admit(piece.parse()?)?;
+            let (chunk, encoding) = piece.parse_with_encoding()?;
+            let (sent_triples, (hash, chunk)) = (chunk.triples.len(), admit(chunk)?);
             let encoded = file.filter(|_| !chunk.is_empty()).map(|id| {
-                let content = chunk.encode();
+                let unchanged = encoding.filter(|_| chunk.triples.len() == sent_triples);
+                let content = unchanged.unwrap_or_else(|| chunk.encode());
                 (label_of(id, &content), content)
             });
             Ok::<_, Error>((hash, chunk.triples.len() as u64, encoded, room))

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use crate::chunk::SentChunk;
 use crate::document::Document;
 use crate::line_ends::LineFeeds;
 use crate::lines::Census;
@@ -13,7 +14,7 @@ use crate::turtle::{self, Cut, Cutter, Part};
 use crate::{Budget, Chunk, Compression, Error, Format, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
-const PIECE_BYTES: usize = 32 << 20;
+pub(crate) const PIECE_BYTES: usize = 32 << 20;
 /// Lines are read this much at a time, which is then looked at while it is in the core's cache.
 const STEP_BYTES: usize = 32 << 10;
 
@@ -33,6 +34,7 @@ enum Rest<'a> {
     Turtle(Box<Cutter<'a>>, Format),
     /// After so many lines.
     Document(Document<'a>, u64),
+    Chunks(BufReader<Box<dyn Read + Send + 'a>>, Scope),
 }
 
 struct Lines<'a> {
@@ -63,6 +65,7 @@ enum Content {
     Turtle(Part<Vec<u8>>, Format),
     /// In the other formats, finding a place to cut is parsing.
     Parsed(Chunk),
+    Sent(SentChunk, Scope),
 }
 
 impl<'a> Pieces<'a> {
@@ -95,6 +98,13 @@ impl<'a> Pieces<'a> {
             )
         };
         Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
+    }
+
+    /// The same for a `stream` of chunks that a client has [encoded](Chunk::encode_to_send). Parsing such a piece checks it.
+    pub fn of_chunks(stream: impl Read + Send + 'a, scope: Scope, budget: &Budget) -> Self {
+        let rest = Some(Rest::Chunks(BufReader::new(Box::new(stream)), scope));
+        let (opening, is_cancelled) = Default::default();
+        Self { rest, piece_bytes: PIECE_BYTES, room: budget.room(), opening, is_cancelled }
     }
 
     /// An empty room of this stream, by which to ask about it.
@@ -146,6 +156,9 @@ impl Rest<'_> {
                 Ok(chunk.map(Content::Parsed))
             }
             Self::Lines(lines) => lines.cut(bytes, room),
+            Self::Chunks(stream, scope) => {
+                Ok(SentChunk::read(stream, room)?.map(|chunk| Content::Sent(chunk, scope.clone())))
+            }
         }
     }
 }
@@ -242,12 +255,23 @@ impl Piece {
         self.parse_with(Err)
     }
 
+    /// The same, with the [encoding](Chunk::encode) of the chunk if it came as that.
+    pub fn parse_with_encoding(self) -> Result<(Chunk, Option<Vec<u8>>), Error> {
+        match self.content {
+            Content::Sent(sent, scope) => {
+                Ok((sent.check(&scope).map_err(Error::unusable)?, Some(sent.bytes)))
+            }
+            _ => Ok((self.parse()?, None)),
+        }
+    }
+
     pub(crate) fn parse_with(
         self,
         mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
     ) -> Result<Chunk, Error> {
         match self.content {
             Content::Parsed(chunk) => Ok(chunk),
+            Content::Sent(sent, scope) => sent.check(&scope).map_err(Error::unusable),
             Content::Turtle(Part { text, scope, lines_before }, format) => {
                 turtle::parse(&text, format, &scope).map_err(|error| error.after_lines(lines_before))
             }

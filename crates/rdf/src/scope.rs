@@ -100,6 +100,11 @@ impl Scope {
         rest.and_then(<[u8]>::first).is_some_and(|mark| !mark.is_ascii_alphanumeric())
     }
 
+    /// What a file of lines calls `term`, if that is one of its blank nodes.
+    pub(crate) fn label_of<'a>(&self, term: &'a [u8]) -> Option<&'a [u8]> {
+        term.strip_prefix(b"_:")?.strip_prefix(self.prefix.as_bytes())?.strip_prefix(b"_")
+    }
+
     /// The term for the blank node that the file calls `label`.
     pub fn label(&self, label: &[u8]) -> Vec<u8> {
         let mut term = Vec::new();

@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc};
 
 use crate::compression::Counted;
 use crate::line_ends::LineFeeds;
@@ -116,6 +116,12 @@ impl Source {
         })
     }
 
+    /// The file at `path` as the chunks that a node would make of it, for a batch with this `scope`.
+    pub fn of_batch(path: &Path, scope: Scope) -> Result<Self, Error> {
+        let inputs = vec![Input::new(path, scope)?];
+        Ok(Self { inputs, piece_bytes: crate::piece::PIECE_BYTES, ..Self::open(&[], BadLines::Refuse)? })
+    }
+
     /// Keeps the blank nodes apart from those of so many `earlier` files. It must come before [`Source::in_graph`].
     #[must_use]
     pub fn after_files(mut self, earlier: usize) -> Self {
@@ -151,6 +157,34 @@ impl Source {
     /// Parses some of the input on this thread. `None` says that the rest is with other threads, which may
     /// yet fail. Once any call has failed, every later one gives that error.
     pub fn next_chunk(&self) -> Result<Option<Chunk>, Error> {
+        Ok(self.next_in_turn()?.map(|(chunk, _)| chunk))
+    }
+
+    /// Parses all of the input on so many `threads`, which also `prepare` the chunks. This thread gets them in order, until `take` fails.
+    pub fn for_each_in_order<T: Send>(
+        &self,
+        threads: usize,
+        prepare: impl Fn(Chunk) -> T + Sync,
+        take: impl FnMut(T) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (prepared, in_order) = mpsc::sync_channel(threads);
+        let work = |prepared: mpsc::SyncSender<T>| {
+            while let Ok(Some((chunk, turn))) = self.next_in_turn() {
+                let item = prepare(chunk);
+                turn.await_earlier();
+                if prepared.send(item).is_err() {
+                    break;
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            vec![prepared; threads].into_iter().for_each(|prepared| _ = scope.spawn(|| work(prepared)));
+            in_order.into_iter().try_for_each(take)
+        })?;
+        self.failure.get().map_or(Ok(()), |error| Err(error.clone().into()))
+    }
+
+    fn next_in_turn(&self) -> Result<Option<(Chunk, Turn<'_>)>, Error> {
         loop {
             if let Some(error) = self.failure.get() {
                 return Err(error.clone());
@@ -160,7 +194,7 @@ impl Source {
             let turn = Turn::last_of(self);
             drop(unclaimed);
             match part.and_then(|part| part.map(|part| self.parse(input, part)).transpose()) {
-                Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some(chunk)),
+                Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some((chunk, turn))),
                 Ok(_) => {}
                 Err(error) => {
                     turn.await_earlier();

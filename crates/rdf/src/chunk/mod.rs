@@ -6,10 +6,12 @@
 mod earlier;
 mod packed;
 mod sections;
+mod sent;
 mod triples;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::sent::SentChunk;
 pub use self::{packed::PackedChunk, triples::PackedTriples};
 use crate::{Action, Kind, Operation, Terms};
 
@@ -66,8 +68,7 @@ impl Chunk {
 
     /// The chunk as compact, checksummed bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let counts = [self.terms.len(), self.triples.len(), self.terms.text_bytes(), self.operations.len()];
-        assert!(unpacked_bytes(counts) <= UNPACKED_BYTES_MAX, "a readable size");
+        assert!(unpacked_bytes(self.counts()) <= UNPACKED_BYTES_MAX, "a readable size");
 
         let mut bytes = [Self::MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &[0; 8]].concat();
         packed::write(self, &mut bytes);
@@ -80,8 +81,12 @@ impl Chunk {
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
         match open(bytes)? {
             (version @ (1 | 2), content) => earlier::read(version, content),
-            (_, content) => packed::read_whole(content),
+            (_, content) => packed::read_whole(content, UNPACKED_BYTES_MAX, unpacked_bytes),
         }
+    }
+
+    fn counts(&self) -> [usize; 4] {
+        [self.terms.len(), self.triples.len(), self.terms.text_bytes(), self.operations.len()]
     }
 }
 

@@ -43,7 +43,7 @@ impl PackedChunk {
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
         match open(bytes)? {
             (version @ (1 | 2), content) => Ok(earlier::read(version, content)?.pack(true)),
-            (_, content) => read(content),
+            (_, content) => read(content, UNPACKED_BYTES_MAX),
         }
     }
 }
@@ -58,7 +58,7 @@ impl PackedTerms {
 
     /// Reads that.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Corrupt> {
-        Self::read(sections::read(bytes)?)
+        Self::read(sections::read(bytes, UNPACKED_BYTES_MAX)?)
     }
 
     fn write(&self, compress_codes: bool, bytes: &mut Vec<u8>) {
@@ -99,8 +99,8 @@ pub(super) fn write(chunk: &Chunk, bytes: &mut Vec<u8>) {
 }
 
 /// From what follows the checksum.
-fn read(bytes: &[u8]) -> Result<PackedChunk, Corrupt> {
-    let [frames, heads, codes, text, count, triples, sample, operations] = sections::read(bytes)?;
+fn read(bytes: &[u8], bytes_max: usize) -> Result<PackedChunk, Corrupt> {
+    let [frames, heads, codes, text, count, triples, sample, operations] = sections::read(bytes, bytes_max)?;
     let count = count.content()?.try_into().map_err(|_| Corrupt("its count is missing"))?;
     Ok(PackedChunk {
         terms: PackedTerms::read([frames, heads, codes, text])?,
@@ -110,9 +110,14 @@ fn read(bytes: &[u8]) -> Result<PackedChunk, Corrupt> {
     })
 }
 
-/// The same, but all is unpacked and checked.
-pub(super) fn read_whole(bytes: &[u8]) -> Result<Chunk, Corrupt> {
-    let PackedChunk { terms: packed, triples, operations, position } = read(bytes)?;
+/// The same, but all is unpacked and checked. The chunk may have no more than `bytes_max`, by that `measure` of its counts.
+pub(super) fn read_whole(
+    bytes: &[u8],
+    bytes_max: usize,
+    measure: fn([usize; 4]) -> usize,
+) -> Result<Chunk, Corrupt> {
+    let bytes_max = bytes_max.min(UNPACKED_BYTES_MAX);
+    let PackedChunk { terms: packed, triples, operations, position } = read(bytes, bytes_max)?;
     let (mut term_count, mut text_bytes) = (0, 0_usize);
     let is_sound = packed.for_each(|term| {
         term_count += 1;
@@ -120,7 +125,7 @@ pub(super) fn read_whole(bytes: &[u8]) -> Result<Chunk, Corrupt> {
     });
     check(is_sound.is_some(), "its terms do not match their heads")?;
     let counts = [term_count, triples.len(), text_bytes, operations.len()];
-    check(super::unpacked_bytes(counts) <= UNPACKED_BYTES_MAX, "it is too large")?;
+    check(measure(counts) <= bytes_max, "it is too large")?;
     let terms = packed.unpack(term_count, text_bytes);
     check_operations(&operations, triples.len(), &terms)?;
     Ok(Chunk { triples: triples.read(term_count)?, terms, operations, position })

@@ -9,7 +9,7 @@ use std::{borrow::Cow, cell::RefCell};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::{Corrupt, UNPACKED_BYTES_MAX, check};
+use super::{Corrupt, check};
 use crate::packing::{read_number, write_number};
 
 const OPTIONAL: u8 = 0x80;
@@ -79,8 +79,11 @@ pub(super) fn write(tag: u8, parts: &[impl AsRef<[u8]>], compress: bool, chunk: 
     }
 }
 
-/// The sections whose tags are less than `N`.
-pub(super) fn read<const N: usize>(mut bytes: &[u8]) -> Result<[Section<&[u8]>; N], Corrupt> {
+/// The sections whose tags are less than `N`, unless their content is more than `bytes_max`.
+pub(super) fn read<const N: usize>(
+    mut bytes: &[u8],
+    bytes_max: usize,
+) -> Result<[Section<&[u8]>; N], Corrupt> {
     let mut sections = [Section::default(); N];
     while let Some(&tag) = bytes.split_off_first() {
         let section = take(&mut bytes).ok_or(Corrupt("it is cut short"))?;
@@ -90,7 +93,7 @@ pub(super) fn read<const N: usize>(mut bytes: &[u8]) -> Result<[Section<&[u8]>; 
         }
     }
     let content_bytes: u64 = sections.iter().map(|section| section.content_bytes as u64).sum();
-    check(content_bytes <= UNPACKED_BYTES_MAX as u64, "it is too large")?;
+    check(content_bytes <= bytes_max as u64, "it is too large")?;
     Ok(sections)
 }
 

@@ -94,7 +94,11 @@ impl PackedTriples {
     /// As in [`Chunk::triples`](super::Chunk::triples), for a chunk with so many terms.
     pub fn read(&self, term_count: usize) -> Result<Vec<[u32; 3]>, Corrupt> {
         match &self.form {
-            Form::Saved { section, .. } => read(&section.content()?, self.count, term_count),
+            Form::Saved { section, sample } => {
+                let triples = read(&section.content()?, self.count, term_count)?;
+                let sampled = triples.iter().step_by(SAMPLE_STRIDE).map(|triple| &triple[0]);
+                check(sampled.eq(sample), "its sample does not match its triples").map(|()| triples)
+            }
             Form::Narrow { width, bytes } => {
                 let at = |index| read_narrow(bytes, *width, index);
                 Ok((0..self.count).map(|row| [at(3 * row), at(3 * row + 1), at(3 * row + 2)]).collect())

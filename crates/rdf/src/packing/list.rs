@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Alphabet, Frame, Record, append, cutter::Cutter};
-use crate::Terms;
+use crate::{Terms, padded::WINDOW_BYTES};
 
 const PADDING: usize = 64;
 /// Text that has just been written in pieces is slow to read, so some more is written first.
@@ -137,7 +137,7 @@ impl PackedTerms {
     /// The terms of a list that makes sense, and has so many with so much text.
     pub(crate) fn unpack(&self, count: usize, text_bytes: usize) -> Terms {
         let mut terms =
-            Terms { text: Vec::with_capacity(text_bytes + PADDING), ends: Vec::with_capacity(count) };
+            Terms { text: Vec::with_capacity(text_bytes + WINDOW_BYTES), ends: Vec::with_capacity(count) };
         self.for_each(|term| {
             term.append_to(&mut terms.text);
             terms.ends.push(terms.text.len());

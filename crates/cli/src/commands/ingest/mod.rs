@@ -5,6 +5,7 @@
 mod by_hand;
 mod digest;
 mod ids;
+mod parsed;
 mod refill;
 mod release;
 mod spool;
@@ -227,6 +228,9 @@ impl Ingest {
         packed: Compression,
     ) -> SendResult {
         let mut file = Metered { reader: File::open(&upload.path)?, ingest: self, position: 0, furthest: 0 };
+        if let Some(saved) = self.send_parsed(target, upload, (format, packed), &mut file)? {
+            return Ok(saved);
+        }
         // HTTP has no encoding for the others, and they would take a node far longer.
         let goes_as_it_is = matches!(packed, Compression::Gzip | Compression::Zstd);
         let copy = |body: &mut dyn Write| {
@@ -344,14 +348,20 @@ impl Metered<'_, File> {
 impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = self.reader.read(buffer)?;
-        self.position += read as u64;
+        self.reach(self.position + read as u64);
+        Ok(read)
+    }
+}
+
+impl<R> Metered<'_, R> {
+    fn reach(&mut self, position: u64) {
+        self.position = position;
         let gained = self.position.saturating_sub(self.furthest);
         self.furthest += gained;
         let Ingest { done_bytes, total_bytes, progress, .. } = self.ingest;
         let done = done_bytes.fetch_add(gained, Relaxed) + gained;
         let fraction = total_bytes.map(|total| (done as f64 / total.max(1) as f64).min(1.0));
         progress.show(format!("sent {}", size(done)), fraction);
-        Ok(read)
     }
 }
 
