@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use reqwest::{Body, Method, StatusCode};
 use tessera_api::Batch;
-use tessera_rdf::{Chunk, Compression, Format, Scope, Source};
+use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
 use crate::retry::Failure;
@@ -48,6 +48,12 @@ pub struct Target<'a> {
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
     fn from(id: &'a T) -> Self {
         Self { id: id.as_ref(), graph: None, replace: false, imports: &[], again: None, since: None }
+    }
+}
+
+impl Target<'_> {
+    fn scope(&self) -> io::Result<Scope> {
+        Ok(Scope::of_batch(self.again.unwrap_or(self.id)).in_graph(self.graph)?)
     }
 }
 
@@ -97,9 +103,8 @@ impl Client {
         if self.settings.compress == Some(false) {
             return Ok(None);
         }
-        let saved = self.put_batch(target, (Chunk::MEDIA_TYPE, Compression::None), |body| {
-            let scope = Scope::of_batch(target.again.unwrap_or(target.id)).in_graph(target.graph)?;
-            let source = Source::of_batch(path, scope)?;
+        let saved = self.upload_chunks(target, |body| {
+            let source = Source::of_batch(path, target.scope()?)?;
             let send = |bytes: Vec<u8>| {
                 body.write_all(&bytes)?;
                 body.flush()?;
@@ -112,6 +117,41 @@ impl Client {
             Err(error) if error.status() == Some(400) => Ok(None),
             saved => saved.map(Some),
         }
+    }
+
+    /// What turns a stream in this `format` into the body for [`Client::upload_chunks`], unless it has to go as text.
+    pub fn line_encoder(&self, target: Target<'_>, format: Format) -> Option<LineEncoder> {
+        let may_encode =
+            matches!(format, Format::NTriples | Format::NQuads) && self.settings.compress != Some(false);
+        Some(LineEncoder::new(format, target.scope().ok().filter(|_| may_encode)?))
+    }
+
+    /// As [`Client::upload`], for chunks that were made for this `target`.
+    pub fn upload_chunks(
+        &self,
+        target: Target<'_>,
+        chunks: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        self.put_batch(target, (Chunk::MEDIA_TYPE, Compression::None), chunks)
+    }
+
+    /// As [`Client::upload_text`], for much N-Triples. It is parsed here, as it is written.
+    pub fn upload_lines(
+        &self,
+        target: Target<'_>,
+        mut text: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        let encoder = || self.line_encoder(target, Format::NTriples);
+        if encoder().is_none() {
+            return self.upload_text(target, Format::NTriples, text);
+        }
+        self.upload_chunks(target, |body| {
+            let mut lines = LineWriter { encoder: encoder().expect("there was one"), body };
+            text(&mut lines)?;
+            let mut last = Vec::new();
+            lines.encoder.finish(&mut last)?;
+            body.write_all(&last)
+        })
     }
 
     fn put_batch(
@@ -199,6 +239,23 @@ fn channel() -> (mpsc::Sender<Option<Bytes>>, Body) {
         })
     });
     (blocks, Body::wrap_stream(body))
+}
+
+struct LineWriter<'a> {
+    encoder: LineEncoder,
+    body: &'a mut dyn Write,
+}
+
+impl Write for LineWriter<'_> {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        let mut chunks = Vec::new();
+        self.encoder.feed(text, &mut chunks)?;
+        self.body.write_all(&chunks).map(|()| text.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 struct BodyWriter<'a> {

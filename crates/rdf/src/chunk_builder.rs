@@ -61,6 +61,11 @@ impl ChunkBuilder {
         self.terms.terms().text_bytes() + size_of_val(&*self.triples) + size_of_val(&*self.operations)
     }
 
+    pub(crate) fn counts(&self) -> [usize; 4] {
+        let terms = self.terms.terms();
+        [terms.len(), self.triples.len(), terms.text_bytes(), self.operations.len()]
+    }
+
     /// The chunk.
     pub fn finish(mut self) -> Chunk {
         if let [Operation { action: Action::Add, graph: None, .. }] = self.operations[..] {

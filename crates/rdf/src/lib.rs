@@ -48,6 +48,7 @@ pub use format::Format;
 pub use identity::IdentityHash;
 pub use imports::{Imports, imports_in};
 pub use interner::Interner;
+pub use lines::LineEncoder;
 pub use opening::Opening;
 pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};

@@ -1,6 +1,8 @@
 //! Chunks that a client sends, and a node checks.
 
-use tessera_rdf::{Action, Budget, Chunk, ChunkBuilder, Compression, Error, Format, Pieces, Scope, Source};
+use tessera_rdf::{
+    Action, Budget, Chunk, ChunkBuilder, Compression, Error, Format, LineEncoder, Pieces, Scope, Source,
+};
 
 fn scope() -> Scope {
     Scope::of_batch("one")
@@ -50,6 +52,30 @@ fn a_file_gives_the_same_quads_in_the_same_order_as_chunks_and_as_text() {
         send(&[&text, "wrong\n", &text, "wrong"].concat()),
         Err(Error::Syntax { line: 5001, .. })
     ));
+}
+
+#[test]
+fn a_stream_gives_the_same_quads_and_errors_wherever_it_is_cut() {
+    let encode = |parts: [&[u8]; 2]| {
+        let (mut encoder, mut sent) = (LineEncoder::new(Format::NQuads, scope()), Vec::new());
+        parts.into_iter().try_for_each(|part| encoder.feed(part, &mut sent))?;
+        encoder.finish(&mut sent).and_then(|()| receive(&sent)).map(|chunks| rows(&chunks))
+    };
+    let parse = |text| {
+        let pieces = Pieces::new(text, Format::NQuads, Compression::None, scope(), &Budget::unlimited());
+        pieces.map(|piece| piece?.parse()).collect::<Result<Vec<_>, _>>().map(|chunks| rows(&chunks))
+    };
+    let good = "\u{feff}_:a <e:p> <e:a> .\r\n\r<e:s> <e:p> \"b\" <e:g> .\r# c\n<e:s> <e:p> _:a .";
+    let bad = format!("{good}\r\nwrong\n");
+    for text in [good.as_bytes(), bad.as_bytes()] {
+        (0..=text.len()).for_each(|cut| assert_eq!(encode(text.split_at(cut).into()), parse(text), "{cut}"));
+    }
+    // More than the least memory of a node could take as one chunk.
+    let line = |number: u32| {
+        format!("<e:s> <e:p> \"{:x}{number:200}\" .\n", xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()))
+    };
+    let long = String::from_iter((0..60_000).map(line));
+    assert!(encode([long.as_bytes(), b""]).unwrap() == parse(long.as_bytes()).unwrap());
 }
 
 #[test]

@@ -11,7 +11,7 @@ mod triples;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::sent::SentChunk;
+pub(crate) use self::sent::{SentChunk, room_bytes};
 pub use self::{packed::PackedChunk, triples::PackedTriples};
 use crate::{Action, Kind, Operation, Terms};
 

@@ -6,13 +6,14 @@
 use std::io::{self, BufRead};
 
 use fearless_simd::{Level, dispatch};
-use hashbrown::HashSet;
+use hashbrown::HashTable;
 
 use super::{Chunk, Corrupt, FORMAT_VERSION, check, open, packed};
 use crate::{
     Action, Error, Format, Kind, Room, Scope, TERM_BYTES_MAX, Terms,
     lines::{self, plain},
     padded::Padded,
+    term_table::TermTable,
     unnamed::named_graph,
 };
 
@@ -28,7 +29,12 @@ pub(crate) struct SentChunk {
 
 /// The most memory that a chunk takes while it is unpacked, checked and hashed.
 fn working_bytes([terms, triples, text_bytes, operations]: [usize; 4]) -> usize {
-    3 * text_bytes + 80 * terms + 40 * (triples + operations) + 1024
+    2 * text_bytes + 48 * terms + 28 * (triples + operations) + 1024
+}
+
+/// About the most room that a node asks for to take a chunk with these `counts`, however badly it compresses.
+pub(crate) fn room_bytes(counts @ [terms, triples, text_bytes, operations]: [usize; 4]) -> usize {
+    working_bytes(counts) + text_bytes + 4 * terms + 9 * (triples + operations)
 }
 
 impl Chunk {
@@ -65,7 +71,8 @@ impl SentChunk {
             bytes.resize(end, 0);
             read(&mut bytes[start..])?;
         }
-        room.grow_to(2 * length + working_bytes, "a chunk")?;
+        bytes.shrink_to_fit();
+        room.grow_to(length + working_bytes, "a chunk")?;
         Ok(Some(Self { bytes, working_bytes }))
     }
 
@@ -74,9 +81,9 @@ impl SentChunk {
         let (version, content) = open(&self.bytes)?;
         check(version == FORMAT_VERSION, "it is of an earlier format")?;
         let mut chunk = packed::read_whole(content, self.working_bytes, working_bytes)?;
-        check(are_canonical(&mut chunk.terms, scope), "a term is not valid, or not canonical")?;
-        let distinct = HashSet::<_>::from_iter(chunk.terms.iter());
-        check(distinct.len() == chunk.terms.len(), "it has a term twice")?;
+        let tags = tags_if_canonical(&mut chunk.terms, scope)
+            .ok_or(Corrupt("a term is not valid, or not canonical"))?;
+        check(are_distinct(&chunk.terms, &tags), "it has a term twice")?;
 
         let kinds = Vec::from_iter(chunk.terms.iter().map(Kind::of));
         let is_triple = |&[subject, predicate, _]: &[u32; 3]| {
@@ -87,28 +94,36 @@ impl SentChunk {
             action == Action::Add && chunk.graph(graph).is_none_or(|name| named_graph(name).is_some())
         };
         check(chunk.changes().all(adds), "it does something other than add to graphs")?;
-        drop(distinct);
         Ok(chunk)
     }
 }
 
-fn are_canonical(Terms { text, ends }: &mut Terms, scope: &Scope) -> bool {
-    let (text_bytes, mut start) = (text.len(), 0);
-    let all = Padded::by_extending(text);
-    let are_canonical = dispatch!(Level::new(), simd => {
-        let mut ends = ends.iter();
-        loop {
-            let Some(&end) = ends.next() else { break true };
-            let term = all.until(end).after(std::mem::replace(&mut start, end));
-            if !(1..=TERM_BYTES_MAX).contains(&term.len())
-                || !(plain::is_iri_or_literal(simd, term) || is_parsed_so(term.text(), scope))
-            {
-                break false;
-            }
+/// A hash of each term, under a key that the client does not know.
+fn tags_if_canonical(Terms { text, ends }: &mut Terms, scope: &Scope) -> Option<Vec<u32>> {
+    let (text_bytes, table, mut start) = (text.len(), TermTable::default(), 0);
+    let (all, mut tags) = (Padded::by_extending(text), Vec::with_capacity(ends.len()));
+    dispatch!(Level::new(), simd => for &end in &*ends {
+        let term = all.until(end).after(std::mem::replace(&mut start, end));
+        if !(1..=TERM_BYTES_MAX).contains(&term.len())
+            || !(plain::is_iri_or_literal(simd, term) || is_parsed_so(term.text(), scope))
+        {
+            break;
         }
+        tags.push(table.word(simd, term).tag);
     });
     text.truncate(text_bytes);
-    are_canonical
+    (tags.len() == ends.len()).then_some(tags)
+}
+
+fn are_distinct(terms: &Terms, tags: &[u32]) -> bool {
+    let mut seen = HashTable::<u32>::with_capacity(tags.len());
+    let hash = |&position: &u32| u64::from(tags[position as usize]) * 0x1_0000_0001;
+    (0..tags.len() as u32).all(|position| {
+        let is_like = |other: &u32| {
+            hash(other) == hash(&position) && terms.get(*other as usize) == terms.get(position as usize)
+        };
+        *seen.entry(hash(&position), is_like, hash).or_insert(position).get() == position
+    })
 }
 
 /// Whether the parser gives this very `term` for some object.

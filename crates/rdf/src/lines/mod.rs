@@ -5,6 +5,7 @@
 //! table holds nothing but valid, canonical terms, so whatever is found there is one. Any line that
 //! does not pass goes to `oxttl`, which alone decides what is an error.
 
+mod encoder;
 mod patch;
 pub mod plain;
 
@@ -16,6 +17,7 @@ use memchr::{memmem, memrchr};
 use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+pub use self::encoder::LineEncoder;
 pub use self::patch::Transactions;
 use crate::interner::TERMS_AT_ONCE;
 use crate::padded::{BLOCK_BYTES, Padded, between, equal};

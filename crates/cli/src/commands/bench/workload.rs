@@ -45,7 +45,7 @@ impl Workload {
         };
         in_parallel(&parts, parts.len(), |&(index, part)| {
             let text = |body: &mut dyn Write| self.graph.write(night, part, Watched { body, on_write });
-            let saved = client.upload_text(&self.batch_id(night, index), Format::NTriples, text)?;
+            let saved = client.upload_lines((&self.batch_id(night, index)).into(), text)?;
             saved_triples.fetch_add(saved.batch.triples, Relaxed);
             if self.graph.deletes_in(night) {
                 let patch = |body: &mut dyn Write| self.graph.write_deletions(night, part, body);

@@ -23,6 +23,7 @@ use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
 use self::ids::Choice;
+use self::parsed::Parsed;
 use self::spool::{BUFFER_BYTES, Spool};
 use self::stamp::Stamp;
 use self::tenth::{Judged, Tally};
@@ -227,7 +228,7 @@ impl Ingest {
         format: Format,
         packed: Compression,
     ) -> SendResult {
-        let mut file = Metered { reader: File::open(&upload.path)?, ingest: self, position: 0, furthest: 0 };
+        let mut file = Metered::new(File::open(&upload.path)?, self);
         if let Some(saved) = self.send_parsed(target, upload, (format, packed), &mut file)? {
             return Ok(saved);
         }
@@ -254,7 +255,14 @@ impl Ingest {
         format: Format,
     ) -> SendResult {
         let reader = Judged::new(text, format, upload);
-        let mut spool = Spool::new(Metered { reader, ingest: self, position: 0, furthest: 0 })?;
+        let (mut text, mut start) = (Metered::new(reader, self), Vec::new());
+        if let Some(encoder) = self.client.line_encoder(target, format)
+            && parsed::is_large(&mut text, &mut start)?
+        {
+            let mut spool = Spool::new(Parsed::new(start.chain(text), encoder));
+            return self.client.upload_chunks(target, |body| spool.write_from_start(body));
+        }
+        let mut spool = Spool::new(spool::compressed(start.chain(text))?);
         self.client.upload(target, (format, Compression::Zstd), |body| spool.write_from_start(body))
     }
 
@@ -336,24 +344,31 @@ struct Metered<'a, R> {
     ingest: &'a Ingest,
     position: u64,
     furthest: u64,
+    /// A terminal would wait if it were read again.
+    has_ended: bool,
 }
 
 impl Metered<'_, File> {
     fn rewind(&mut self) -> io::Result<()> {
-        self.position = 0;
+        (self.position, self.has_ended) = (0, false);
         io::Seek::rewind(&mut self.reader)
     }
 }
 
 impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read = self.reader.read(buffer)?;
+        let read = if self.has_ended { 0 } else { self.reader.read(buffer)? };
+        self.has_ended |= read == 0 && !buffer.is_empty();
         self.reach(self.position + read as u64);
         Ok(read)
     }
 }
 
-impl<R> Metered<'_, R> {
+impl<'a, R> Metered<'a, R> {
+    fn new(reader: R, ingest: &'a Ingest) -> Self {
+        Self { reader, ingest, position: 0, furthest: 0, has_ended: false }
+    }
+
     fn reach(&mut self, position: u64) {
         self.position = position;
         let gained = self.position.saturating_sub(self.furthest);

@@ -1,6 +1,6 @@
 //! Makes a stream that can be read only once good for several tries at an upload.
 //!
-//! The stream is compressed as it passes, and those same bytes are both sent and kept in a temporary
+//! The stream is compressed or parsed before it comes here, and those same bytes are both sent and kept in a temporary
 //! file. So the first try does not wait for the end, and gigabytes of N-Triples take a tenth on disk.
 
 use std::fs::File;
@@ -11,21 +11,25 @@ use tessera_client::ZSTD_LEVEL;
 pub const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Spool<R> {
-    rest: zstd::stream::read::Encoder<'static, BufReader<R>>,
+    rest: R,
     /// All that has been taken from the stream, or why it could not be kept.
     taken: io::Result<File>,
     started: bool,
 }
 
+/// A `stream` as zstd.
+pub fn compressed(stream: impl Read) -> io::Result<impl Read> {
+    let stream = BufReader::with_capacity(BUFFER_BYTES, stream);
+    let mut packed = zstd::stream::read::Encoder::with_buffer(stream, ZSTD_LEVEL)?;
+    packed.include_checksum(true).map(|()| packed)
+}
+
 impl<R: Read> Spool<R> {
-    pub fn new(stream: R) -> io::Result<Self> {
-        let stream = BufReader::with_capacity(BUFFER_BYTES, stream);
-        let mut rest = zstd::stream::read::Encoder::with_buffer(stream, ZSTD_LEVEL)?;
-        rest.include_checksum(true)?;
-        Ok(Self { rest, taken: tempfile::tempfile(), started: false })
+    pub fn new(rest: R) -> Self {
+        Self { rest, taken: tempfile::tempfile(), started: false }
     }
 
-    /// Writes the whole stream as zstd. A full disk spoils only a later call, not the one that meets it.
+    /// Writes the whole stream. A full disk spoils only a later call, not the one that meets it.
     pub fn write_from_start(&mut self, body: &mut dyn Write) -> io::Result<()> {
         if std::mem::replace(&mut self.started, true) {
             let taken = self.taken.as_mut().map_err(|error| {
@@ -45,6 +49,7 @@ impl<R: Read> Spool<R> {
                 self.taken = Err(error);
             }
             body.write_all(&buffer[..read])?;
+            body.flush()?;
         }
         Ok(())
     }
@@ -53,7 +58,7 @@ impl<R: Read> Spool<R> {
 #[test]
 fn a_try_gives_the_whole_stream_wherever_earlier_ones_broke() {
     let text: String = (0..500_000_u64).map(|number| format!("{}\n", number.pow(3))).collect();
-    let mut spool = Spool::new(text.as_bytes()).unwrap();
+    let mut spool = Spool::new(compressed(text.as_bytes()).unwrap());
     for room in [0, 300_000, 10, 900_000] {
         assert!(spool.write_from_start(&mut &mut vec![0; room][..]).is_err());
     }
