@@ -28,7 +28,10 @@ impl Envelopes {
                 3 => drop(Vec::<Update>::decode(&bytes)),
                 4 => drop(Vec::<(Id, Count)>::decode(&bytes)),
                 5 => _ = Quad::unpack(&Changes::decode(&bytes).packed, |_| {}),
-                6 => Ids::decode(&bytes).numbered(0).for_each(drop),
+                6 => {
+                    let mut ids = Ids::decode(&bytes).reader(0);
+                    while ids.next_in(0).is_some() {}
+                }
                 7 => decode(HUBS, &bytes),
                 8 => drop(Vec::<MemberCount>::decode(&bytes)),
                 9 => drop(Vec::<u128>::decode(&bytes)),

@@ -3,8 +3,9 @@
 //! Each is hashed once, and the hashes are sorted once. That brings equal terms together, and is also the order in which
 //! an index is read and written. Terms with one hash are compared, and sorted if they differ, so no input makes this slow.
 
-use std::{cmp::Ordering, mem};
+use std::{cmp::Ordering, hint::select_unpredictable, mem};
 
+use hashbrown::HashSet;
 use tessera_rdf::{
     Interner, Kind, Terms,
     packing::{Alphabet, Frame, PackedTerms, Record},
@@ -53,6 +54,10 @@ impl Key {
         Self(term_hash(term) << 32 | position as u64)
     }
 
+    fn at(self, position: u32) -> Self {
+        Self(self.0 >> 32 << 32 | u64::from(position))
+    }
+
     pub fn hash(self) -> u32 {
         (self.0 >> 32) as u32
     }
@@ -86,6 +91,11 @@ impl From<&PackedTerms> for TermList {
 impl TermList {
     /// Appends the `packed` terms.
     pub fn append(&mut self, packed: &PackedTerms) {
+        self.append_noting(packed, |_| {});
+    }
+
+    /// The same, and tells `note` the number that each term's frame has in `packed`.
+    pub fn append_noting(&mut self, packed: &PackedTerms, mut note: impl FnMut(u32)) {
         let frames = Vec::from_iter(packed.frames.iter().map(|frame| self.frames.intern(frame)));
         let ends = [&packed.codes, &packed.text].map(|bodies| {
             self.bodies.extend_from_slice(bodies);
@@ -93,6 +103,7 @@ impl TermList {
         });
         let is_sound = packed.for_each_text(|term, text| {
             let Record { frame, letters, alphabet } = term.record;
+            note(frame);
             let start = ends[usize::from(alphabet == Alphabet::Text)] - term.rest.len() as u32;
             let (frame, kind) = (frames[frame as usize], Kind::of(text));
             let is_typed = (kind == Kind::Literal) & (text.last() == Some(&b'>'));
@@ -148,6 +159,31 @@ impl TermList {
         (DistinctTerms { frames: frames.into_terms(), bodies, terms, keys }, positions)
     }
 
+    /// The same, but terms that are alike lie together: those of one kind, and among them those with one frame. Numbered in this
+    /// order, the subjects and the objects of a predicate have ids that are close, and so take few bits. See journal/ids-by-frame.md.
+    pub fn into_grouped(self) -> (DistinctTerms, Vec<u32>) {
+        let (mut list, mut positions) = self.into_distinct();
+        let group = |term: &Listed| term.kind as usize * list.frames.len() + term.frame as usize;
+        let mut places = vec![0; 3 * list.frames.len()];
+        list.terms.iter().for_each(|term| places[group(term)] += 1);
+        let mut groups = Vec::from_iter((0..places.len()).filter(|&group| places[group] > 0));
+        groups.sort_unstable_by_key(|group| {
+            (group / list.frames.len(), list.frame((group % list.frames.len()) as u32))
+        });
+        groups.into_iter().fold(0, |start, group| start + mem::replace(&mut places[group], start));
+
+        let mut grouped = list.terms.clone();
+        let moved = Vec::from_iter(list.terms.iter().map(|term| {
+            let place = &mut places[group(term)];
+            grouped[*place as usize] = *term;
+            mem::replace(place, *place + 1)
+        }));
+        list.terms = grouped;
+        list.keys.iter_mut().for_each(|key| *key = key.at(moved[key.position()]));
+        positions.iter_mut().for_each(|position| *position = moved[*position as usize]);
+        (list, positions)
+    }
+
     /// For terms that are known to differ.
     pub(crate) fn sorted(mut self) -> DistinctTerms {
         sort_by_hash(&mut self.keys);
@@ -162,12 +198,19 @@ impl TermList {
         let mut keys = mem::take(&mut self.keys);
         sort_by_hash(&mut keys);
         let (mut firsts, mut buffers) = (Vec::from_iter(0..self.terms.len() as u32), Default::default());
-        for same in keys.chunk_by_mut(|a, b| a.hash() == b.hash()).filter(|same| same.len() > 1) {
+        let mut first = keys[0];
+        for &key in &keys {
+            first = select_unpredictable(first.hash() == key.hash(), first, key);
+            firsts[key.position()] = first.position() as u32;
+        }
+        // In the order of the list, one term of each pair is at hand, and the other is often a frequent one.
+        let differs = |&(position, &first): &(usize, &u32)| {
+            first as usize != position && self.compare(first as usize, position, &mut buffers).is_ne()
+        };
+        let unlike = HashSet::<u32>::from_iter(firsts.iter().enumerate().filter(differs).map(|it| *it.1));
+        let has_unlike = |same: &&mut [Key]| same.len() > 1 && unlike.contains(&(same[0].position() as u32));
+        for same in keys.chunk_by_mut(|a, b| a.hash() == b.hash()).filter(has_unlike) {
             let mut compare = |a: &Key, b: &Key| self.compare(a.position(), b.position(), &mut buffers);
-            if same[1..].iter().all(|key| compare(&same[0], key).is_eq()) {
-                same.iter().for_each(|key| firsts[key.position()] = same[0].position() as u32);
-                continue;
-            }
             same.sort_by(&mut compare);
             for equal in same.chunk_by(|a, b| compare(a, b).is_eq()) {
                 equal.iter().for_each(|key| firsts[key.position()] = equal[0].position() as u32);
@@ -185,7 +228,7 @@ impl TermList {
             count += usize::from(first == position);
         }
         self.terms.truncate(count);
-        keys.iter_mut().for_each(|key| key.0 = key.0 >> 32 << 32 | u64::from(firsts[key.position()]));
+        keys.iter_mut().for_each(|key| *key = key.at(firsts[key.position()]));
         self.positions.extend_from_slice(&firsts[self.distinct..]);
         (self.keys, self.distinct) = (keys, count);
     }
@@ -224,7 +267,7 @@ fn sort_by_hash(keys: &mut Vec<Key>) {
     }
 }
 
-/// Terms that all differ, in the order in which they first came.
+/// Terms that all differ, in the order in which they first came unless they are [grouped](TermList::into_grouped).
 #[derive(Debug)]
 pub struct DistinctTerms {
     pub(crate) frames: Terms,

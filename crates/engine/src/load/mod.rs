@@ -7,6 +7,7 @@
 mod gains;
 mod graphs;
 mod hubs;
+mod ids;
 mod numbering;
 mod requests;
 
@@ -20,10 +21,11 @@ use self::{
     numbering::NumberedChunk,
 };
 #[cfg(feature = "fuzzing")]
-pub(crate) use self::{graphs::Changes, numbering::Ids};
+pub(crate) use self::{graphs::Changes, ids::Ids};
 pub(crate) use self::{
     graphs::{ALIASES, take_aliases},
-    numbering::{Numbered, number, number_made_terms},
+    ids::Numbered,
+    numbering::{number, number_made_terms},
 };
 use crate::{
     dataflow::{Exchange, Sum},

@@ -7,11 +7,12 @@
 use std::{mem, vec};
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Chunk, Kind, Operation, PackedChunk, PackedTriples, Terms, packing::PackedTerms};
-use tessera_store::{Dictionary, DistinctTerms, Id, Layout, Segment, TERMS_MAX, TermList};
+use tessera_rdf::{Chunk, Operation, PackedChunk, PackedTriples, Terms, packing::PackedTerms};
+use tessera_store::{Dictionary, DistinctTerms, Id, Layout, Segment, TermList};
 
 use super::{
     hubs::{self, INPUT_HUBS, Sampler},
+    ids::{Ids, Numbered},
     requests::{Requests, TERMS},
 };
 use crate::{
@@ -23,49 +24,6 @@ use crate::{
 
 const IDS: Channel<Ids> = Channel::new("ids");
 
-/// The answer to a message of terms. Their ids are all of one partition, and most are new and so consecutive.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Ids {
-    /// For each term, four times the step from the last one's sequence number to its own, plus its kind.
-    steps: Vec<i32>,
-    /// The positions of the terms that another represents, each with the id of that one.
-    representatives: Vec<(usize, Id)>,
-}
-
-impl Ids {
-    fn new(numbered: impl ExactSizeIterator<Item = Numbered>) -> Self {
-        let (mut last, mut representatives) = (0, Vec::new());
-        let step = |(position, (id, representative)): (usize, Numbered)| {
-            if id != representative {
-                representatives.push((position, representative));
-            }
-            let sequence = id.sequence() as i32;
-            4 * (sequence - mem::replace(&mut last, sequence)) + id.kind() as i32
-        };
-        Self { steps: numbered.enumerate().map(step).collect(), representatives }
-    }
-
-    pub fn numbered(self, partition: usize) -> impl Iterator<Item = Numbered> {
-        let (mut sequence, mut representatives) = (0, self.representatives.into_iter().peekable());
-        self.steps.into_iter().enumerate().map(move |(position, step)| {
-            sequence += step >> 2;
-            assert!((sequence as u32) < TERMS_MAX && step & 3 != 3, "ids as they were encoded");
-            let kind = [Kind::Iri, Kind::Blank, Kind::Literal][step as usize % 4];
-            let id = Id::new(kind, partition, sequence as u32);
-            (id, representatives.next_if(|it| it.0 == position).map_or(id, |it| it.1))
-        })
-    }
-}
-
-impl Payload for Ids {
-    fn bytes(&self) -> usize {
-        size_of_val(&self.steps[..]) + size_of_val(&self.representatives[..])
-    }
-}
-
-/// A term's own id, and its representative's.
-pub(crate) type Numbered = (Id, Id);
-
 /// A chunk whose terms are `ids`, and no longer text.
 pub(crate) struct NumberedChunk {
     pub ids: Vec<Numbered>,
@@ -75,8 +33,10 @@ pub(crate) struct NumberedChunk {
 /// A chunk that waits for its ids.
 #[derive(Clone, Serialize, Deserialize)]
 struct PendingChunk {
-    /// The partition that each term went to.
+    /// The partition that each term went to, and its [lane](super::ids).
     owners: Vec<u16>,
+    #[serde(with = "serde_bytes")]
+    lanes: Vec<u8>,
     triples: PackedTriples,
     operations: Vec<Operation>,
     position: u32,
@@ -84,7 +44,7 @@ struct PendingChunk {
 
 impl Payload for PendingChunk {
     fn bytes(&self) -> usize {
-        size_of_val(&self.owners[..]) + self.triples.bytes() + size_of_val(&self.operations[..])
+        3 * self.owners.len() + self.triples.bytes() + size_of_val(&self.operations[..])
     }
 }
 
@@ -125,11 +85,18 @@ pub(crate) fn number<I: Fn() -> Result<Option<PackedChunk>, Error>>(
 
     let (mut ids, announced) = exchange.complete((IDS, INPUT_HUBS));
     hubs::receive(announced.into_items(), &mut store.layout);
-    let answers = |partition| {
-        let messages = ids.take(Address::Partition(partition));
-        messages.into_iter().flat_map(move |message| message.open().numbered(partition))
-    };
+    let answers =
+        |partition| (Ids::default().reader(partition), ids.take(Address::Partition(partition)).into_iter());
     let mut answers: Vec<_> = (0..store.layout.partitions).map(answers).collect();
+    let mut answers = move |partition: usize, lane| {
+        let (reader, messages) = &mut answers[partition];
+        loop {
+            match reader.next_in(lane) {
+                Some(numbered) => return numbered,
+                None => *reader = messages.next().expect("an id for each term").open().reader(partition),
+            }
+        }
+    };
     constants.set(of_rules.open().with_ids(&mut answers).ids);
     Ok(waiting.into_iter().map(move |chunk| chunk.open().with_ids(&mut answers)))
 }
@@ -143,16 +110,17 @@ fn request(
     exchange: &mut Exchange,
 ) -> Delivery<PendingChunk> {
     let mut owners = Vec::with_capacity(terms.heads.len() / 2);
+    let mut lanes = Vec::with_capacity(owners.capacity());
     requests.take_frames(&terms.frames);
     subjects.choose(&triples, exchange.execution);
     let is_sound = terms.for_each_text(|term, text| {
         let partition = layout.partition_of(text);
         subjects.send_if_chosen(owners.len(), text, partition, exchange);
-        requests.push(partition, term, exchange);
+        lanes.push(requests.push(partition, term, exchange) as u8);
         owners.push(partition as u16);
     });
     is_sound.expect("terms as they were packed");
-    exchange.keep(PendingChunk { owners, triples, operations, position })
+    exchange.keep(PendingChunk { owners, lanes, triples, operations, position })
 }
 
 /// Answers as many requests to the partition at `place` as fit the budget. Returns how many terms they had.
@@ -162,18 +130,18 @@ fn answer_some(
     store: &mut Store,
     exchange: &mut Exchange,
 ) -> usize {
-    let (mut requests, mut asked) = (Vec::new(), TermList::default());
+    let (mut requests, mut asked, mut lanes) = (Vec::new(), TermList::default(), Vec::new());
     while asked.make_room(exchange.budget.portion_bytes)
         && let Some(request) = waiting.next()
     {
         let (from, start) = (request.from, asked.len());
-        asked.append(&request.open());
+        asked.append_noting(&request.open(), |frame| lanes.push(frame as u8));
         requests.push((from, start..asked.len()));
     }
-    let (distinct, positions) = asked.into_distinct();
+    let (distinct, positions) = asked.into_grouped();
     let numbered = number_terms(place, &distinct, store);
     for (from, range) in requests {
-        let ids = Ids::new(positions[range].iter().map(|&position| numbered[position as usize]));
+        let ids = Ids::new(range.map(|term| (numbered[positions[term] as usize], lanes[term])));
         exchange.send_to_worker(from, IDS, Address::Partition(store.partitions[place].stored.index), ids);
     }
     positions.len()
@@ -207,13 +175,10 @@ fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<N
 }
 
 impl PendingChunk {
-    fn with_ids(self, answers: &mut [impl Iterator<Item = Numbered>]) -> NumberedChunk {
-        let Self { owners, triples, operations, position } = self;
+    fn with_ids(self, answers: &mut impl FnMut(usize, u8) -> Numbered) -> NumberedChunk {
+        let Self { owners, lanes, triples, operations, position } = self;
         let triples = triples.read(owners.len()).expect("triples as they were encoded");
-        let ids = owners
-            .into_iter()
-            .map(|owner| answers[usize::from(owner)].next().expect("an id for each term"))
-            .collect();
+        let ids = owners.into_iter().zip(lanes).map(|(owner, lane)| answers(owner.into(), lane)).collect();
         NumberedChunk { ids, chunk: Chunk { terms: Terms::default(), triples, operations, position } }
     }
 }
@@ -227,13 +192,4 @@ pub(crate) fn number_made_terms(terms: &Terms, store: &Store, exchange: &mut Exc
         store.make_terms(partition, &asked)
     };
     exchange.ask(questions, number).unwrap_or_default()
-}
-
-#[test]
-fn damaged_ids_are_not_taken_for_a_full_partition() {
-    for step in [3, -4, i32::MAX - 3] {
-        let ids = Ids { steps: vec![step], representatives: Vec::new() };
-        let panic = std::panic::catch_unwind(|| ids.numbered(0).for_each(drop)).unwrap_err();
-        assert_eq!(panic.downcast_ref(), Some(&"ids as they were encoded"));
-    }
 }

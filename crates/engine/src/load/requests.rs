@@ -67,9 +67,9 @@ impl Requests {
         self.of_chunk = frames.iter().map(|frame| self.frames.intern(frame)).collect();
     }
 
-    /// Sends a `term` of that chunk.
+    /// Sends a `term` of that chunk. Returns the number that its frame has in the message.
     #[inline]
-    pub fn push(&mut self, partition: usize, term: &PackedTerm, exchange: &mut Exchange) {
+    pub fn push(&mut self, partition: usize, term: &PackedTerm, exchange: &mut Exchange) -> u32 {
         let (List { terms, numbers }, known) = (&mut self.lists[partition], self.frames.terms());
         let frame = self.of_chunk[term.record.frame as usize] as usize;
         if numbers.len() <= frame {
@@ -79,10 +79,12 @@ impl Requests {
             terms.frames.push(known.get(frame));
             numbers[frame] = terms.frames.len() as u32;
         }
-        terms.push(numbers[frame] - 1, term);
+        let number = numbers[frame] - 1;
+        terms.push(number, term);
         if terms.bytes() >= self.list_bytes || terms.frames.len() == PackedTerms::FRAMES_MAX {
             self.send(partition, exchange);
         }
+        number
     }
 
     /// Sends the rest.
