@@ -12,6 +12,7 @@ security: [token: [read]]
 
 paths:
   /batches:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: The batches that were saved or withdrawn most recently
       parameters:
@@ -27,7 +28,7 @@ paths:
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}:
-    parameters: [$ref: "#/components/parameters/Batch"]
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     put:
       summary: Save a batch
       description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch. `tessera ingest` sends a large file as `application/vnd.tessera.chunks`, a form that may change with any release.
@@ -73,7 +74,7 @@ paths:
         "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/withdrawal:
-    parameters: [$ref: "#/components/parameters/Batch"]
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
       summary: Whether a batch has been withdrawn
       responses:
@@ -81,7 +82,7 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: It has not. }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/content:
-    parameters: [$ref: "#/components/parameters/Batch"]
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
       summary: What a batch contained, even if it has been withdrawn
       security: [token: [write]]
@@ -93,7 +94,7 @@ paths:
         "410": { $ref: "#/components/responses/Problem", description: A purge has rewritten it. }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/undone-by:
-    parameters: [$ref: "#/components/parameters/Batch"]
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
       summary: The later batches that remove something that a batch adds, or add something that it removes
       description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared.
@@ -105,6 +106,7 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
   /graphs:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: A page of the graphs that hold any triple
       parameters:
@@ -119,6 +121,7 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
   /prefixes:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: The prefixes that are well known, or that a batch has declared
       responses:
@@ -128,6 +131,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
 
   /runs:
+    parameters: [$ref: "#/components/parameters/Draft"]
     post:
       summary: Start a run, or name the one in progress
       description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is.
@@ -167,6 +171,49 @@ paths:
         "409": { $ref: "#/components/responses/Problem", description: It has published. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /drafts:
+    get:
+      summary: All drafts
+      security: [token: [write]]
+      responses:
+        "200":
+          description: In the order of their names.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Draft" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /drafts/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      summary: One draft
+      security: [token: [write]]
+      responses:
+        "200": { $ref: "#/components/responses/Draft" }
+        "404": { $ref: "#/components/responses/NoDraft" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Discard a draft
+      security: [token: [write]]
+      parameters: [$ref: "#/components/parameters/DraftId"]
+      responses:
+        "200": { $ref: "#/components/responses/Draft", description: The draft as it was. }
+        "404": { $ref: "#/components/responses/NoDraft" }
+        default: { $ref: "#/components/responses/Problem" }
+  /drafts/{name}/publish:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      summary: Publish all the changes of a draft in one version, or none of them
+      description: Live changes that are only saved are published first. A draft that changes the rules needs the role admin.
+      security: [token: [write]]
+      parameters:
+        - $ref: "#/components/parameters/DraftId"
+        - $ref: "#/components/parameters/IfMatch"
+        - { name: force, in: query, schema: { type: boolean }, description: "Skips the checks that give 409. It needs the role admin, and the version's record says so." }
+      responses:
+        "200": { $ref: "#/components/responses/Version" }
+        "404": { $ref: "#/components/responses/NoDraft" }
+        "409": { $ref: "#/components/responses/Problem", description: "The version would have a new contradiction or violation, an update would have another effect, a withdrawn batch has been purged, or the draft's run has failed." }
+        "412": { $ref: "#/components/responses/Changed" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /versions/latest:
     get:
       summary: The record of the latest version
@@ -182,6 +229,7 @@ paths:
         "404": { $ref: "#/components/responses/Unpublished" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/triples:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: The closure of a version
       description: A stream that cannot be completed is broken off, never ended cleanly.
@@ -197,6 +245,7 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/changes:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: The patch that turns the export of another version into that of this one
       description: A stream that cannot be completed is broken off, never ended cleanly.
@@ -235,6 +284,7 @@ paths:
 
   /sparql:
     parameters:
+      - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
       - { name: infer, in: query, schema: { type: boolean, default: true }, description: "If false, only asserted triples are seen." }
       - { name: same-as, in: query, schema: { enum: [expanded, canonical], default: expanded }, description: The form that is seen. }
@@ -316,6 +366,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /store:
     parameters:
+      - $ref: "#/components/parameters/Draft"
       - { name: graph, in: query, schema: { type: string }, description: The IRI of a named graph. }
       - { name: default, in: query, allowEmptyValue: true, schema: { type: string }, description: The unnamed graph instead. }
     get:
@@ -357,6 +408,7 @@ paths:
       parameters: *write-parameters
       responses: *write-responses
   /explain:
+    parameters: [$ref: "#/components/parameters/Draft"]
     get:
       summary: Why a fact holds
       parameters:
@@ -481,7 +533,7 @@ paths:
           content: { text/plain: {} }
         default: { $ref: "#/components/responses/Problem" }
   /admin/rules:
-    parameters: [$ref: "#/components/parameters/Turn"]
+    parameters: [$ref: "#/components/parameters/Turn", $ref: "#/components/parameters/Draft"]
     put:
       summary: Change the rules from the next version on, which makes the next run a rebuild
       security: [token: [admin]]
@@ -580,6 +632,7 @@ paths:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/mentions:
+    parameters: [$ref: "#/components/parameters/Draft"]
     post:
       summary: All that the latest version asserts about some terms and their aliases, and the batches that sent it
       security: [token: [admin]]
@@ -703,13 +756,16 @@ components:
     Node: { name: node, in: path, required: true, schema: { type: integer }, description: Its id in the status. }
     Version: { name: version, in: path, required: true, schema: { type: integer } }
     PinnedVersion: { name: version, in: query, schema: { type: integer }, description: By default the latest. }
+    Draft: { name: draft, in: query, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,99}$" }, description: "A change goes to this draft, and creates it if need be. A read sees the draft with every change that it has had, and any `version` must be its base. A run first makes the latest version its base. It needs the role write." }
+    DraftId: { name: id, in: query, schema: { type: string }, description: "The id of the draft that is meant. With it, a repeated publication gets the first answer, and a late request cannot reach a later draft of that name." }
+    Name: { name: name, in: path, required: true, schema: { type: string } }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
     Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
     IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, by its ETag or as in \"7\", that must lack no batch or withdrawal." }
   headers:
     Batch: { schema: { type: string }, description: The batch that a write became. }
-    Version: { schema: { type: integer }, description: The one version that answered. }
+    Version: { schema: { type: integer }, description: "The one version that answered. If `Tessera-Draft` names a draft, its base." }
 
   responses:
     Problem:
@@ -717,6 +773,10 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Unpublished: { $ref: "#/components/responses/Problem", description: The version has not been published. }
     Dropped: { $ref: "#/components/responses/Problem", description: The version's files have been dropped. }
+    NoDraft: { $ref: "#/components/responses/Problem", description: There is no such draft. }
+    Draft:
+      description: The draft.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Draft" } } }
     BadQuery: { $ref: "#/components/responses/Problem", description: "Bad syntax, a SERVICE that is not allowed, or something that tessera does not do." }
     Unacceptable: { $ref: "#/components/responses/Problem", description: No format in Accept suits the query. }
     OverLimit: { $ref: "#/components/responses/Problem", description: "The query went over its time or its memory, or was cancelled." }
@@ -732,7 +792,7 @@ components:
     OtherContent: { $ref: "#/components/responses/Problem", description: The batch's id was saved with other content. }
     Changed: { $ref: "#/components/responses/Problem", description: A batch or withdrawal is on record that the version in If-Match lacks; or with If-None-Match the graph exists. }
     Withdrawal:
-      description: The first version that leaves the batch out.
+      description: The first version that leaves the batch out. A withdrawal in a draft is acknowledged with 0.
       content:
         application/json:
           schema: { type: object, required: [version], properties: { version: { type: integer } } }
@@ -784,8 +844,8 @@ components:
       properties:
         batch: { type: string }
         triples: { type: integer, description: Repeats and deletions included. }
-        version: { type: integer, description: The first version that holds it. }
-        sequence: { type: integer, description: Rises in the order in which batches take effect. }
+        version: { type: integer, description: "The first version that holds it, or 0 while it is in a draft." }
+        sequence: { type: integer, description: Rises in the order in which batches take effect. A draft counts its own from 1. }
     Written:
       type: object
       description: The last three say what the batch did at its place in the order, once a version holds it.
@@ -863,6 +923,37 @@ components:
         withdrawn: { $ref: "#/components/schemas/Names", description: Those that it is the first to leave out. }
         rules: { $ref: "#/components/schemas/Names" }
         triples: { type: integer, description: The lines of its canonical form. }
+        from_draft:
+          type: object
+          required: [draft, published_by, forced]
+          properties: { draft: { type: string }, published_by: { type: string }, forced: { type: boolean } }
+    Draft:
+      type: object
+      required: [draft, id, owner, created_ms, age_seconds, base, changes, running]
+      properties:
+        draft: { type: string }
+        id: { type: string, description: Tells it from any other draft that has had its name. }
+        owner: { type: string, description: Who made its first change. }
+        created_ms: { type: integer, description: In Unix time. }
+        age_seconds: { type: integer }
+        base: { type: integer, description: The version that its changes come after. }
+        changes:
+          type: array
+          items:
+            type: object
+            required: [change]
+            properties:
+              change: { enum: [batch, withdrawal, rules] }
+              batch: { type: string }
+              kind: { $ref: "#/components/schemas/Source/properties/kind" }
+              graph: { type: [string, "null"] }
+              triples: { type: integer }
+              sender: { type: string }
+              saved_ms: { type: integer }
+              rules: { $ref: "#/components/schemas/Names" }
+        run: { type: [integer, "null"], description: "The run that has made its closure with all of these changes, if one has." }
+        triples: { type: [integer, "null"], description: The lines of that closure's canonical form. }
+        running: { type: array, items: { type: integer }, description: Its runs that have not ended. }
     History:
       type: object
       required: [rules, versions, batches]
@@ -960,6 +1051,7 @@ components:
       required: [run, state, rebuild, version, seconds, round, rounds, attempts, work_max_over_mean, load, derived_by_rule]
       properties:
         run: { type: integer }
+        draft: { type: string, description: "The draft whose closure it computes. Then it publishes nothing, `published` means done, and `version` is the draft's base." }
         state: { enum: [running, published, failed, cancelled] }
         error: { type: string, description: Why it failed. }
         rebuild: { type: boolean, description: Whether it computes the closure anew. }

@@ -11,9 +11,9 @@ pub struct Batch {
     pub batch: String,
     /// The number of triples read, repeats and deletions included.
     pub triples: u64,
-    /// The first version that holds the batch.
+    /// The first version that holds the batch, or 0 while it is in a draft.
     pub version: u64,
-    /// Rises in the order in which batches take effect.
+    /// Rises in the order in which batches take effect. A draft counts its own from 1.
     pub sequence: u64,
 }
 

@@ -5,6 +5,7 @@
 mod backup;
 mod batches;
 mod changes;
+mod drafts;
 mod prefixes;
 mod queries;
 mod run;
@@ -18,6 +19,7 @@ pub use batches::{
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
 };
+pub use drafts::{Draft, DraftChange, PublishedDraft};
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Phase, Restarts, Round, Run, RunStarted, RunState};
@@ -27,6 +29,8 @@ pub use status::{LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.
 pub const VERSION_HEADER: &str = "tessera-version";
+/// The header that names the draft an answer came from. The version is then its base.
+pub const DRAFT_HEADER: &str = "tessera-draft";
 /// The header that names the batch which an update becomes.
 pub const BATCH_HEADER: &str = "tessera-batch";
 /// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.
@@ -104,6 +108,12 @@ pub struct Version {
     pub rules: Vec<String>,
     /// The number of lines of its canonical form.
     pub triples: u64,
+    /// When it was published, as RFC 3339 writes it. Release 0.3 did not record that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub published_at: Option<String>,
+    /// The draft that it came from, if it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_draft: Option<PublishedDraft>,
 }
 
 /// One line of the answer to `POST /versions/{n}/verify?progress=true`.

@@ -22,6 +22,9 @@ pub struct RunStarted {
 pub struct Run {
     /// The run's number.
     pub run: u64,
+    /// The draft whose closure it computes, if any. Then it publishes nothing, and `version` is the draft's base.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub draft: Option<String>,
     /// Whether it has ended, and how.
     pub state: RunState,
     /// Whether it computes the closure anew, rather than extending the published one.

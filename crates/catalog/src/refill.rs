@@ -55,6 +55,11 @@ impl Catalog {
         (old, new): (&[Chunk], &[NewChunk]),
         is_relabelled: bool,
     ) -> Result<(), Refusal> {
+        let has_it =
+            |(_, draft): &(String, Arc<crate::Draft>)| draft.batch(id).is_some_and(|it| it.chunks == old);
+        if let Some((name, _)) = self.drafts.clone().into_iter().find(has_it) {
+            return self.refill_in_draft(&name, (job, id), new);
+        }
         let batch = self.batch(id)?.clone();
         if batch.chunks != old {
             return Err(Refusal::Superseded);
@@ -78,9 +83,7 @@ impl Catalog {
             self.note_lost_work(Slot::Live, &reason);
             self.go_back_to(Slot::Live, None);
         }
-        if let Some(draft) = self.side.as_ref().map(|side| side.draft.clone()) {
-            self.forget_closure_of(&draft, &reason);
-        }
+        self.drafts.clone().keys().for_each(|draft| self.forget_closure_of(draft, &reason));
         self.main.has_old_labels |= has_old_labels;
         if let Some(purge) = &mut self.purge {
             purge.rewritten = None;

@@ -87,9 +87,9 @@ pub struct Catalog {
     /// The run in the side slot.
     #[serde(default)]
     pub(crate) side: Option<DraftRun>,
-    /// The runs that wait for that slot, by their numbers.
+    /// The runs that wait for that slot.
     #[serde(default)]
-    pub(crate) waiting_runs: BTreeMap<u64, WaitingRun>,
+    pub(crate) run_queue: Vec<WaitingRun>,
     /// The number of the last run in either slot, or 0 if only `reports` tells.
     #[serde(default)]
     pub(crate) last_run: u64,

@@ -331,9 +331,7 @@ impl Catalog {
         for number in Vec::from_iter(self.previews.keys().copied()) {
             replace(&mut Arc::make_mut(&mut self.previews[&number]).files);
         }
-        if let Some(side) = &mut self.side {
-            side.merges.push((replaced.to_vec(), merged.label.id));
-        }
+        self.draft_runs_mut().for_each(|run| run.merges.push((replaced.to_vec(), merged.label.id)));
         self.drop_unused_segments(layout, partition as usize, &[replaced, &[merged.label.id]].concat());
         Ok(())
     }
@@ -424,8 +422,11 @@ impl Catalog {
 
     /// The previews, the kept versions and the runs' checkpoints. The live ones come last.
     pub(crate) fn closures_in_use(&self) -> impl DoubleEndedIterator<Item = &Arc<ClosureFiles>> {
-        let checkpoint = |slot| self.run(slot).and_then(|run| run.closure.as_ref());
-        let of_drafts = self.previews.values().map(|preview| &preview.files).chain(checkpoint(Slot::Side));
-        of_drafts.chain(self.main.closures.values()).chain(checkpoint(Slot::Live))
+        let of_drafts = self
+            .previews
+            .values()
+            .map(|preview| &preview.files)
+            .chain(self.draft_runs().flat_map(|it| &it.run.closure));
+        of_drafts.chain(self.main.closures.values()).chain(self.main.run.iter().flat_map(|run| &run.closure))
     }
 }

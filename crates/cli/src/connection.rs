@@ -54,6 +54,35 @@ impl Connection {
     }
 }
 
+/// The same, for a command that can work in a draft.
+#[derive(Clone, clap::Args)]
+pub struct DraftConnection {
+    /// Work in this draft, and not on the live data. Its first change creates it; see `tessera draft`
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub draft: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl DraftConnection {
+    /// A client that works in the draft, if one is named.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let live = self.connection.client()?;
+        Ok(match &self.draft {
+            Some(name) => live.in_draft(name)?,
+            None => live,
+        })
+    }
+}
+
+/// Where a change has gone that was acknowledged for this `version`.
+pub fn destination(client: &Client, version: u64) -> String {
+    match client.draft().filter(|_| version == 0) {
+        Some(name) => format!("draft {name}"),
+        None => format!("version {version}"),
+    }
+}
+
 fn retry_printer() -> impl Fn(&str) + Send + Sync {
     let printed = Mutex::new(HashMap::<String, Instant>::new());
     move |cause| {

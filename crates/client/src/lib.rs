@@ -4,6 +4,7 @@
 //! because no node answered in time. An upload or a download that breaks off is never taken for a complete one.
 
 mod calls;
+mod drafts;
 mod error;
 mod retry;
 mod stream;
@@ -32,6 +33,8 @@ pub struct Settings {
     pub authorities: Option<Vec<u8>>,
     /// Whether text is compressed for upload. By default it is, unless the cluster is on this machine.
     pub compress: Option<bool>,
+    /// The draft that changes go to, and that reads see.
+    pub draft: Option<String>,
     /// How long one call goes on retrying.
     pub patience: Duration,
     /// How long a node has to say that it is alive. It is asked once it has been silent for a fifth of this.
@@ -48,6 +51,7 @@ impl Settings {
             token: None,
             authorities: None,
             compress: None,
+            draft: None,
             patience: Duration::from_secs(300),
             silence: Duration::from_secs(5),
             on_retry: Arc::new(|_| {}),
@@ -81,6 +85,17 @@ impl Client {
     /// prefer successive nodes.
     pub fn another_connection(&self, number: usize) -> Result<Self, Error> {
         Self::on(self.runtime.clone(), self.settings.clone(), number % self.nodes.len())
+    }
+
+    /// The draft that it works in.
+    pub fn draft(&self) -> Option<&str> {
+        self.settings.draft.as_deref()
+    }
+
+    /// A client like this one that works in a draft.
+    pub fn in_draft(&self, name: &str) -> Result<Self, Error> {
+        let settings = Settings { draft: Some(name.to_owned()), ..self.settings.clone() };
+        Self::on(self.runtime.clone(), settings, self.preferred.load(Relaxed))
     }
 
     fn on(runtime: Arc<Runtime>, settings: Settings, preferred: usize) -> Result<Self, Error> {
@@ -127,10 +142,20 @@ impl Client {
     fn request(&self, node: usize, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.nodes[node].clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+        let takes_a_draft = match path {
+            ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
+            ["explain" | "graphs" | "prefixes" | "runs" | "validation"] => true,
+            // `has_graph` and `graph_size` ask by GET, about the latest version.
+            ["sparql"] => method == Method::POST,
+            _ => false,
+        };
+        if let Some(draft) = self.draft().filter(|_| takes_a_draft) {
+            url.query_pairs_mut().append_pair("draft", draft);
+        }
         // An upload or update names its batch, so it may come late, and a node may well keep it waiting.
         let is_change = match path {
             ["admin", "restore", "batches", _] => false,
-            ["admin" | "runs", ..] => !method.is_safe(),
+            ["admin" | "runs" | "drafts", ..] => !method.is_safe(),
             _ => method == Method::DELETE,
         };
         let request = if is_change { &self.http_in_time } else { &self.http }.request(method, url);

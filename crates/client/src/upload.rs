@@ -161,7 +161,8 @@ impl Client {
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let Target { id, graph, replace, imports, again, since } = target;
-        let since = since.map(|sequence| sequence.to_string());
+        // A draft comes after all live batches, whenever those are saved.
+        let since = since.filter(|_| self.draft().is_none()).map(|sequence| sequence.to_string());
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
             ("graph", graph),

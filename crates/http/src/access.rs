@@ -125,6 +125,7 @@ pub(crate) fn role_needed(method: &Method, path: &str) -> Option<Role> {
         "/healthz" | "/readyz" | "/" | "/openapi.yaml" => None,
         _ if path.starts_with("/console/") => None,
         _ if path.starts_with("/admin/") => Some(Role::Admin),
+        _ if path.starts_with("/drafts") => Some(Role::Write),
         _ if path == "/sparql" || path.starts_with("/queries/") || method.is_safe() => Some(Role::Read),
         _ => Some(Role::Write),
     }

@@ -12,7 +12,7 @@ use tessera_rules::{RuleError, RuleFile};
 use tessera_sandbox::Ended;
 
 use crate::status::describe;
-use crate::{Caller, Problem};
+use crate::{Caller, InDraft, Problem};
 
 pub(crate) type WithCaller = Extension<Arc<Caller>>;
 pub(crate) type StatusAnswer = Result<Json<Status>, Problem>;
@@ -47,6 +47,7 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
 pub(crate) async fn set_rules(
     State(node): State<Arc<Node>>,
     caller: WithCaller,
+    InDraft(draft): InDraft,
     Json(sets): Json<Vec<RuleSet>>,
 ) -> StatusAnswer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
@@ -54,7 +55,10 @@ pub(crate) async fn set_rules(
     if !node.consensus.local().rule_sets.values().any(|earlier| *earlier == rules) {
         node.check_room_for_rules_or_rebuild()?;
     }
-    change(&node, Command::SetRules { rules, at_ms: now_ms() }).await
+    match draft {
+        Some(draft) => change(&node, Command::SetRulesInDraft { draft, rules }).await,
+        None => change(&node, Command::SetRules { rules, at_ms: now_ms() }).await,
+    }
 }
 
 pub(crate) async fn set_copies(

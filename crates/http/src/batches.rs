@@ -23,7 +23,7 @@ use tessera_read::Reads;
 use crate::body::{reader, while_wanted};
 use crate::if_match::if_match;
 use crate::output::body;
-use crate::{Caller, Problem, Role};
+use crate::{Caller, InDraft, Problem, Role};
 
 const LISTED_BY_DEFAULT: usize = 200;
 
@@ -59,7 +59,7 @@ async fn save(
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
     Query(SaveOptions { graph, replace, imports, again, since }): Query<SaveOptions>,
-    (version, headers): (Version, HeaderMap),
+    (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
     check_length(version, &headers)?;
@@ -72,14 +72,18 @@ async fn save(
     let imports = imports.split_whitespace().map(str::to_owned).collect();
     let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
         (version, None, _) => version.map(Condition::Unchanged),
-        (None, Some(sequence), Some(graph)) => {
+        (None, Some(sequence), Some(graph)) if draft.0.is_none() => {
             let test = move |sequence, empties| {
                 let (reads, graph) = (reads.clone(), graph.clone());
                 async move { reads.batches.check_replaceable(&graph, sequence, empties).await }.boxed()
             };
             Some(Condition::Since(sequence, Box::new(test)))
         }
-        _ => return Err(Problem::bad_request("`since` is for replacing a named graph, without If-Match")),
+        _ => {
+            return Err(Problem::bad_request(
+                "`since` is for replacing a named graph, without If-Match or a draft",
+            ));
+        }
     };
     let (sender, may_erase) = (caller.sender(), caller.role == Role::Admin);
     let new = NewBatch {
@@ -93,6 +97,8 @@ async fn save(
         condition,
         is_patient: false,
         may_erase,
+        draft: draft.0,
+        update: None,
     };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
@@ -158,9 +164,10 @@ async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
     Query(ListOptions { limit, kind, prefix, adds_to, since, read_imports }): Query<ListOptions>,
+    draft: InDraft,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
-    let (catalog, mut adding) = (node.catalog().await?, None);
+    let (catalog, mut adding) = (node.catalog().await?.with_draft(draft.name()), None);
     if let Some(graphs) = adds_to {
         let graphs = Vec::from_iter(graphs.split(' '));
         adding = Some(BTreeSet::from_iter(reads.batches.adding_to(&catalog, &graphs, since).await?));
@@ -190,10 +197,11 @@ async fn look_up(
     Extension(uploads): Extension<Arc<Uploads>>,
     Path(id): Path<String>,
     Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
+    draft: InDraft,
 ) -> Result<Json<Batch>, Problem> {
     let catalog = uploads.node.catalog().await?;
-    Ok(Json(match catalog.batch(&id)? {
-        _ if confirmed => uploads.acknowledge_again(&catalog, &id).await?,
+    Ok(Json(match catalog.batch_in(draft.name(), &id)? {
+        _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
         batch => batch.acknowledgement(&id),
     }))
@@ -202,12 +210,15 @@ async fn look_up(
 async fn look_up_withdrawal(
     State(node): State<Arc<Node>>,
     Path(id): Path<String>,
+    draft: InDraft,
 ) -> Result<Json<Withdrawal>, Problem> {
-    let version = node.catalog().await?.batch(&id)?.withdrawn;
+    let version = node.catalog().await?.with_draft(draft.name()).batch(&id)?.withdrawn;
     Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 
 async fn content(
+    State(node): State<Arc<Node>>,
+    draft: InDraft,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
@@ -215,7 +226,8 @@ async fn content(
 ) -> Result<impl IntoResponse, Problem> {
     // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
     caller.role.require(Role::Write)?;
-    Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&id).await?, http)?))
+    let catalog = node.catalog().await?.with_draft(draft.name());
+    Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&catalog, &id).await?, http)?))
 }
 
 #[derive(Deserialize)]
@@ -224,19 +236,27 @@ struct UndoneOptions {
 }
 
 async fn undone_by(
+    State(node): State<Arc<Node>>,
+    draft: InDraft,
     Extension(reads): Extension<Arc<Reads>>,
     Path(id): Path<String>,
     Query(UndoneOptions { limit }): Query<UndoneOptions>,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
-    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.undoing(&id, limit).await?, http)?))
+    let catalog = node.catalog().await?.with_draft(draft.name());
+    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.undoing(catalog, &id, limit).await?, http)?))
 }
 
 async fn withdraw(
     State(node): State<Arc<Node>>,
     Path(batch): Path<String>,
+    InDraft(draft): InDraft,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
+    if let Some(draft) = draft {
+        node.propose(Command::WithdrawInDraft { draft, batch }).await?;
+        return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
+    }
     match node.propose(Command::Withdraw { batch, if_match: if_match(&headers)? }).await? {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
@@ -250,6 +270,6 @@ async fn start_purge(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<
     }
 }
 
-async fn list_prefixes(State(node): State<Arc<Node>>) -> Result<Json<Prefixes>, Problem> {
-    Ok(Json(prefixes::known(&*node.catalog().await?)))
+async fn list_prefixes(State(node): State<Arc<Node>>, draft: InDraft) -> Result<Json<Prefixes>, Problem> {
+    Ok(Json(prefixes::known(&node.catalog().await?.with_draft(draft.name()))))
 }

@@ -13,8 +13,8 @@ use tessera_read::Principal;
 use crate::Role;
 
 /// Any other may hold a token, or data, which a purge could not take out of a log.
-const LOGGED_PARAMETERS: [&str; 8] =
-    ["default", "form", "graph", "rebuild", "replace", "since", "version", "wait"];
+const LOGGED_PARAMETERS: [&str; 10] =
+    ["default", "draft", "force", "form", "graph", "rebuild", "replace", "since", "version", "wait"];
 
 /// The sender of one request. If that may have changed something, or is an export or a backup, it is logged when it
 /// ends, however it does.

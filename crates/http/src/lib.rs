@@ -12,14 +12,17 @@ mod body;
 mod caller;
 mod connection;
 mod console;
+mod drafts;
 mod gathering;
 mod history_room;
 mod host;
 mod if_match;
+mod in_draft;
 mod metrics;
 mod output;
 mod parameters;
 mod problem;
+mod publication;
 mod reservation;
 mod role;
 mod runs;
@@ -52,6 +55,7 @@ use tessera_read::Reads;
 
 pub use self::access::issue_token;
 pub(crate) use self::caller::Caller;
+pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;
 pub use self::role::Role;
 pub use self::server::{serve, tls_acceptor};
@@ -77,6 +81,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(backup::routes())
         .merge(batches::routes())
         .merge(console::routes())
+        .merge(drafts::routes())
         .merge(runs::routes())
         .merge(sparql::routes())
         .merge(validation::routes())
@@ -103,6 +108,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
         ))
         .layer(middleware::map_request_with_state(node.clone(), reservation::give_way))
         .layer(middleware::map_request(parameters::check_head))
+        .layer(middleware::map_request(in_draft::take_parameter))
         .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }

@@ -3,7 +3,9 @@
 use axum::body::Body;
 use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
 use axum::http::{HeaderName, StatusCode, Version};
-use tessera_read::{Output, Reads};
+use axum::response::AppendHeaders;
+use tessera_api::{DRAFT_HEADER, VERSION_HEADER};
+use tessera_read::{ClosureName, Output};
 
 use crate::Problem;
 
@@ -19,13 +21,20 @@ pub(crate) fn body(output: Output, http: Version) -> Result<Body, Problem> {
     }
 }
 
-/// Names the version that answers. The tag is weak because rows may come in any order.
-pub(crate) fn version_headers(reads: &Reads, version: u64) -> [(HeaderName, String); 4] {
-    [
-        (HeaderName::from_static("tessera-version"), version.to_string()),
-        (ETAG, format!("W/\"{}\"", reads.versions.tag(version))),
+/// The `ETag` of a closure. It is weak because rows may come in any order.
+pub(crate) fn etag(name: &ClosureName) -> String {
+    format!("W/\"{}\"", name.etag)
+}
+
+/// Names the version that answers, or the draft and its base.
+pub(crate) fn version_headers(name: &ClosureName) -> AppendHeaders<Vec<(HeaderName, String)>> {
+    let mut headers = vec![
+        (HeaderName::from_static(VERSION_HEADER), name.version.to_string()),
+        (ETAG, etag(name)),
         // A cache that did not ask could show an older version than a client has seen.
-        (CACHE_CONTROL, "no-cache".to_owned()),
+        (CACHE_CONTROL, if name.draft.is_some() { "private, no-cache" } else { "no-cache" }.to_owned()),
         (VARY, "Accept".to_owned()),
-    ]
+    ];
+    headers.extend(name.draft.clone().map(|draft| (HeaderName::from_static(DRAFT_HEADER), draft)));
+    AppendHeaders(headers)
 }

@@ -15,15 +15,16 @@ use tessera_query::sparql::{Dataset, PlanDetail};
 use tessera_rdf::DEFAULT_GRAPH_NAMES;
 
 use crate::body::{QUERY_BYTES_MAX, bytes_max};
-use crate::{Caller, Problem};
+use crate::{Caller, InDraft, Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
 
 /// Clients such as SPARQLWrapper add these. They only name the format of the answer, so even a write may ignore them.
 const FORMAT_PARAMETERS: [&str; 3] = ["format", "output", "results"];
-const UPDATE_PARAMETERS: [&str; 8] = [
+const UPDATE_PARAMETERS: [&str; 9] = [
     "update",
+    "draft",
     "using-graph-uri",
     "using-named-graph-uri",
     "default-graph",
@@ -100,8 +101,10 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
     let pairs = head.uri.query().unwrap_or_default().split('&');
     let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
-    let takes_any =
-        is_upload || ["/runs", "/validation", "/admin/shapes"].contains(&path) || path.ends_with("/verify");
+    let takes_any = is_upload
+        || ["/runs", "/validation", "/admin/shapes"].contains(&path)
+        || path.starts_with("/drafts/")
+        || path.ends_with("/verify");
     if let Some(pair) = pairs.first().filter(|_| !takes_any) {
         return Err(not_obeyed(&name(pair)));
     }
@@ -115,6 +118,7 @@ pub(crate) fn check_conditions(head: &Parts) -> Result<(), Problem> {
     let obeyed = match path {
         "/store" => &[IF_MATCH, IF_NONE_MATCH][..],
         _ if path == "/sparql" || path.starts_with("/batches/") => &[IF_MATCH],
+        _ if path.starts_with("/drafts/") && head.method == Method::POST => &[IF_MATCH],
         _ => &[],
     };
     let is_ignored = |name: &HeaderName| head.headers.contains_key(name) && !obeyed.contains(name);
@@ -148,6 +152,7 @@ pub(crate) struct Parameters {
     pub query: Option<String>,
     pub update: Option<String>,
     pub version: Option<u64>,
+    pub draft: InDraft,
     pub view: View,
     /// That of a query.
     pub dataset: Dataset,
@@ -170,6 +175,7 @@ impl Default for Parameters {
             query,
             update,
             version,
+            draft: InDraft::default(),
             view,
             dataset,
             using,
@@ -186,7 +192,7 @@ impl Default for Parameters {
 impl Parameters {
     /// From the URL and, in a POST, from the body.
     pub async fn read(head: &Parts, body: Body) -> Result<Self, Problem> {
-        let mut parameters = Self::default();
+        let mut parameters = Self { draft: InDraft::of(head), ..Self::default() };
         let in_url = parameters.set_all(head.uri.query().unwrap_or_default().as_bytes());
         if head.method != Method::POST {
             return in_url.map(|()| parameters);
@@ -205,7 +211,11 @@ impl Parameters {
         in_url?;
         let text = || str::from_utf8(&body).map_err(|_| Problem::bad_request("the body is not UTF-8"));
         match content_type.strip_suffix(";charset=utf-8").unwrap_or(&content_type) {
-            "application/x-www-form-urlencoded" => parameters.set_all(&body)?,
+            "application/x-www-form-urlencoded" => {
+                parameters.set_all(&body)?;
+                let mut drafts = form_urlencoded::parse(&body).filter(|(name, _)| name == "draft");
+                drafts.try_for_each(|(_, name)| parameters.draft.set(head, &name))?;
+            }
             "application/sparql-query" => parameters.set("query", text()?)?,
             "application/sparql-update" => parameters.set("update", text()?)?,
             _ => {

@@ -101,15 +101,18 @@ impl<E: Into<Error>> From<E> for Problem {
 fn status_of(error: &Error) -> StatusCode {
     match error {
         Error::Refused(refusal) if refusal.retry_may_help() => StatusCode::SERVICE_UNAVAILABLE,
-        Error::Refused(Refusal::UnknownBatch(_) | Refusal::UnknownRun(_) | Refusal::UnknownNode(_)) => {
-            StatusCode::NOT_FOUND
-        }
+        Error::Refused(
+            Refusal::UnknownBatch(_)
+            | Refusal::UnknownRun(_)
+            | Refusal::UnknownNode(_)
+            | Refusal::UnknownDraft(_),
+        ) => StatusCode::NOT_FOUND,
         Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,
         Error::Refused(Refusal::Changed(_)) | Error::Unmet(_) => StatusCode::PRECONDITION_FAILED,
         Error::BadInput { .. }
         | Error::Refused(Refusal::Invalid(_))
         | Error::Query(QueryError::BadQuery(_)) => StatusCode::BAD_REQUEST,
-        Error::Refused(_) => StatusCode::CONFLICT,
+        Error::Refused(_) | Error::Conflict(_) => StatusCode::CONFLICT,
         Error::Query(QueryError::OverLimit(_)) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Query(QueryError::Unwritable(_)) => StatusCode::NOT_ACCEPTABLE,
         // A client would take 502 for a node's failure, and repeat the query on every other.

@@ -30,6 +30,7 @@ pub(crate) async fn wait_for_earlier(node: &Node, own: Option<JobId>) {
 pub(crate) async fn give_way(State(node): State<Arc<Node>>, request: Request) -> Request {
     let path = request.uri().path();
     if !request.method().is_safe()
+        && request.extensions().get::<crate::InDraft>().is_none()
         && (["/store", "/admin/rules"].contains(&path) || path.starts_with("/batches/"))
     {
         wait_for_earlier(&node, None).await;

@@ -9,12 +9,12 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Refusal, Report, RunState, Slot};
+use tessera_catalog::{Catalog, Command, Refusal, Report, RunState};
 use tessera_node::{Node, now_ms};
 use tessera_run::{details_so_far, start_run};
 use tokio::time::timeout;
 
-use crate::{Caller, Problem, Role};
+use crate::{Caller, InDraft, Problem, Role};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
@@ -32,8 +32,20 @@ struct StartOptions {
 async fn start(
     State(node): State<Arc<Node>>,
     Query(StartOptions { rebuild }): Query<StartOptions>,
+    draft: InDraft,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
-    Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run: start_run(&node, rebuild).await? })))
+    let run = match draft.name() {
+        None => start_run(&node, rebuild).await?,
+        Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
+        Some(name) => tessera_read::start_draft_run(&node, name, true, None).await?,
+    };
+    Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
+}
+
+/// The report of a run. To a caller who may not write, those of drafts do not exist.
+fn find_report<'a>(catalog: &'a Catalog, caller: &Caller, run: u64) -> Result<&'a Arc<Report>, Refusal> {
+    let report = if caller.role >= Role::Write { catalog.report(run) } else { catalog.reports.get(&run) };
+    report.ok_or(Refusal::UnknownRun(run))
 }
 
 async fn cancel(
@@ -43,12 +55,12 @@ async fn cancel(
 ) -> Result<Json<api::Run>, Problem> {
     let catalog = node.catalog().await?;
     // A run is a purge from its start or never, so only one that has yet to start could slip through.
-    catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
+    find_report(&catalog, &caller, run)?;
     if catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
         caller.role.require(Role::Admin)?;
     }
     node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
-    report(State(node), Path(run), Query(WaitOptions::default())).await
+    report(State(node), Extension(caller), Path(run), Query(WaitOptions::default())).await
 }
 
 #[derive(Default, Deserialize)]
@@ -70,13 +82,10 @@ enum Awaited {
 impl Awaited {
     /// Whether it has yet to happen, and still can.
     fn is_pending(self, catalog: &Catalog, run: u64) -> bool {
-        catalog.reports.get(&run).is_some_and(|report| match report.state {
+        catalog.report(run).is_some_and(|report| match report.state {
             RunState::Running | RunState::Erasing => true,
             RunState::Published => {
-                self == Self::Changes
-                    && report.has_made_version()
-                    && report.changes.is_none()
-                    && catalog.is_readable(report.version)
+                self == Self::Changes && report.changes.is_none() && catalog.closure_made_by(run).is_some()
             }
             RunState::Failed(_) | RunState::Runaway(_) | RunState::Cancelled => false,
         })
@@ -85,38 +94,43 @@ impl Awaited {
 
 async fn report(
     State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
     Path(run): Path<u64>,
     Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
     let is_running = |catalog: &Arc<Catalog>| catalog.main.run.as_ref().is_some_and(|it| it.id == run);
     let mut catalog = node.catalog().await?;
+    find_report(&catalog, &caller, run)?;
     if wait_ms > 0 && wait_for.is_pending(&catalog, run) {
         let mut catalogs = node.consensus.watch();
         let happened = catalogs.wait_for(|it| !wait_for.is_pending(it, run));
         _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
         catalog = node.consensus.local();
     }
-    let report = catalog.reports.get(&run).ok_or(Refusal::UnknownRun(run))?;
-    let details = match catalog.attempt(Slot::Live).filter(|_| is_running(&catalog)) {
+    let report = find_report(&catalog, &caller, run)?;
+    let details = match catalog.slot_of_run(run).ok().and_then(|slot| catalog.attempt(slot)) {
         Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),
     };
     let details = details.and_then(|json| serde_json::from_str(&json).ok());
     let unfinished_purge = report.state != RunState::Running && catalog.is_purge_unfinished();
     let described = describe(run, report, details.unwrap_or_default());
-    let no_changes_because = described.changes.is_none().then(|| why_no_changes(&catalog, report)).flatten();
+    let no_changes_because =
+        described.changes.is_none().then(|| why_no_changes(&catalog, run, report)).flatten();
     let keeping =
         catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
     let lost_input = || catalog.lost_input().filter(|_| is_running(&catalog)).map(|lost| lost.to_string());
     let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or_else(lost_input);
-    Ok(Json(api::Run { unfinished_purge, waiting_for, no_changes_because, ..described }))
+    let draft = catalog.draft_of_run(run).map(|(name, _)| name.clone());
+    Ok(Json(api::Run { draft, unfinished_purge, waiting_for, no_changes_because, ..described }))
 }
 
 /// For a report that has no changes. `None` if they may yet come, or if there is no version to have any.
-fn why_no_changes(catalog: &Catalog, report: &Report) -> Option<String> {
+fn why_no_changes(catalog: &Catalog, run: u64, report: &Report) -> Option<String> {
     match &report.changes {
         Some(json) => serde_json::from_str(json).ok(),
-        None if !report.has_made_version() || catalog.is_readable(report.version) => None,
+        None if !report.has_made_version() || catalog.closure_made_by(run).is_some() => None,
+        None if catalog.draft_of_run(run).is_some() => Some("the draft has another closure by now".into()),
         None if report.version < catalog.last_purge.version => Some("a purge has dropped its version".into()),
         None => Some("its version is no longer kept".into()),
     }

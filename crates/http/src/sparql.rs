@@ -17,7 +17,7 @@ use tessera_node::Node;
 use tessera_read::{QueryOutput, QueryRequest, Reads, VersionReader};
 
 use crate::metrics::QueryTimer;
-use crate::output::{body, version_headers};
+use crate::output::{body, etag, version_headers};
 use crate::parameters::{Parameters, header};
 use crate::update::update;
 use crate::{Caller, Problem};
@@ -76,9 +76,11 @@ async fn answer_when_confirmed(
     parameters: &Parameters,
 ) -> Result<Response, Problem> {
     let answer = |reader| answer(reads, reader, head, text.to_owned(), parameters);
-    let mut confirmed = pin!(reads.versions.open(parameters.version));
+    let mut confirmed = pin!(reads.versions.open(parameters.draft.wanted(parameters.version)));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
-    let local = node.consensus.is_ready().then(|| node.consensus.local());
+    let is_plain =
+        parameters.draft.0.is_none() && !parameters.version.is_some_and(tessera_catalog::is_preview);
+    let local = (is_plain && node.consensus.is_ready()).then(|| node.consensus.local());
     let Some(guess) = local.and_then(|catalog| reads.versions.open_in(&catalog, parameters.version).ok())
     else {
         return answer(confirmed.await?).await;
@@ -102,8 +104,7 @@ pub(crate) async fn answer(
     text: String,
     &Parameters { view, ref dataset, plan, time_limit, .. }: &Parameters,
 ) -> Result<Response, Problem> {
-    let headers = version_headers(reads, reader.version);
-    let [_, (_, tag), ..] = &headers;
+    let (headers, tag) = (version_headers(&reader.name), etag(&reader.name));
     let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
     if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());

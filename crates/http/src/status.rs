@@ -98,7 +98,7 @@ pub(crate) async fn version(
     record(&*node.catalog().await?, Some(number))
 }
 
-fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
+pub(crate) fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
     let version = find_version(catalog, number)?;
     Ok(Json(Version {
         version: version.version,
@@ -106,9 +106,15 @@ fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Probl
         withdrawn: version.withdrawn.clone(),
         rules: names(catalog.rules_of(version)),
         triples: version.triples,
+        published_at: None,
+        from_draft: version.draft.as_ref().map(|it| tessera_api::PublishedDraft {
+            draft: it.name.clone(),
+            published_by: it.published_by.clone(),
+            forced: it.forced,
+        }),
     }))
 }
 
-fn names(rules: &Rules) -> Vec<String> {
+pub(crate) fn names(rules: &Rules) -> Vec<String> {
     rules.iter().map(|file| file.name.clone()).collect()
 }

@@ -22,7 +22,7 @@ use crate::batches::{check_length, save_body};
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
-use crate::{Problem, sparql};
+use crate::{InDraft, Problem, sparql};
 
 #[derive(Deserialize)]
 pub(crate) struct ReadOptions {
@@ -59,13 +59,13 @@ pub(crate) async fn read(
         Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() },
     );
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
-    let reader = reads.versions.open(target.version).await?;
+    let reader = reads.versions.open(InDraft::of(&head).wanted(target.version)).await?;
     let version = reader.version;
     if graph.is_some()
         && !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await?
     {
-        let absent = Problem::not_found(format!("the graph holds nothing in version {version}"));
-        return Ok((version_headers(&reads, version), absent).into_response());
+        let absent = Problem::not_found(format!("the graph holds nothing in {}", reader.name));
+        return Ok((version_headers(&reader.name), absent).into_response());
     }
     sparql::answer(&reads, reader, &head, "CONSTRUCT WHERE { ?s ?p ?o }".into(), &parameters).await
 }
@@ -82,7 +82,7 @@ pub(crate) async fn write(
     let is_dataset =
         has_quads && head.method == Method::POST && target.graph.is_none() && target.default.is_none();
     let graph = if is_dataset { None } else { graph_named(target.graph, target.default)? };
-    let write = WriteRequest::new(&head, target.wait.unwrap_or(true))?;
+    let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true))?;
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
     match header(&head, IF_NONE_MATCH) {
@@ -104,6 +104,7 @@ pub(crate) async fn write(
     // A version that cannot be read must not hide that the batch has been saved.
     let creates = batch.triples > 0
         && !is_dataset
+        && write.draft.0.is_none()
         && (head.headers.contains_key(IF_NONE_MATCH)
             || existed_before(&node.consensus.local(), &reads, graph, &batch)
                 .await

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::{Purpose, Refusal};
+use tessera_catalog::{Purpose, Refusal, ToDraft};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::planted;
 use tessera_ingest::{Condition, NewBatch};
@@ -37,13 +37,17 @@ const TRIES_UNRESERVED: usize = 4;
 const RESERVED_RUN_TIME_MAX: Duration = Duration::from_secs(5);
 /// How often a change that does not matter may come between the test and the saving, before that counts as being overtaken.
 const TESTS_MAX: usize = 10;
+/// The catalog keeps the text of an update that reads a draft, to try it again on another base.
+const KEPT_TEXT_BYTES_MAX: usize = 256 << 10;
 const SAVING_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// What the updates on one node share. Both locks only spare work, so nobody waits for one for long.
+/// What the updates on one node share. The locks only spare work, so nobody waits for one for long.
 #[derive(Default)]
 pub(crate) struct Updates {
     /// Those that have been overtaken try one at a time, in the order in which they came.
     queue: Mutex<()>,
+    /// The same for those in drafts, which must not hold up the live ones.
+    drafts_queue: Mutex<()>,
     /// Held from an update's test to its saving, which would void the others' tests.
     saving: Arc<Mutex<()>>,
 }
@@ -66,7 +70,7 @@ pub(crate) async fn update(
     text: String,
     parameters: Parameters,
 ) -> Result<Response, Problem> {
-    let write = WriteRequest::new(head, parameters.wait)?;
+    let write = WriteRequest::new(head, parameters.draft.clone(), parameters.wait)?;
     parameters.check_for_update()?;
     check_conditions(head)?;
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
@@ -112,7 +116,10 @@ impl Update<'_> {
             return Ok(batch);
         }
         let mut reservation = None;
-        let saved = self.save_in_order(read, &mut reservation).await;
+        let saved = match &self.write.draft.0 {
+            Some(draft) => self.save_in_draft(draft).await,
+            None => self.save_in_order(read, &mut reservation).await,
+        };
         if let Some(job) = reservation {
             job.close().await;
         }
@@ -126,11 +133,44 @@ impl Update<'_> {
     /// A retry may find other solutions than the first try did, so the requests are compared and not their contents.
     async fn first_outcome(&self) -> Result<Option<Batch>, Error> {
         let (catalog, id) = (self.node.catalog().await?, &self.write.id);
-        let Some(batch) = catalog.batches.get(id) else { return Ok(None) };
+        let Some(batch) = catalog.batch_seen_from(self.write.draft.name(), id) else { return Ok(None) };
         if batch.source.traces.request != Some(self.request.digest()) {
             return Err(Refusal::Conflict(id.clone()).into());
         }
-        Ok(Some(self.write.uploads.acknowledge_again(&catalog, id).await?))
+        Ok(Some(self.write.uploads.acknowledge_again(&catalog, self.write.draft.name(), id).await?))
+    }
+
+    /// It is evaluated on the draft's closure, and saved if the draft has had no other change since.
+    async fn save_in_draft(&self, draft: &ToDraft) -> Result<Batch, Error> {
+        let (request, mut _place) = (serde_json::to_string(&self.request).map_err(Error::internal)?, None);
+        if request.len() > KEPT_TEXT_BYTES_MAX {
+            let limit = KEPT_TEXT_BYTES_MAX >> 10;
+            return Err(Error::bad_input(format!(
+                "an update that reads a draft has at most {limit} KiB: send its INSERT DATA and DELETE DATA apart"
+            )));
+        }
+        for tries in 0..TRIES_MAX {
+            if tries == 1 {
+                _place = timeout(WAIT_MAX, self.updates.drafts_queue.lock()).await.ok();
+            }
+            let reader = match self.reads.versions.open(self.write.draft.wanted(None)).await {
+                Err(Error::Refused(Refusal::UnknownDraft(_))) => self.reads.versions.open(None).await?,
+                opened => opened?,
+            };
+            let new = NewBatch {
+                request: Some(self.request.digest()),
+                draft: Some(ToDraft { if_closure: Some(reader.version), ..draft.clone() }),
+                update: Some(request.clone()),
+                ..self.batch()
+            };
+            // A new draft takes the version as its base, so that stays held.
+            let reader = Arc::new(reader);
+            match self.save(reader.clone(), new).await {
+                Err(Error::Refused(Refusal::Changed(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::unavailable("the draft keeps changing before the update can be saved"))
     }
 
     async fn save_in_order(

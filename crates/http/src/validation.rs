@@ -51,9 +51,10 @@ async fn report(
     shapes.infer = options.infer.unwrap_or(shapes.infer);
     let reader = reads.versions.open(options.version).await?;
     // The version's tag would not do for the report, which changes with the shapes.
-    let [version, _, no_cache, _] = version_headers(&reads, reader.version);
+    let mut names = version_headers(&reader.name);
+    names.0.retain(|(name, _)| name != axum::http::header::ETAG);
     let report = reads.queries.validation_report(reader, shapes).await?;
-    Ok(([version, no_cache], [(CONTENT_TYPE, TURTLE)], body(report, http)?).into_response())
+    Ok((names, [(CONTENT_TYPE, TURTLE)], body(report, http)?).into_response())
 }
 
 async fn shapes(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {

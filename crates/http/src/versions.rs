@@ -18,9 +18,9 @@ use tessera_query::Form;
 use tessera_read::{ProofFormat, Reads};
 use tokio::sync::watch;
 
-use crate::Problem;
 use crate::output::{body, version_headers};
 use crate::parameters::TIME_LIMIT_MAX;
+use crate::{InDraft, Problem};
 
 const SAMPLE: usize = 1000;
 
@@ -47,10 +47,11 @@ async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
+    draft: InDraft,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let (version, output) = reads.versions.export(number_of(&version)?, options.form).await?;
-    Ok((version_headers(&reads, version), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
+    let (name, output) = reads.versions.export(draft.wanted(number_of(&version)?), options.form).await?;
+    Ok((version_headers(&name), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
         .into_response())
 }
 
@@ -58,10 +59,12 @@ async fn changes(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
+    draft: InDraft,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let (version, output) = reads.versions.changes(options.since, number_of(&version)?, options.form).await?;
-    Ok((version_headers(&reads, version), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
+    let (name, output) =
+        reads.versions.changes(options.since, draft.wanted(number_of(&version)?), options.form).await?;
+    Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
 }
 
@@ -114,8 +117,12 @@ struct GraphsOptions {
     limit: Option<usize>,
 }
 
-async fn graphs(reads: WithReads, Query(options): Query<GraphsOptions>) -> Result<Json<Graphs>, Problem> {
-    Ok(Json(reads.versions.graphs(options.version, options.from, options.limit).await?))
+async fn graphs(
+    reads: WithReads,
+    Query(options): Query<GraphsOptions>,
+    draft: InDraft,
+) -> Result<Json<Graphs>, Problem> {
+    Ok(Json(reads.versions.graphs(draft.wanted(options.version), options.from, options.limit).await?))
 }
 
 #[derive(Deserialize)]
@@ -129,32 +136,37 @@ struct ExplainOptions {
 async fn explain(
     reads: WithReads,
     Query(question): Query<ExplainOptions>,
+    draft: InDraft,
     headers: HeaderMap,
     http: http::Version,
 ) -> Result<Response, Problem> {
     let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let line = fact.join(" ");
-    let reader = reads.versions.open(question.version).await?;
-    let version = reader.version;
+    let reader = reads.versions.open(draft.wanted(question.version)).await?;
+    let name = reader.name.clone();
     let (media_type, format) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
         true => ("text/plain; charset=utf-8", ProofFormat::Text),
         false => ("application/json", ProofFormat::Json),
     };
     let Some(proof) = reads.queries.explain(reader, fact, format, TIME_LIMIT_MAX).await? else {
-        let absent = Problem::not_found(format!("{line} does not hold in version {version}"));
-        return Ok((version_headers(&reads, version), absent).into_response());
+        let absent = Problem::not_found(format!("{line} does not hold in {name}"));
+        return Ok((version_headers(&name), absent).into_response());
     };
-    Ok((version_headers(&reads, version), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
+    Ok((version_headers(&name), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
 }
 
 /// The terms are in the body, which is never logged.
 async fn mentions(
     reads: WithReads,
     http: http::Version,
+    draft: InDraft,
     Json(terms): Json<Vec<String>>,
 ) -> Result<Response, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
-    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.mentions(terms).await?, http)?)
+    Ok((
+        [(CONTENT_TYPE, "application/json")],
+        body(reads.batches.mentions(terms, draft.0.map(|it| it.name)).await?, http)?,
+    )
         .into_response())
 }
 

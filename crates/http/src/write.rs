@@ -8,8 +8,8 @@ use axum::Json;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_api::{BATCH_HEADER, Batch, BatchKind, VERSION_HEADER, Written};
-use tessera_catalog::Catalog;
+use tessera_api::{BATCH_HEADER, Batch, BatchKind, DRAFT_HEADER, VERSION_HEADER, Written};
+use tessera_catalog::{Catalog, Refusal};
 use tessera_ingest::{Condition, NewBatch, Uploads, check_id};
 use tessera_node::{Error, Node};
 use tessera_read::Reads;
@@ -17,7 +17,7 @@ use tessera_run::start_run;
 use tokio::time::timeout;
 
 use crate::if_match::if_match;
-use crate::{Caller, Problem, Role};
+use crate::{Caller, InDraft, Problem, Role};
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -32,12 +32,13 @@ pub(crate) struct WriteRequest {
     pub id: String,
     sender: String,
     pub if_match: Option<u64>,
+    pub draft: InDraft,
     /// Whether it starts a run and waits for it.
     wait: bool,
 }
 
 impl WriteRequest {
-    pub fn new(head: &Parts, wait: bool) -> Result<Self, Problem> {
+    pub fn new(head: &Parts, draft: InDraft, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
         let caller = Caller::of(head);
         let text = |value: &HeaderValue| String::from_utf8(value.as_bytes().to_vec());
@@ -49,11 +50,13 @@ impl WriteRequest {
         check_id(&id)?;
         caller.changes(format!("batch {id}"));
         caller.role.require(Role::Write)?;
+        draft.check_unconditional(head)?;
         Ok(Self {
             uploads: head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone(),
             id,
             sender: caller.sender(),
             if_match: if_match(&head.headers)?,
+            draft,
             wait,
         })
     }
@@ -72,18 +75,49 @@ impl WriteRequest {
             condition,
             is_patient: true,
             may_erase: false,
+            draft: self.draft.0.clone(),
+            update: None,
         }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.
     pub async fn respond(self, reads: &Reads, batch: Batch, status: StatusCode) -> Result<Response, Problem> {
         tracing::info!(batch = batch.batch, triples = batch.triples, "saved an update");
-        let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
         let id = HeaderValue::from_bytes(self.id.as_bytes()).map_err(Problem::internal)?;
+        if batch.version == 0 {
+            return Ok(
+                ([(BATCH_HEADER, id)], self.respond_from_draft(reads, batch, status).await?).into_response()
+            );
+        }
+        let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
         let effect = if is_published { reads.versions.effect(&batch).await } else { None };
         Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
+    }
+
+    /// The same for the closure of its draft.
+    async fn respond_from_draft(
+        &self,
+        reads: &Reads,
+        batch: Batch,
+        status: StatusCode,
+    ) -> Result<Response, Problem> {
+        let opened = if self.wait { Some(reads.versions.open(self.draft.wanted(None)).await) } else { None };
+        match opened {
+            Some(Ok(reader)) => {
+                let names = [
+                    (VERSION_HEADER, reader.name.version.to_string()),
+                    (DRAFT_HEADER, reader.name.draft.clone().unwrap_or_default()),
+                ];
+                let effect = reads.versions.effect_in_draft(reader, &batch.batch).await;
+                Ok((status, names, Json(Written { batch, effect })).into_response())
+            }
+            None | Some(Err(Error::Conflict(_) | Error::Refused(Refusal::UnknownDraft(_)))) => {
+                Ok((StatusCode::ACCEPTED, Json(Written { batch, effect: None })).into_response())
+            }
+            Some(Err(error)) => Err(error.into()),
+        }
     }
 }
 

@@ -23,6 +23,7 @@ use crate::Uploads;
 use crate::content_hash::ContentHash;
 use crate::siphash::SipHash;
 use crate::sums::{PARTS, Sums};
+use crate::upload::UploadState;
 
 const PRIME: u64 = (1 << 61) - 1;
 /// Set in the hash of a row that clears a graph, and in no other.
@@ -215,9 +216,14 @@ impl SentRows {
 
 impl Uploads {
     /// Refuses the upload unless it has the `graph` and the rows of the saved batch `id`.
-    pub(crate) async fn compare(&self, id: &str, graph: Option<&str>, sent: &SentRows) -> Result<(), Error> {
+    pub(crate) async fn compare(
+        &self,
+        id: &str,
+        graph: Option<&str>,
+        state: &UploadState,
+    ) -> Result<(), Error> {
         let catalog = self.node.catalog().await?;
-        let saved = catalog.batch(id)?;
+        let (saved, sent) = (catalog.batch_in(state.draft.as_deref(), id)?, &state.sent);
         let is_same = saved.source.graph.as_deref() == graph && self.has_rows(saved, sent).await?;
         if is_same { Ok(()) } else { Err(Refusal::Conflict(id.to_owned()).into()) }
     }

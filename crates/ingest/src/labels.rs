@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::Uploads;
 use crate::content::{Held, Reservation};
+use crate::upload::UploadState;
 
 /// So much is read of the batches that wait. Their nodes matter only if a run publishes them before the replacement.
 const WAITING_TRIPLES_MAX: u64 = 5_000_000;
@@ -45,6 +46,8 @@ pub(crate) struct Labels {
     version: u64,
     /// The sequences of the waiting batches that were read.
     waiting: BTreeSet<u64>,
+    /// The draft that the replacement goes to, whose batches count as waiting.
+    draft: Option<String>,
 }
 
 impl Labels {
@@ -94,8 +97,9 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
 
 impl Uploads {
     /// The labels for what the replacement `id` of `graph` has `held`. They have yet to [catch up](Self::catch_up).
-    pub(crate) async fn labels(&self, id: &str, graph: Option<Vec<u8>>, held: Held) -> Result<Labels, Error> {
-        let catalog = self.node.consensus.local();
+    pub(crate) async fn labels(&self, id: &str, state: &UploadState, held: Held) -> Result<Labels, Error> {
+        let (graph, draft) = (state.content.graph.clone(), state.draft.clone());
+        let catalog = self.node.consensus.local().with_draft(draft.as_deref());
         let waiting = waiting_for(&catalog, graph.as_deref());
         let (version, stored) = self.stored(&graph, &waiting, &held.room).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
@@ -106,7 +110,7 @@ impl Uploads {
             let mut relabelling = Relabelling::new(&held.chunks, stored);
             relabelling.pair();
             failpoint("upload-labelled");
-            Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting }
+            Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting, draft }
         };
         spawn_blocking(label).await.map_err(Error::internal)
     }
@@ -138,7 +142,8 @@ impl Uploads {
     /// Gives up the structures of which a batch after `sequence` has added a node to another graph. Returns the last sequence
     /// on record, and whether the labels may have changed.
     pub(crate) async fn catch_up(&self, labels: &Arc<Labels>, sequence: u64) -> (u64, bool) {
-        let (catalog, mut is_changed) = (self.node.consensus.local(), false);
+        let (catalog, mut is_changed) =
+            (self.node.consensus.local().with_draft(labels.draft.as_deref()), false);
         if !labels.keeps_any() {
             return (catalog.last_sequence, false);
         }

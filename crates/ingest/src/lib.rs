@@ -32,7 +32,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::Position;
+use tessera_catalog::{Position, ToDraft};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
@@ -72,6 +72,10 @@ pub struct NewBatch {
     pub is_patient: bool,
     /// Whether its sender may purge, so that it may be the patch of an erasure.
     pub may_erase: bool,
+    /// The draft that it goes to, unless it is live.
+    pub draft: Option<ToDraft>,
+    /// If it is an update that reads a draft: the request, as JSON.
+    pub update: Option<String>,
 }
 
 /// What must be so for a batch to be saved. The catalog decides it together with the change, so nothing can come between them.

@@ -34,8 +34,13 @@ pub(crate) enum Origin {
 
 impl Uploads {
     /// The acknowledgement of a batch that is on record, once it is as safe as when it was first given.
-    pub async fn acknowledge_again(&self, catalog: &Catalog, id: &str) -> Result<tessera_api::Batch, Error> {
-        let batch = catalog.batch(id)?;
+    pub async fn acknowledge_again(
+        &self,
+        catalog: &Catalog,
+        draft: Option<&str>,
+        id: &str,
+    ) -> Result<tessera_api::Batch, Error> {
+        let batch = catalog.batch_in(draft, id)?;
         if !self.can_read(catalog, batch).await {
             return Err(self.unreadable(id, ""));
         }
@@ -47,7 +52,8 @@ impl Uploads {
     /// The error for a batch that cannot be read. It is final only once the catalog calls the batch lost.
     pub fn unreadable(&self, id: &str, hindrance: &str) -> Error {
         let catalog = self.node.consensus.local();
-        if catalog.batches.get(id).is_some_and(|batch| catalog.is_batch_lost(batch)) {
+        let in_drafts = catalog.drafts.values().filter_map(|draft| draft.batch(id));
+        if in_drafts.chain(catalog.batches.get(id)).any(|batch| catalog.is_batch_lost(batch)) {
             Error::Gone(format!("{hindrance}no node has {}", LostBatches::new(1, vec![id.to_owned()])))
         } else {
             Error::unavailable(format!("no node that is up can read all of batch {id}"))
@@ -107,7 +113,7 @@ impl Uploads {
         // A backup may be from before an earlier refill.
         let is_relabelled = has_own_labels && (origin == Origin::Resend || saved.replaces.is_some());
         if is_relabelled {
-            self.check_may_relabel(id, saved).await?;
+            self.check_may_relabel(id, state.draft.as_deref()).await?;
         }
         self.record_refill(id, saved, chunks, is_relabelled, state).await
     }
@@ -130,9 +136,10 @@ impl Uploads {
     }
 
     /// Refuses while the old labels may yet come back, or if a later batch may name one of them.
-    async fn check_may_relabel(&self, id: &str, saved: &Batch) -> Result<(), Error> {
-        let catalog = self.node.catalog().await?;
-        if !catalog.is_batch_lost(catalog.batch(id)?) {
+    async fn check_may_relabel(&self, id: &str, draft: Option<&str>) -> Result<(), Error> {
+        let catalog = self.node.catalog().await?.with_draft(draft);
+        let saved = catalog.batch(id)?;
+        if !catalog.is_batch_lost(saved) {
             return Err(self.unreadable(id, ""));
         }
         let later = catalog.batches.iter().filter(|(_, it)| {

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tessera_api::{Batch, BatchKind, Source, Traces};
-use tessera_catalog::{Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, Upload};
+use tessera_catalog::{
+    Catalog, Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, ToDraft, Upload,
+};
 use tessera_consensus::{Error as ConsensusError, OpenJob};
 use tessera_failpoints::failpoint;
 use tessera_node::files::label_of;
@@ -47,6 +49,8 @@ pub(crate) struct UploadState {
     /// Its record, if it has been saved before and cannot be read.
     unreadable: Option<Arc<tessera_catalog::Batch>>,
     files_made: AtomicU64,
+    /// The name of the draft that it goes to.
+    pub draft: Option<String>,
 }
 
 /// A batch whose chunks have been written.
@@ -58,6 +62,23 @@ struct Unsaved {
     read_at: Option<Instant>,
     /// While it is a replacement that keeps stored blank nodes.
     closing: Option<Closing>,
+    draft: Option<ToDraft>,
+    update: Option<String>,
+}
+
+impl Unsaved {
+    /// The record that has its id.
+    fn namesake<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<tessera_catalog::Batch>> {
+        catalog.batch_seen_from(self.draft.as_ref().map(|it| &*it.name), &self.id)
+    }
+
+    fn command(&self, job: JobId, after: Option<u64>) -> Command {
+        let (batch, upload) = (self.id.clone(), Box::new(Upload { if_after: after, ..self.upload.clone() }));
+        match self.draft.clone() {
+            Some(draft) => Command::SaveInDraft { draft, job, batch, upload, request: self.update.clone() },
+            None => Command::SaveBatch { job, batch, upload },
+        }
+    }
 }
 
 /// The last chunks of a replacement, which have its blank nodes.
@@ -95,7 +116,7 @@ impl Uploads {
             }
             None => match self.receive(new, opening, pieces, state.clone()).await {
                 Ok((false, batch)) => {
-                    self.compare(&id, graph.as_deref(), &state.sent).await.map(|()| (false, batch))
+                    self.compare(&id, graph.as_deref(), &state).await.map(|()| (false, batch))
                 }
                 outcome => outcome,
             },
@@ -114,16 +135,24 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
-        let NewBatch { id, kind, graph, sender, imports, request, condition, is_patient, .. } = new;
+        let NewBatch {
+            id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
+        } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.job.is_none() {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             *state.sent.whole.lock() = Some(sent);
-            return self.repeat(&id, ContentHash::new(&source).followed_by(sent).to_bytes()).await;
+            return self
+                .repeat(state.draft.as_deref(), &id, ContentHash::new(&source).followed_by(sent).to_bytes())
+                .await;
         }
         record::check_imports(&imports)?;
         // The catalog would refuse it too, but only after all of it was sent.
-        if kind != BatchKind::Add && !is_patient && self.node.consensus.local().purge.is_some() {
+        if kind != BatchKind::Add
+            && !is_patient
+            && draft.is_none()
+            && self.node.consensus.local().purge.is_some()
+        {
             return Err(Refusal::Purging.into());
         }
 
@@ -138,7 +167,7 @@ impl Uploads {
             let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
             chunks.extend(self.digest_all(rest, &state, AS_IT_IS).await?.1);
         } else if !held.chunks.is_empty() {
-            let labels = Arc::new(self.labels(&id, state.content.graph.clone(), held).await?);
+            let labels = Arc::new(self.labels(&id, &state, held).await?);
             closing = Some(Closing { labels, state: state.clone(), first: chunks.len(), known: None });
         }
 
@@ -157,7 +186,7 @@ impl Uploads {
             self.node.config.memory().imports(),
         )?;
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        let mut batch = Unsaved { id, job: state.job, upload, read_at: None, closing };
+        let mut batch = Unsaved { id, job: state.job, upload, read_at: None, closing, draft, update };
         self.write_closing(&mut batch, true).await?;
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
@@ -203,7 +232,7 @@ impl Uploads {
             let passed = test().await;
             // An earlier try, saved meanwhile, may be just why it fails.
             if self.node.consensus.local().batches.contains_key(&batch.id) {
-                return self.repeat(&batch.id, batch.upload.content_hash).await;
+                return self.repeat(None, &batch.id, batch.upload.content_hash).await;
             }
             batch.upload.if_at = Some(passed?);
             match self.save(batch, None, is_patient).await {
@@ -225,7 +254,7 @@ impl Uploads {
         for _ in 0..LATER_TESTS_MAX {
             let passed = test(sequence, is_empty).await;
             if self.node.consensus.local().batches.contains_key(&batch.id) {
-                return self.repeat(&batch.id, batch.upload.content_hash).await;
+                return self.repeat(None, &batch.id, batch.upload.content_hash).await;
             }
             sequence = passed?;
             match self.save(batch, Some(sequence), false).await {
@@ -270,8 +299,20 @@ impl Uploads {
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        self.save(&mut Unsaved { id, job: state.job, upload, read_at: None, closing: None }, None, false)
-            .await
+        self.save(
+            &mut Unsaved {
+                id,
+                job: state.job,
+                upload,
+                read_at: None,
+                closing: None,
+                draft: None,
+                update: None,
+            },
+            None,
+            false,
+        )
+        .await
     }
 
     /// Waits for a turn among the uploads, and opens a job unless the batch is saved and can be read. One that is not `new` is being restored.
@@ -285,7 +326,8 @@ impl Uploads {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
         let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog().await?;
-        let saved = catalog.batches.get(id);
+        let draft = new.and_then(|new| Some(new.draft.as_ref()?.name.clone()));
+        let saved = catalog.batch_seen_from(draft.as_deref(), id);
         let unreadable = match saved {
             Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
             _ => None,
@@ -313,14 +355,20 @@ impl Uploads {
             job: job.as_ref().map(OpenJob::id),
             unreadable,
             files_made: AtomicU64::new(0),
+            draft,
         };
         Ok((turn, job, Arc::new(state)))
     }
 
     /// The outcome for a batch that was saved before.
-    async fn repeat(&self, id: &str, content_hash: [u8; 32]) -> Result<(bool, Batch), Error> {
+    async fn repeat(
+        &self,
+        draft: Option<&str>,
+        id: &str,
+        content_hash: [u8; 32],
+    ) -> Result<(bool, Batch), Error> {
         let catalog = self.node.consensus.local();
-        let saved = catalog.batch(id)?;
+        let saved = catalog.batch_in(draft, id)?;
         if content_hash != saved.content_hash {
             return Err(Refusal::Conflict(id.to_owned()).into());
         }
@@ -415,14 +463,17 @@ impl Uploads {
 
     async fn propose(
         &self,
-        Unsaved { id, job, upload, read_at, .. }: &mut Unsaved,
+        batch: &mut Unsaved,
         after: Option<u64>,
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {
-        let Some(job) = *job else { return self.repeat(id, upload.content_hash).await };
+        let Some(job) = batch.job else {
+            return self.repeat(None, &batch.id, batch.upload.content_hash).await;
+        };
         failpoint("upload-before-save");
         let (mut first_try, mut may_be_saved) = (None, false);
         loop {
+            let Unsaved { upload, read_at, .. } = batch;
             let mut files = Vec::from_iter(upload.chunks.iter_mut().map(|chunk| &mut chunk.file));
             if read_at.is_none_or(|at| at.elapsed() > READ_AGAIN_AFTER) {
                 self.read_back(files).await?;
@@ -433,17 +484,16 @@ impl Uploads {
                 self.read_back(files).await?;
             }
             let started = *first_try.get_or_insert_with(Instant::now);
-            let upload = Box::new(Upload { if_after: after, ..upload.clone() });
-            let save = Command::SaveBatch { job, batch: id.clone(), upload };
-            match self.node.consensus.propose(save).await {
+            match self.node.consensus.propose(batch.command(job, after)).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");
                     let is_ours = |saved: &Arc<tessera_catalog::Batch>| {
                         saved.chunks.iter().all(|it| it.file.job == job)
                     };
                     let created = created
-                        || (may_be_saved && self.node.consensus.local().batches.get(id).is_some_and(is_ours));
-                    return Ok((created, Batch { batch: id.clone(), triples, version, sequence }));
+                        || (may_be_saved
+                            && batch.namesake(&self.node.consensus.local()).is_some_and(is_ours));
+                    return Ok((created, Batch { batch: batch.id.clone(), triples, version, sequence }));
                 }
                 Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),

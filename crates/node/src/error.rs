@@ -40,6 +40,9 @@ pub enum Error {
     /// The condition of a request does not hold.
     #[error("{0}")]
     Unmet(String),
+    /// The request does not fit the state that the cluster is in.
+    #[error("{0}")]
+    Conflict(String),
     /// A disk, the network or another node failed, or was busy. Trying again may help.
     #[error("{0}")]
     Unavailable(String),
@@ -69,7 +72,11 @@ impl Error {
     pub fn is_rejection(&self) -> bool {
         match self {
             Self::Refused(refusal) => !refusal.retry_may_help(),
-            Self::BadInput { .. } | Self::NotFound(_) | Self::Gone(_) | Self::Unmet(_) => true,
+            Self::BadInput { .. }
+            | Self::NotFound(_)
+            | Self::Gone(_)
+            | Self::Unmet(_)
+            | Self::Conflict(_) => true,
             Self::Query(error) => matches!(
                 error,
                 QueryError::BadQuery(_)

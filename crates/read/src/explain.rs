@@ -18,7 +18,7 @@ use crate::batches::batches_in;
 use crate::gate::SenderId;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
 use crate::stream::{Output, output};
-use crate::versions::{VersionReader, Versions};
+use crate::versions::{VersionReader, Versions, dropped};
 
 /// With its origins, a larger proof waits until there is room for it.
 const SMALL_PROOF_BYTES: usize = 1 << 20;
@@ -47,7 +47,10 @@ impl Queries {
         let _until_answered = reader.closure.clone();
         let turn = self.versions.admission.export().await?;
         let _stop = reader.stop_on_drop();
-        let rules = catalog.rules_of(&catalog.main.versions[&version]).clone();
+        let rules = catalog
+            .rules_of(catalog.version(version).ok_or_else(|| Error::unavailable(dropped(version)))?)
+            .clone();
+        let name = reader.name.clone();
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(SenderId::default()).await?);
         let prove = spawn_blocking(move || {
             let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;
@@ -83,7 +86,7 @@ impl Queries {
             }
             Verdict::Absent => Ok(None),
             Verdict::Unfounded => Err(Error::internal(format!(
-                "version {version} has the fact, but it has no proof; run `tessera verify`"
+                "{name} has the fact, but it has no proof; run `tessera verify`"
             ))),
         }
     }
@@ -149,16 +152,19 @@ fn origins(
 
 /// Tells which of a version's batches has put a triple in a graph.
 pub(crate) struct Senders<'a> {
-    batches: Vec<(&'a String, &'a Arc<Batch>)>,
+    batches: Vec<(&'a String, Arc<Batch>)>,
     /// The sequence number of the last replacement of each graph.
-    replaced: HashMap<&'a Option<String>, u64>,
+    replaced: HashMap<Option<String>, u64>,
 }
 
 impl<'a> Senders<'a> {
     pub fn of(catalog: &'a Catalog, version: u64) -> Self {
         let batches = batches_in(catalog, version);
         let replacements = batches.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace);
-        Self { replaced: replacements.map(|(_, it)| (&it.source.graph, it.sequence)).collect(), batches }
+        Self {
+            replaced: replacements.map(|(_, it)| (it.source.graph.clone(), it.sequence)).collect(),
+            batches,
+        }
     }
 
     /// The sequence number of the batch whose addition stands, if `graph` has held the triple `since` some batch.

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::{io, thread};
 
-use tessera_catalog::ChangeRoute;
+use tessera_catalog::{Catalog, ChangeRoute};
 use tessera_failpoints::failpoint;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, now_ms};
@@ -15,7 +15,7 @@ use crate::admission::QUEUE_TIME_MAX;
 use crate::change_log::NetChanges;
 use crate::gate::SenderId;
 use crate::stream::{Output, output};
-use crate::versions::{VersionReader, Versions, find_version};
+use crate::versions::{ClosureName, VersionReader, Versions, Wanted, find_version};
 
 /// Each mostly waits for the owners.
 const EXPORT_THREADS: usize = 4;
@@ -24,31 +24,28 @@ const EXPORT_THREADS: usize = 4;
 const TURN_BYTES_MAX: usize = 32 << 10;
 
 impl Versions {
-    /// The triples of `version` or the latest, and the number of that.
-    pub async fn export(self: &Arc<Self>, version: Option<u64>, form: Form) -> Result<(u64, Output), Error> {
-        let reader = self.open(version).await?;
-        let version = reader.version;
+    /// The triples of a closure, and its name.
+    pub async fn export(
+        self: &Arc<Self>,
+        wanted: Wanted,
+        form: Form,
+    ) -> Result<(ClosureName, Output), Error> {
+        let reader = self.open(wanted).await?;
+        let name = reader.name.clone();
         let output = self.stream(vec![reader], move |closures, threads, mut out| {
             closures[0].export(form, threads, &mut out).map(drop)
         });
-        Ok((version, output.await?))
+        Ok((name, output.await?))
     }
 
-    /// The patch that leads to version `number` or the latest, by default from the one before it. Also gives its number.
+    /// The patch that leads to a closure, and its name. By default it starts from the version before, or from a draft's base.
     pub async fn changes(
         self: &Arc<Self>,
         since: Option<u64>,
-        number: Option<u64>,
+        wanted: Wanted,
         form: Form,
-    ) -> Result<(u64, Output), Error> {
-        let catalog = self.node.catalog().await?;
-        let version = find_version(&catalog, number)?.version;
-        let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
-        let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
-        let gone =
-            || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));
-        let ChangeRoute { steps, compared } =
-            catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
+    ) -> Result<(ClosureName, Output), Error> {
+        let (catalog, since, version, ChangeRoute { steps, compared }) = self.route(since, wanted).await?;
         failpoint("changes-before-hold");
         let is_reversed = since > version;
         let ends =
@@ -70,7 +67,39 @@ impl Versions {
             }
             Ok(changes.finish()?)
         });
-        Ok((version, output.await?))
+        Ok((ClosureName::of(&catalog, version), output.await?))
+    }
+
+    /// The two ends of a patch, and the way from the earlier to the later.
+    async fn route(
+        &self,
+        since: Option<u64>,
+        wanted: Wanted,
+    ) -> Result<(Arc<Catalog>, u64, u64, ChangeRoute), Error> {
+        if wanted.draft.is_some() {
+            let (catalog, preview) = wanted.find(&self.node).await?;
+            let base = catalog.base_of(preview);
+            if since.is_some_and(|since| since != base) {
+                return Err(Error::Conflict(format!(
+                    "a draft is compared only with its base, which is version {base}"
+                )));
+            }
+            return Ok((
+                catalog,
+                base,
+                preview,
+                ChangeRoute { steps: Vec::new(), compared: Some((base, preview)) },
+            ));
+        }
+        let catalog = self.node.catalog().await?;
+        let version = find_version(&catalog, wanted.version)?.version;
+        let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+        let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
+        let gone =
+            || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));
+        let route =
+            catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
+        Ok((catalog, since, version, route))
     }
 
     /// What `write` makes of `readers` on so many threads.

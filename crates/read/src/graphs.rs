@@ -10,28 +10,31 @@ use tessera_rdf::{Action, Chunk, Structures};
 
 use crate::batches::{batches_in, with_chunk};
 use crate::gate::SenderId;
-use crate::versions::{VersionReader, Versions};
+use crate::versions::{VersionReader, Versions, Wanted};
 
 const LISTED_MAX: usize = 10_000;
 
 impl Versions {
-    /// A page of the graphs of `version` or the latest, with their sizes and the batches that last named them.
+    /// A page of the graphs of a closure, with their sizes and the batches that last named them.
     pub async fn graphs(
         self: &Arc<Self>,
-        version: Option<u64>,
+        wanted: Wanted,
         from: u64,
         limit: Option<usize>,
     ) -> Result<Graphs, Error> {
-        let reader = self.open(version).await?;
+        let reader = self.open(wanted).await?;
+        let shown = reader.name.version;
         let _permit = self.admission.export().await?;
         reader.mark_heavy();
         let (version, limit) = (reader.version, limit.unwrap_or(LISTED_MAX).clamp(1, LISTED_MAX));
         let page = reader.run(move |closure| closure.graph_page(from, limit)).await?;
 
         let catalog = self.node.consensus.local();
-        let named = batches_in(&catalog, version).into_iter();
-        let last: HashMap<_, _> =
-            named.filter_map(|(id, batch)| Some((batch.source.graph.as_ref()?, (id, batch)))).collect();
+        let named = batches_in(&catalog, version);
+        let last: HashMap<_, _> = named
+            .iter()
+            .filter_map(|(id, batch)| Some((batch.source.graph.as_ref()?, (id, batch))))
+            .collect();
         let listed = |(graph, triples): (Option<String>, u64)| {
             let last_batch = graph.as_ref().and_then(|graph| last.get(graph));
             ListedGraph {
@@ -40,7 +43,7 @@ impl Versions {
                 triples,
             }
         };
-        Ok(Graphs { version, graphs: page.graphs.into_iter().map(listed).collect(), next: page.next })
+        Ok(Graphs { version: shown, graphs: page.graphs.into_iter().map(listed).collect(), next: page.next })
     }
 
     /// [`Closure::add_structures`](tessera_query::Closure::add_structures) in the latest version, whose number it also gives.
@@ -68,17 +71,33 @@ impl Versions {
         // A purge leaves no trace of what was deleted.
         let record = catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
         let reader = self.open_in(&catalog, Some(version)).ok()?;
-        let counted = async {
-            let refilled = self.refilled_by(record).await?;
-            reader.run(move |closure| closure.effect_of(sequence, &refilled)).await
-        };
-        let counted = counted.await;
-        let effect =
-            counted.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()?;
+        let effect = self.count_effect(reader, record, sequence).await?;
         let (proposer, command) =
             (self.node.clone(), Command::NoteEffect { batch: batch.batch.clone(), effect });
         self.node.spawn("noting an effect", async move { drop(proposer.propose(command).await) });
         Some(effect)
+    }
+
+    /// What the batch `id` of a draft did in the closure of `reader`.
+    pub async fn effect_in_draft(&self, reader: VersionReader, id: &str) -> Option<Effect> {
+        let catalog = self.node.consensus.local();
+        let own = catalog.batches_of_preview(catalog.previews.get(&reader.version)?, Vec::new());
+        let (_, record) = own.into_iter().find(|(other, _)| *other == id)?;
+        record.purged.is_none().then_some(())?;
+        self.count_effect(reader, &record, record.sequence).await
+    }
+
+    async fn count_effect(
+        &self,
+        reader: VersionReader,
+        record: &tessera_catalog::Batch,
+        sequence: u64,
+    ) -> Option<Effect> {
+        let counted = async {
+            let refilled = self.refilled_by(record).await?;
+            reader.run(move |closure| closure.effect_of(sequence, &refilled)).await
+        };
+        counted.await.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()
     }
 
     /// The graphs that a patch clears and then adds to, as terms. `None` is the unnamed one.

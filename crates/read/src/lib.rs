@@ -8,6 +8,7 @@ mod admission;
 mod audit;
 mod batches;
 mod change_log;
+mod draft_checks;
 mod explain;
 mod export;
 mod gate;
@@ -33,7 +34,7 @@ pub use self::{
     explain::ProofFormat,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
-    versions::{VersionReader, Versions, find_version},
+    versions::{ClosureName, VersionReader, Versions, Wanted, find_version, start_draft_run, until_ended},
 };
 
 const RELEASE_EVERY: Duration = Duration::from_secs(1);

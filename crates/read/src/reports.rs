@@ -37,16 +37,16 @@ pub(crate) async fn keep_noting(versions: Arc<Versions>) {
     }
 }
 
-/// The latest run that lacks its changes though its version can still be read, and that version.
+/// The latest run that lacks its changes though its closure can still be read, and that closure.
 fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
-    let published = catalog.reports.iter().rev().filter(|(_, report)| report.has_made_version());
-    let mut kept = published.filter(|(_, report)| catalog.is_readable(report.version));
-    kept.find(|(_, report)| report.changes.is_none()).map(|(run, report)| (*run, report.version))
+    let lacking = catalog.all_reports().filter(|(_, report)| report.changes.is_none());
+    lacking.filter_map(|(run, _)| Some((*run, catalog.closure_made_by(*run)?))).max()
 }
 
 async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
     let node = &versions.node;
-    let since = catalog.main.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let before = || catalog.main.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let since = catalog.previews.get(&version).map_or_else(before, |preview| preview.base);
     let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
     for reader in [&earlier, &later] {
@@ -56,7 +56,8 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let same_ids = catalog.have_same_ids(since, version);
     let _stop = earlier.stop_on_drop();
     let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
-    let rules = match RuleSet::parse(catalog.rules_of(&catalog.main.versions[&version])) {
+    let rules = match RuleSet::parse(catalog.rules_of(catalog.version(version).expect("it has been opened")))
+    {
         Ok(rules) => rules,
         Err(problem) => return give_up(node, run, problem.to_string()).await,
     };

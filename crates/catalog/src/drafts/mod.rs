@@ -6,6 +6,7 @@
 
 mod previews;
 mod publication;
+mod queue;
 mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::previews::{Preview, is_preview};
 pub use self::publication::PublishedDraft;
-pub(crate) use self::runs::{DraftRun, WaitingRun};
-use crate::{Batch, Catalog, JobId, Outcome, Refusal, Report, Rules, Upload, read_map};
+pub(crate) use self::queue::WaitingRun;
+pub(crate) use self::runs::DraftRun;
+use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, Upload, read_map};
 
 /// Each keeps the closure of its base from being dropped, and every command looks at them all.
 const DRAFTS_MAX: usize = 256;
@@ -38,7 +40,7 @@ pub struct Draft {
     pub base: u64,
     /// The reports of its last few runs, and of those that have not ended.
     pub reports: BTreeMap<u64, Arc<Report>>,
-    /// The last sequence number that its base accounts for. In its closure its own batches count on from there.
+    /// No batch of its base has a higher sequence number. In its closure its own batches count on from there.
     pub(crate) base_sequence: u64,
     /// The number of its last [`Preview`].
     pub(crate) preview: Option<u64>,
@@ -85,7 +87,8 @@ pub struct ToDraft {
     pub sender: String,
     /// When, in Unix time.
     pub at_ms: u64,
-    /// The change is refused unless this is still the [closure of the draft](Catalog::closure_of_draft).
+    /// The change is refused unless this is still the [closure of the draft](Catalog::closure_of_draft). A new draft
+    /// takes it as its base.
     pub if_closure: Option<u64>,
 }
 
@@ -127,6 +130,13 @@ impl Draft {
         contents
     }
 
+    fn batch_mut(&mut self, id: &str) -> (&mut Batch, &mut Option<DraftUpdate>) {
+        match Arc::make_mut(&mut self.changes[&self.positions[id]]) {
+            DraftChange::Batch { record, update, .. } => (Arc::make_mut(record), update),
+            _ => unreachable!("the position is that of a batch"),
+        }
+    }
+
     fn push(&mut self, change: DraftChange) {
         if let DraftChange::Batch { id, .. } = &change {
             self.positions.insert(id.clone(), self.changes.len());
@@ -160,6 +170,11 @@ impl Catalog {
         self.batches.get(id).or_else(|| self.drafts.get(draft?)?.batch(id))
     }
 
+    /// The same, or why there is none.
+    pub fn batch_in(&self, draft: Option<&str>, id: &str) -> Result<&Batch, Refusal> {
+        self.batch_seen_from(draft, id).map_or_else(|| self.batch(id), |batch| Ok(batch))
+    }
+
     /// The batches of all drafts.
     pub fn draft_batches(&self) -> impl Iterator<Item = (&String, &Arc<Batch>)> {
         self.drafts.values().flat_map(|draft| draft.contents().batches)
@@ -187,6 +202,22 @@ impl Catalog {
             (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
         self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });
         Ok(outcome)
+    }
+
+    pub(crate) fn refill_in_draft(
+        &mut self,
+        name: &str,
+        (job, id): (JobId, &str),
+        new: &[NewChunk],
+    ) -> Result<(), Refusal> {
+        self.finish(job)?;
+        let mut chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
+        let (batch, _) = self.draft_mut(name).batch_mut(id);
+        std::mem::swap(&mut batch.chunks, &mut chunks);
+        batch.replaces = chunks.first().map(|chunk| chunk.file);
+        chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        self.forget_closure_of(name, &format!("batch {id} was refilled"));
+        Ok(())
     }
 
     pub(crate) fn withdraw_in_draft(&mut self, to: &ToDraft, id: &String) -> Result<(), Refusal> {
@@ -221,7 +252,8 @@ impl Catalog {
         }
         let closure = match self.drafts.get(&to.name) {
             Some(draft) => self.closure_of_draft(draft, None),
-            None => Some(self.latest().version),
+            // Live updates must not keep a new draft from its first change.
+            None => to.if_closure.filter(|read| self.is_readable(*read) && *read >= self.last_purge.version),
         };
         if to.if_closure.is_some() && to.if_closure != closure {
             return Err(Refusal::Changed(self.latest().version));
@@ -235,6 +267,9 @@ impl Catalog {
             let draft = Draft { id, owner, created_ms: to.at_ms, ..Draft::default() };
             self.drafts.insert(to.name.clone(), Arc::new(draft));
             self.rebase(&to.name);
+            if let Some(read) = closure {
+                self.draft_mut(&to.name).base = read;
+            }
         }
         Ok(self.draft_mut(&to.name))
     }

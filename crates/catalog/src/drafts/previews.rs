@@ -52,6 +52,25 @@ impl Catalog {
         if changes == 0 { Some(draft.base) } else { previews.find(has_them) }
     }
 
+    /// The number of a closure that has at least so many `changes` of a draft.
+    pub fn closure_with_at_least(&self, draft: &Draft, changes: usize) -> Option<u64> {
+        let counts = draft.preview.iter().chain(&draft.earlier_preview).map(|it| self.previews[it].changes);
+        self.closure_of_draft(draft, Some(counts.max()?.max(changes)))
+    }
+
+    /// The version that a closure is, or builds on.
+    pub fn base_of(&self, number: u64) -> u64 {
+        self.previews.get(&number).map_or(number, |preview| preview.base)
+    }
+
+    /// The number of the closure that a run has made, if that can still be read.
+    pub fn closure_made_by(&self, run: u64) -> Option<u64> {
+        match self.reports.get(&run) {
+            Some(live) => (live.has_made_version() && self.is_readable(live.version)).then_some(live.version),
+            None => self.previews.iter().find(|(_, preview)| preview.run == run).map(|(number, _)| *number),
+        }
+    }
+
     /// Whether this snapshot is late enough to know of a version or preview, even if that has been dropped.
     pub fn has_heard_of(&self, number: u64) -> bool {
         match number.checked_sub(FIRST_NUMBER) {

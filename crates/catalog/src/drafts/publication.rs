@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Catalog, JobId, Purpose, Refusal, Report, RunState};
+use crate::{Batch, Catalog, DraftContents, JobId, Purpose, Refusal, Report, RunState};
 
 /// What the record of a version says of the draft that it came from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,34 @@ impl Catalog {
         purged.map_or(Ok(()), |id| Err(Refusal::Purged(id.clone())))
     }
 
+    /// This catalog as it would be if the batches and withdrawals of a `draft` had just been saved as live ones. It is for looking
+    /// at records: no command is ever applied to it.
+    pub fn with_draft(self: Arc<Self>, draft: Option<&str>) -> Arc<Self> {
+        let Some(draft) = draft.and_then(|name| self.drafts.get(name)) else { return self };
+        let mut view = Self::clone(&self);
+        view.append(&draft.contents());
+        Arc::new(view)
+    }
+
+    fn append(&mut self, contents: &DraftContents) {
+        let version = self.next_version();
+        for (id, batch) in &contents.batches {
+            self.last_sequence += 1;
+            let withdrawn = contents.withdrawn.contains(id).then_some(version);
+            self.record_batch(
+                id,
+                Batch { sequence: self.last_sequence, version, withdrawn, ..Batch::clone(batch) },
+            );
+        }
+        for id in &contents.withdrawn {
+            if let Some(batch) =
+                self.batch(id).ok().filter(|it| it.withdrawn.is_none() && it.purged.is_none())
+            {
+                self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
+            }
+        }
+    }
+
     pub(crate) fn publish_draft(
         &mut self,
         job: JobId,
@@ -73,18 +101,13 @@ impl Catalog {
         self.remove_draft(&published.name, published.id)?;
         self.close(job);
         let contents = draft.contents();
-        for (id, batch) in contents.batches {
-            self.last_sequence += 1;
-            self.free_id_in_drafts(id, self.last_sequence);
-            self.record_batch(id, Batch { sequence: self.last_sequence, version, ..Batch::clone(batch) });
-        }
-        for id in contents.withdrawn {
-            let batch = self.batch(id)?;
-            if batch.withdrawn.is_none() && (batch.purged.is_none() || batch.version == version) {
-                self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
+        contents.batches.iter().for_each(|(id, _)| self.free_id_in_drafts(id, version));
+        self.append(&contents);
+        contents.withdrawn.iter().for_each(|id| {
+            if self.batch(id).is_ok_and(|batch| batch.withdrawn == Some(version)) {
                 self.give_up_if_lost(id);
             }
-        }
+        });
         if let Some(rules) = contents.rules {
             self.check_own_id(rules)?;
             self.change_rules(rules, at_ms);

@@ -1,4 +1,4 @@
-//! The runs of drafts. They take the side slot one after another, in the order in which they were asked for.
+//! What the run of a draft starts from, takes in and leaves.
 //!
 //! Invariant: a preview is recorded only by the open attempt, at a fixpoint of exactly the batches of the draft's base and the
 //! changes that the run began with. So a draft takes further changes at any time, and needs no seal.
@@ -11,12 +11,7 @@ use super::previews::number_of;
 use super::{Draft, DraftContents, Preview};
 use crate::Slot::Side;
 use crate::changesets::to_forget;
-use crate::{
-    Batch, Catalog, Changeset, ClosureFiles, FileId, Refusal, Report, Rules, Run, RunState, Version,
-};
-
-/// Of one draft's runs that have ended.
-const REPORTS_KEPT: usize = 4;
+use crate::{Batch, Catalog, Changeset, ClosureFiles, FileId, Rules, Run, RunState, Version};
 
 /// The run in the side slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,17 +19,9 @@ pub(crate) struct DraftRun {
     pub run: Run,
     pub draft: String,
     /// How many of the draft's changes it takes in.
-    changes: usize,
+    pub changes: usize,
     /// The parts and the result of each merge since it began. Its closure takes them over, or it would keep the parts alone.
     pub merges: Vec<(Vec<FileId>, FileId)>,
-}
-
-/// A run that waits for the side slot.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WaitingRun {
-    draft: String,
-    /// By default it takes in all that the draft has when its turn comes.
-    changes: Option<usize>,
 }
 
 impl DraftContents<'_> {
@@ -48,41 +35,6 @@ impl Catalog {
     /// The draft that a recent run is of, with its name.
     pub fn draft_of_run(&self, run: u64) -> Option<(&String, &Arc<Draft>)> {
         self.drafts.iter().find(|(_, draft)| draft.reports.contains_key(&run))
-    }
-
-    pub(crate) fn start_draft_run(
-        &mut self,
-        name: &str,
-        (rebase, changes): (bool, Option<usize>),
-        at_ms: u64,
-    ) -> Result<u64, Refusal> {
-        if self.is_restoring() {
-            return Err(Refusal::Restoring);
-        }
-        if self.draft(name)?.base != self.latest().version && rebase {
-            self.rebase(name);
-        }
-        let draft = self.draft(name)?;
-        let count = changes.unwrap_or(draft.changes.len());
-        if count > draft.changes.len() {
-            return Err(Refusal::Superseded);
-        }
-        let wanted = WaitingRun { draft: name.to_owned(), changes };
-        let preview = self.closure_of_draft(draft, changes).and_then(|number| self.previews.get(&number));
-        let done = preview.map(|it| it.run).filter(|run| draft.reports.contains_key(run));
-        let running = self.side.as_ref().filter(|side| side.draft == name && side.changes == count);
-        let waiting = self.waiting_runs.iter().find(|(_, it)| **it == wanted);
-        if let Some(run) = done.or(running.map(|side| side.run.id)).or(waiting.map(|(run, _)| *run)) {
-            return Ok(run);
-        }
-        let report = Report { version: draft.base, started_ms: at_ms, ..Report::default() };
-        let run = self.new_run_id();
-        let reports = &mut self.draft_mut(name).reports;
-        let oldest = reports.keys().nth_back(REPORTS_KEPT - 1).copied().unwrap_or(0);
-        reports.retain(|run, report| *run >= oldest || report.state == RunState::Running);
-        reports.insert(run, Arc::new(report));
-        self.waiting_runs.insert(run, wanted);
-        Ok(run)
     }
 
     /// Makes the latest version the base of a draft, which loses its closure. A run of it starts again.
@@ -99,6 +51,7 @@ impl Catalog {
     pub(crate) fn forget_closure_of(&mut self, name: &str, reason: &str) {
         let draft = self.draft_mut(name);
         (draft.preview, draft.earlier_preview) = (None, None);
+        self.forget_paused_work(name);
         if self.is_running(name) {
             self.end_attempt(Side, reason);
             self.note_lost_work(Side, reason);
@@ -107,28 +60,15 @@ impl Catalog {
         self.drop_old_versions();
     }
 
-    /// Gives the latest version as their base to the drafts that have lost their own, and begins the run whose turn has come.
-    pub(crate) fn advance_drafts(&mut self) {
-        if self.drafts.is_empty() || self.is_restoring() || self.has_lost_history() {
-            return;
-        }
-        for (name, draft) in &self.drafts.clone() {
-            let is_kept = draft.base >= self.last_purge.version && self.closure(draft.base).is_some();
-            if !is_kept && draft.base != self.latest().version {
-                self.rebase(name);
-            }
-        }
-        while self.side.is_none()
-            && let Some((id, WaitingRun { draft, changes })) = self.waiting_runs.pop_first()
-        {
-            let changes = changes.unwrap_or(self.drafts[&draft].changes.len());
-            let is_done = self.closure_of_draft(&self.drafts[&draft], Some(changes)).is_some();
-            self.side = Some(DraftRun { run: Run::new(id), draft, changes, merges: Vec::new() });
-            self.go_to_start();
-            if is_done {
-                let at_ms = self.report_mut(Side).started_ms;
-                self.end_run(Side, "", RunState::Published, at_ms);
-            }
+    /// Puts a run into the side slot, and ends it at once if the draft has that closure already.
+    pub(super) fn begin_draft_run(&mut self, id: u64, draft: String, changes: Option<usize>) {
+        let changes = changes.unwrap_or(self.drafts[&draft].changes.len());
+        let is_done = self.closure_of_draft(&self.drafts[&draft], Some(changes)).is_some();
+        self.side = Some(DraftRun { run: Run::new(id), draft, changes, merges: Vec::new() });
+        self.go_to_start();
+        if is_done {
+            let at_ms = self.report_mut(Side).started_ms;
+            self.end_run(Side, "", RunState::Published, at_ms);
         }
     }
 
@@ -217,18 +157,5 @@ impl Catalog {
         self.report_mut(Side).details = details.to_owned();
         self.end_run(Side, "fixpoint", RunState::Published, at_ms);
         self.drop_old_previews();
-    }
-
-    pub(crate) fn cancel_waiting_run(&mut self, run: u64, at_ms: u64) {
-        self.waiting_runs.remove(&run);
-        let report = self.report_of_mut(run).expect("a run that waits has a report");
-        (report.state, report.ended_ms) = (RunState::Cancelled, Some(at_ms));
-    }
-
-    pub(super) fn end_runs_of(&mut self, name: &str) {
-        self.waiting_runs.retain(|_, waiting| waiting.draft != name);
-        if self.is_running(name) {
-            self.end_run(Side, "the draft is gone", RunState::Cancelled, 0);
-        }
     }
 }

@@ -3,7 +3,7 @@
 use tessera_api::{CopyCounts, Status};
 use tessera_client::{Client, Method};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, DraftConnection};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::progress::Progress;
@@ -33,7 +33,7 @@ pub enum Args {
         #[arg(required = true)]
         rules: Vec<String>,
         #[command(flatten)]
-        connection: Connection,
+        connection: DraftConnection,
     },
     /// Set the SHACL shapes against which versions are validated, in the place of any others
     Shapes {
@@ -100,7 +100,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Remove { node, connection } => remove(&connection.client()?, &node)?,
         Args::Rules { rules, connection } => {
             let sets = super::init::rule_sets(&rules)?;
-            connection.client()?.call(Method::PUT, &["admin", "rules"], |it| it.json(&sets))?
+            let status = connection.client()?.call(Method::PUT, &["admin", "rules"], |it| it.json(&sets))?;
+            if let Some(name) = connection.draft {
+                return print(format!("draft {name} has the rules {}", rules.join(" + ")));
+            }
+            status
         }
         Args::Shapes { clear: true, connection, .. } => {
             connection.client()?.call(Method::DELETE, &["admin", "shapes"], |it| it)?

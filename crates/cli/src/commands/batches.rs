@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tessera_api::{BatchKind, ListedBatch, Source};
 use tessera_client::Method;
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::output::print;
 use crate::table::table;
 use crate::units::{count, size};
@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tessera_client::{Client, Error, Form, Stream};
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::output::{Content, Output, can_be_taken_back};
 use crate::progress::Progress;
 use crate::units::size;
@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 #[derive(clap::Args)]
@@ -52,7 +52,10 @@ fn download(
 ) -> anyhow::Result<()> {
     content.compression_in(&args.output)?;
     let client = args.connection.client()?;
-    let version = client.version(args.version)?.version;
+    let version = match client.draft() {
+        Some(name) => args.version.unwrap_or(client.find_draft(name)?.base),
+        None => client.version(args.version)?.version,
+    };
     let form = if args.canonical { Form::Canonical } else { Form::Expanded };
     let write = |show: &dyn Fn(u64)| {
         copy(open(&client, version, form)?, Output::create(&args.output, content)?, show)

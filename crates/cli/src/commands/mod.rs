@@ -7,6 +7,7 @@ mod batches;
 mod bench;
 mod completions;
 mod demo;
+mod draft;
 mod erase;
 mod explain;
 mod export;
@@ -69,6 +70,9 @@ pub enum Command {
     Queries(queries::Args),
     /// Change the data with a SPARQL update, and wait for a version that holds it
     Update(update::Args),
+    /// List, publish or discard drafts: changes that nobody else sees until they are published together
+    #[command(subcommand)]
+    Draft(draft::Args),
     /// Find things by their labels and synonyms
     Search(search::Args),
     /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
@@ -129,6 +133,7 @@ impl Command {
             Self::Query(args) => query::run(args),
             Self::Queries(args) => queries::run(args),
             Self::Update(args) => update::run(args),
+            Self::Draft(args) => draft::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),

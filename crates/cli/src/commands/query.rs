@@ -7,7 +7,7 @@ use std::time::Instant;
 use tessera_api::Prefixes;
 use tessera_client::{Client, Form, PlanDetail, Query, Stream};
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::exit::bad_input;
 use crate::output::{Output, print};
 use crate::table::table;
@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -101,7 +101,8 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
     if answer.media_type() != TSV {
         return copy(answer);
     }
-    let version = answer.version().map_or(String::new(), |version| format!(" from version {version}"));
+    let draft = client.draft().map_or(String::new(), |name| format!("draft {name} on "));
+    let version = answer.version().map_or(String::new(), |version| format!(" from {draft}version {version}"));
     let mut lines = answer.lines();
     let headings = lines.next().transpose()?.unwrap_or_default();
     if matches!(headings.as_str(), "true" | "false") {

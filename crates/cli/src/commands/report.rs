@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tessera_api::{Changes, Clique, Derivations, IgnoredConstruct, LayerNotes, Run, RunState};
-use tessera_client::Client;
+use tessera_client::{Client, Query};
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::contradictions;
 use crate::output::print;
 use crate::table::table;
@@ -26,13 +26,18 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let run = match args.run {
         Some(run) => run,
+        None if let Some(name) = client.draft() => {
+            // Any read brings the draft's closure up to date, and leaves its base as it is.
+            client.query(&Query { query: "ASK {}".into(), ..Query::default() }, "*/*")?;
+            client.find_draft(name)?.run.context("the draft has changed meanwhile")?
+        }
         None => client.status()?.last_run.context("there has been no run yet")?,
     };
     show(&client, &client.await_changes(run, WAIT)?, args.json)
@@ -55,6 +60,15 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
         RunState::Cancelled => return print(format!("run {run} was cancelled in round {round}")),
         RunState::Published => {}
     }
+    if let Some(name) = &report.draft {
+        let triples =
+            Some(client.find_draft(name)?).filter(|it| it.run == Some(*run)).and_then(|it| it.triples);
+        let size = triples.map(|it| format!(": {} triples in canonical form", count(it))).unwrap_or_default();
+        print(format!(
+            "computed draft {name} on version {version} in {seconds:.2} s{size}. Nothing was published"
+        ))?;
+        return show_work(report);
+    }
     let triples = count(client.version(Some(*version))?.triples);
     if report.attempts.is_empty() {
         return print(format!(
@@ -62,6 +76,11 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
         ));
     }
     print(format!("published version {version} in {seconds:.2} s: {triples} triples in canonical form"))?;
+    show_work(report)
+}
+
+fn show_work(report: &Run) -> anyhow::Result<()> {
+    let run = report.run;
     if !report.derived_by_rule.is_empty() {
         print(format!("\n{}", rule_table(&report.derived_by_rule)))?;
     }

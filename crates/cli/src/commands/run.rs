@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use tessera_api::{Round, Run, RunState};
 use tessera_client::Client;
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::progress::Progress;
 use crate::units::count;
 
@@ -17,7 +17,7 @@ const CHANGES_WAIT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     /// Start again from the saved batches, rather than from the published closure
-    #[arg(long)]
+    #[arg(long, conflicts_with = "draft")]
     rebuild: bool,
     /// Stop the run in progress, or the one named. Its batches stay saved, and wait for the next run
     #[arg(long, value_name = "RUN", conflicts_with = "rebuild")]
@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -34,6 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(named) = args.cancel {
         let run = match named {
             Some(run) => run,
+            None if let Some(name) = client.draft() => {
+                *client.find_draft(name)?.running.first().context("no run of that draft is in progress")?
+            }
             None => client.status()?.run.context("no run is in progress")?,
         };
         return super::report::show(&client, &client.cancel_run(run)?, args.json);

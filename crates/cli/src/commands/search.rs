@@ -5,7 +5,7 @@ use std::{io::BufRead, time::Instant};
 use tessera_client::{Form, Query};
 
 use super::query::{TSV, show_timed_from};
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 
 const CLOSEST_LABELS: u32 = 1000;
 
@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     version: Option<u64>,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 /// A million things may share a label, so the labels are found first, and then no more things for each than can be shown.

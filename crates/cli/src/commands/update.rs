@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use tessera_api::{Effect, Written};
-use tessera_client::{Form, Update};
+use tessera_client::{Client, Form, Update};
 
-use crate::connection::Connection;
+use crate::connection::{DraftConnection, destination};
 use crate::output::print;
 use crate::units::count;
 
@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long)]
     id: Option<String>,
     /// Refuse it if anything has been saved or withdrawn that this version lacks
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", conflicts_with = "draft")]
     if_version: Option<u64>,
     /// Only save it, for the next run
     #[arg(long)]
@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -56,13 +56,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         same_as: args.canonical.then_some(Form::Canonical),
         timeout: args.timeout,
     };
-    let (written, is_published) =
-        args.connection.client()?.update(&update).map_err(|error| match error.status() {
-            Some(_) => anyhow::Error::from(error),
-            None => anyhow::Error::from(error)
-                .context(format!("it may have been saved, so retry with --id {}", update.batch)),
-        })?;
-    print(if args.json { serde_json::to_string(&written)? } else { describe(&written, is_published) })?;
+    let client = args.connection.client()?;
+    let (written, is_published) = client.update(&update).map_err(|error| match error.status() {
+        Some(_) => anyhow::Error::from(error),
+        None => anyhow::Error::from(error)
+            .context(format!("it may have been saved, so retry with --id {}", update.batch)),
+    })?;
+    print(if args.json {
+        serde_json::to_string(&written)?
+    } else {
+        describe(&client, &written, is_published)
+    })?;
     anyhow::ensure!(
         is_published || args.no_wait,
         "the update is saved, but its run failed or was cancelled. See `tessera report`, and then `tessera run`"
@@ -75,13 +79,12 @@ pub fn new_id(prefix: &str) -> String {
     format!("{prefix}-{}", oxrdf::BlankNode::default().as_str())
 }
 
-fn describe(Written { batch, effect }: &Written, is_published: bool) -> String {
-    let (id, version) = (&batch.batch, batch.version);
+fn describe(client: &Client, Written { batch, effect }: &Written, is_published: bool) -> String {
+    let (id, place) = (&batch.batch, destination(client, batch.version));
     let Some(Effect { added, deleted, still_holding }) = *effect else {
-        return format!("batch {id} is {} version {version}", if is_published { "in" } else { "saved, for" });
+        return format!("batch {id} is {} {place}", if is_published { "in" } else { "saved, for" });
     };
-    let mut text =
-        format!("batch {id} is in version {version}: {} added, {} deleted", count(added), count(deleted));
+    let mut text = format!("batch {id} is in {place}: {} added, {} deleted", count(added), count(deleted));
     if still_holding > 0 {
         text += &format!(
             "\n{} of the triples to delete still hold: they are derived, or asserted elsewhere. See `tessera explain`",

@@ -1,6 +1,6 @@
 //! `tessera withdraw`
 
-use crate::connection::Connection;
+use crate::connection::DraftConnection;
 use crate::output::print;
 
 #[derive(clap::Args)]
@@ -9,12 +9,16 @@ pub struct Args {
     #[arg(required = true, value_name = "BATCH")]
     batches: Vec<String>,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     args.batches.iter().try_for_each(|batch| {
-        print(format!("{batch}: left out from version {} on", client.withdraw(batch)?.version))
+        let version = client.withdraw(batch)?.version;
+        match client.draft() {
+            Some(name) => print(format!("{batch}: left out in draft {name}")),
+            None => print(format!("{batch}: left out from version {version} on")),
+        }
     })
 }

@@ -21,7 +21,7 @@ type Violators = BTreeMap<Id, Vec<Id>>;
 
 impl VersionPair<'_> {
     /// Those of the later version.
-    pub(super) fn contradictions(self, examples_max: usize) -> Result<Vec<Contradictions>> {
+    pub fn contradictions(self, examples_max: usize) -> Result<Vec<Contradictions>> {
         self.to.1.contradictions_since(Some(self.from.1), self.unshared_violators()?, examples_max)
     }
 

@@ -17,10 +17,13 @@ pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// The batches in `version`, in the order in which they take effect.
-pub(crate) fn batches_in(catalog: &Catalog, version: u64) -> Vec<(&String, &Arc<Batch>)> {
-    let is_held = |batch: &Batch| (batch.version..batch.withdrawn.unwrap_or(u64::MAX)).contains(&version);
-    let mut held = Vec::from_iter(catalog.batches.iter().filter(|(_, batch)| is_held(batch)));
+/// The batches in a version or preview, in the order in which they take effect.
+pub(crate) fn batches_in(catalog: &Catalog, version: u64) -> Vec<(&String, Arc<Batch>)> {
+    if let Some(preview) = catalog.previews.get(&version) {
+        return catalog.batches_of_preview(preview, batches_in(catalog, preview.base));
+    }
+    let held = catalog.batches.iter().filter(|(_, batch)| batch.is_held_by(version));
+    let mut held = Vec::from_iter(held.map(|(id, batch)| (id, batch.clone())));
     held.sort_by_key(|(_, batch)| batch.sequence);
     held
 }
@@ -29,7 +32,7 @@ pub(crate) fn batches_in(catalog: &Catalog, version: u64) -> Vec<(&String, &Arc<
 pub(crate) fn chunks(catalog: &Catalog, version: u64) -> Vec<(&String, FileId)> {
     batches_in(catalog, version)
         .into_iter()
-        .flat_map(|(id, batch)| batch.chunks.iter().map(move |chunk| (id, chunk.file)))
+        .flat_map(|(id, batch)| Vec::from_iter(batch.chunks.iter().map(|chunk| (id, chunk.file))))
         .collect()
 }
 

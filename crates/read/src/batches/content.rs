@@ -5,6 +5,7 @@
 use std::io;
 use std::io::Write;
 
+use tessera_catalog::Catalog;
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk};
 use tokio::runtime::Handle;
@@ -15,9 +16,9 @@ use crate::stream::{Output, output};
 
 impl Batches {
     /// The rows of the batch `id`, even if it has been withdrawn.
-    pub async fn content(&self, id: &str) -> Result<Output, Error> {
+    pub async fn content(&self, catalog: &Catalog, id: &str) -> Result<Output, Error> {
         let node = self.versions.node.clone();
-        let batch = node.catalog().await?.batch(id)?.clone();
+        let batch = catalog.batch(id)?.clone();
         if !batch.is_as_sent() {
             return Err(Error::Gone(format!("a purge has rewritten batch {id}")));
         }

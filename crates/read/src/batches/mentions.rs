@@ -23,7 +23,7 @@ use super::origins::{Batches, TIME_MAX, all_batches, finder};
 use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::stream::{Output, output};
-use crate::versions::{VersionReader, Versions};
+use crate::versions::{VersionReader, Versions, Wanted};
 
 /// A portion of the literals of a datatype ends when it has this much.
 const PORTION_BYTES_MAX: usize = 4 << 20;
@@ -57,9 +57,9 @@ impl Call for ListLiterals {
 }
 
 impl Batches {
-    /// What the latest version asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
+    /// What the latest version, or a `draft`, asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
     /// written as the client reads it.
-    pub async fn mentions(&self, asked: Vec<String>) -> Result<Output, Error> {
+    pub async fn mentions(&self, asked: Vec<String>, draft: Option<String>) -> Result<Output, Error> {
         let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut absent = BTreeSet::from_iter(asked.clone());
         let names = move |closure: &Closure| {
@@ -68,12 +68,18 @@ impl Batches {
 
         // No version can list the literals of a datatype, so those come from the chunks.
         let mut wanted = absent.clone();
-        wanted.extend(self.versions.open(None).await?.run(names.clone()).await?);
+        wanted.extend(
+            self.versions
+                .open(Wanted { draft: draft.clone(), ..Wanted::default() })
+                .await?
+                .run(names.clone())
+                .await?,
+        );
         let (catalog, wanted) = (node.consensus.local(), Arc::new(wanted));
         let (in_batches, lists) = in_any_batch(node, &catalog, wanted).await?;
 
-        let reader = self.versions.open(None).await?;
-        let (version, node) = (reader.version, node.clone());
+        let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
+        let (version, node) = (reader.name.version, node.clone());
         reader.mark_heavy();
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
@@ -86,7 +92,7 @@ impl Batches {
 
             out.write_all(br#"{"quads":"#).map_err(Error::unavailable)?;
             let senders = write_quads(&node, &reader, &found, out)?;
-            let catalog = node.consensus.local();
+            let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| Ok(catalog.listed(id, catalog.batch(id)?)));
             let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
             batches.sort_by_key(|listed| listed.batch.sequence);
@@ -135,7 +141,7 @@ async fn in_any_batch(
     terms: Arc<BTreeSet<String>>,
 ) -> Result<(BTreeSet<String>, Vec<ListLiterals>), Error> {
     let mut files = Vec::new();
-    for (id, batch) in catalog.batches.iter().filter(|_| !terms.is_empty()) {
+    for (id, batch) in catalog.batches.iter().chain(catalog.draft_batches()).filter(|_| !terms.is_empty()) {
         for chunk in &batch.chunks {
             let lost = || Error::unavailable(format!("no node that is up has all of batch {id}"));
             files.push((finder(catalog, chunk.file).ok_or_else(lost)?, chunk.file));
@@ -235,7 +241,8 @@ fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
         [*id].into_iter().chain(&batch.source.graph).chain(&batch.source.imports).any(is_wanted)
     });
     let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
-    for files in catalog.rule_sets.values().chain([&catalog.main.rules]) {
+    let of_drafts = catalog.drafts.values().filter_map(|draft| draft.contents().rules);
+    for files in catalog.rule_sets.values().chain([&catalog.main.rules]).chain(of_drafts) {
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
         // A file that cannot be read may have any term.
         if files.iter().any(|file| file.has_any(terms).unwrap_or(true)) && !records.contains(&record) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Chunk};
+use tessera_catalog::{Batch, Catalog, Chunk};
 use tessera_node::{Error, Node};
 use tessera_rdf::{ChunkBuilder, Removals};
 
@@ -26,8 +26,12 @@ type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
     /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
-    pub async fn undoing(&self, id: &str, limit: Option<usize>) -> Result<Output, Error> {
-        let catalog = self.versions.node.catalog().await?;
+    pub async fn undoing(
+        &self,
+        catalog: Arc<Catalog>,
+        id: &str,
+        limit: Option<usize>,
+    ) -> Result<Output, Error> {
         let batch = catalog.batch(id)?.clone();
         let mut later = Vec::from_iter(catalog.batches.iter().filter(|(_, other)| may_undo(other, &batch)));
         later.sort_by_key(|(_, other)| other.sequence);

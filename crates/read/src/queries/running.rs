@@ -97,7 +97,7 @@ impl Running {
         let entry = Arc::new(Registration {
             text: shortened(text),
             sender,
-            version: reader.version,
+            version: reader.name.version,
             started: Instant::now(),
             stop: reader.replicas.cancelled.clone(),
             cancelled_by: OnceLock::new(),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
-use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
+use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId, is_preview};
 use tessera_consensus::OpenJob;
 use tessera_node::Node;
 use tessera_query::{AliasCounts, Caches, Closure, LocalShards, Reply, Shards};
@@ -52,7 +52,9 @@ impl Versions {
     pub(super) fn get(&self, catalog: &Catalog, number: u64) -> Option<Arc<CachedVersion>> {
         let files = catalog.closure(number)?;
         let mut known = self.known.lock();
-        if known.last_key_value().is_some_and(|(newest, _)| *newest < number) {
+        if known.keys().rfind(|it| !is_preview(**it)).is_some_and(|newest| *newest < number)
+            && !is_preview(number)
+        {
             // The room is for the version that most reads are for.
             known.values().for_each(|older| older.alias_counts.iter().for_each(|it| *it.lock() = None));
         }
@@ -148,7 +150,7 @@ impl Routes {
     }
 
     pub fn servers(&self, version: u64, partition: usize) -> &[NodeId] {
-        self.servers[partition]
-            .get_or_init(|| self.catalog.servers(&self.catalog.main.closures[&version], partition as u32))
+        let closure = || self.catalog.kept_closure(version).expect("routes are made only for a kept version");
+        self.servers[partition].get_or_init(|| self.catalog.servers(closure(), partition as u32))
     }
 }

@@ -37,8 +37,8 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
     AbortOnDropHandle::new(tokio::spawn(async move {
         sleep(WATCH_AFTER).await;
         let mut catalogs = node.consensus.watch();
-        drop(timeout(HOLD_AFTER, catalogs.wait_for(|it| latest(it) > version.number)).await);
-        while node.consensus.local().main.closures.contains_key(&version.number) {
+        drop(timeout(HOLD_AFTER, catalogs.wait_for(|it| it.is_superseded(version.number))).await);
+        while node.consensus.local().kept_closure(version.number).is_some() {
             if let Ok(_job) = hold_now(&node, &version).await {
                 return std::future::pending().await;
             }

@@ -6,6 +6,7 @@ mod owner;
 mod reader;
 mod replicas;
 mod room;
+mod wanted;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +15,15 @@ use tessera_node::Node;
 
 pub use self::{
     cache::Versions,
-    reader::{VersionReader, find_version},
+    reader::{ClosureName, VersionReader, find_version},
+    wanted::{Wanted, start_draft_run, until_ended},
 };
 pub(crate) use self::{
     cache::held_by,
     owner::catch_up,
     reader::dropped,
     replicas::{Replicas, too_late},
+    wanted::closure_of_draft,
 };
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);

@@ -23,7 +23,7 @@ pub(crate) async fn catch_up(node: &Node, version: u64) -> Result<(), String> {
         return Err("the node is catching up".to_owned());
     }
     let mut changes = node.consensus.watch();
-    let known = changes.wait_for(|catalog| catalog.version(version).is_some());
+    let known = changes.wait_for(|catalog| catalog.has_heard_of(version));
     drop(tokio::time::timeout(CATCH_UP_TIME_MAX, known).await);
     Ok(())
 }
@@ -49,7 +49,7 @@ fn work_out(
 ) -> Result<Reply, FileError> {
     let files_of = |number: u64| {
         let dropped = || FileError::Io(format!("the node does not have version {number}"));
-        catalog.main.closures.get(&number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
+        catalog.kept_closure(number).map(|closure| &closure.partitions[*index]).ok_or_else(dropped)
     };
     let partition = |files: &Vec<FileId>| {
         let segments =

@@ -3,9 +3,10 @@
 //! Only [`Versions::open`] says that a version is gone for good, and only if it was asked for by its number. If one is dropped after
 //! that, the read may be tried again, since it may have been for the latest.
 
+use std::fmt;
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Refusal};
+use tessera_catalog::{Catalog, Refusal, is_preview};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
@@ -16,52 +17,80 @@ use tokio_util::sync::DropGuard;
 use super::cache::Versions;
 use super::holds;
 use super::replicas::Replicas;
+use super::wanted::Wanted;
 use crate::admission::Weight;
 
 /// One version, open for reading. It is not dropped for as long as this or a clone of its closure lives.
 pub struct VersionReader {
     /// Its number.
     pub version: u64,
+    /// What clients know it as.
+    pub name: ClosureName,
     /// Its contents. Every method blocks, so async code must use it within `spawn_blocking`.
     pub(crate) closure: Closure,
     pub(crate) replicas: Arc<Replicas>,
 }
 
-impl Versions {
-    /// Opens `version`, or the latest that any client can have seen.
-    pub async fn open(self: &Arc<Self>, version: Option<u64>) -> Result<VersionReader, Error> {
-        let catalog = match version {
-            Some(_) => self.node.consensus.read().await?,
-            None => self.node.consensus.read_latest_version().await?,
-        };
-        catalog.check_serving()?;
-        match find_version(&catalog, version)?.version {
-            number if version.is_some() && !catalog.is_readable(number) => Err(dropped(number)),
-            _ => self.open_in(&catalog, version),
+/// How an answer names the closure that it came from.
+#[derive(Clone, Debug)]
+pub struct ClosureName {
+    /// The version, or the base of the draft.
+    pub version: u64,
+    /// The draft, if it is that of a draft.
+    pub draft: Option<String>,
+    /// Its [tag](Catalog::tag).
+    pub etag: String,
+}
+
+impl ClosureName {
+    /// For a version or preview that `catalog` has on record.
+    pub(crate) fn of(catalog: &Catalog, number: u64) -> Self {
+        let draft = catalog.previews.get(&number).map(|preview| preview.draft.clone());
+        Self { version: catalog.base_of(number), draft, etag: catalog.tag(number).expect("it is on record") }
+    }
+}
+
+impl fmt::Display for ClosureName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.draft {
+            Some(draft) => write!(formatter, "draft {draft}"),
+            None => write!(formatter, "version {}", self.version),
         }
     }
+}
 
-    /// The [tag](Catalog::tag) of a version that this node has opened.
-    pub fn tag(&self, version: u64) -> String {
-        self.node.consensus.local().tag(version).expect("a process follows one history")
+impl Versions {
+    /// Opens what a client asks for. The latest version is the latest that any client can have seen.
+    pub async fn open(self: &Arc<Self>, wanted: impl Into<Wanted>) -> Result<VersionReader, Error> {
+        let (catalog, number) = wanted.into().find(&self.node).await?;
+        self.open_in(&catalog, Some(number))
     }
 
-    /// Opens `version`, or the latest in `catalog`, without asking the leader.
+    /// Opens `version`, or the latest in `catalog`, without asking the leader. It may be a preview, so it must not be a client's number.
     pub fn open_in(
         self: &Arc<Self>,
         catalog: &Catalog,
         version: Option<u64>,
     ) -> Result<VersionReader, Error> {
-        let number = find_version(catalog, version)?.version;
+        let number = match version {
+            Some(preview) if is_preview(preview) => preview,
+            _ => find_version(catalog, version)?.version,
+        };
         let version = self.get(catalog, number).ok_or_else(|| Error::unavailable(dropped(number)))?;
         let replicas = Arc::new(Replicas::new(self.clone(), version.clone()));
         *replicas.hold.lock() = Some(holds::hold_in_time(self.node.clone(), version.clone()));
-        Ok(VersionReader { version: number, closure: version.read_through(replicas.clone()), replicas })
+        let name = ClosureName::of(catalog, number);
+        Ok(VersionReader { version: number, name, closure: version.read_through(replicas.clone()), replicas })
     }
 }
 
 pub(crate) fn dropped(version: u64) -> Error {
-    Error::Gone(format!("version {version} has been dropped"))
+    Error::Gone(format!("{} has been dropped", in_words(version)))
+}
+
+/// A version or preview, for an error.
+pub(super) fn in_words(number: u64) -> String {
+    if is_preview(number) { "the draft's closure".to_owned() } else { format!("version {number}") }
 }
 
 /// The record of the version that a client asks for, by default the latest.
@@ -69,7 +98,7 @@ pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_c
     let Some(number) = number else {
         return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
     };
-    catalog.version(number).ok_or_else(|| match &catalog.restore {
+    catalog.version(number).filter(|_| !is_preview(number)).ok_or_else(|| match &catalog.restore {
         Some(restore) if number <= restore.last_seen => {
             Error::Gone(format!("version {number} is not in the backup that this cluster was restored from"))
         }

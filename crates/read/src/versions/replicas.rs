@@ -31,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{CachedVersion, Routes, Versions};
 use super::owner::{answer_one, catch_up};
+use super::reader::in_words;
 use crate::admission::{Weight, heavy_permits};
 
 struct Timeouts {
@@ -181,13 +182,18 @@ impl Replicas {
         let mut trouble = "no node that is up holds it".to_owned();
         while let Some(open) = pending.iter().find(|request| request.reply.is_none()) {
             let (routes, partition, version) = (self.routes()?, open.sent.0, self.version.number);
-            let is_lost =
-                || routes.catalog.is_any_lost(&routes.catalog.main.closures[&version].partitions[partition]);
+            let is_lost = || {
+                routes
+                    .catalog
+                    .kept_closure(version)
+                    .is_none_or(|it| routes.catalog.is_any_lost(&it.partitions[partition]))
+            };
             let is_hopeless = (!matches!(weight, Weight::Heavy | Weight::Task) && tries == LOOK_UP_TRIES_MAX)
                 || (tries > 0 && is_lost());
             if started.elapsed() > timeouts.limit || is_hopeless {
                 return Err(Error::Unavailable(format!(
-                    "cannot read partition {partition} of version {version}: {trouble}"
+                    "cannot read partition {partition} of {}: {trouble}",
+                    in_words(version)
                 )));
             }
             for ((server, _), positions) in self.assign(&routes, &mut pending, awaited_max) {
@@ -234,7 +240,7 @@ impl Replicas {
     fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
         let (other, span) = request.compared()?;
         let catalog = self.versions.node.consensus.local();
-        let segments = |version| catalog.main.closures.get(&version)?.partitions.get(*partition);
+        let segments = |version| catalog.kept_closure(version)?.partitions.get(*partition);
         (segments(self.version.number)? == segments(other)?)
             .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))
     }
@@ -285,7 +291,8 @@ impl Replicas {
 
     pub fn routes(&self) -> Result<Arc<Routes>, Error> {
         let (catalog, number) = (self.versions.node.consensus.local(), self.version.number);
-        let dropped = || Error::Unavailable(format!("version {number} was dropped while it was being read"));
+        let dropped =
+            || Error::Unavailable(format!("{} was dropped while it was being read", in_words(number)));
         let partitions = catalog.closure(number).ok_or_else(dropped)?.partitions.len();
         let mut routes = self.version.routes.lock();
         if routes.catalog.revision < catalog.revision {

@@ -27,7 +27,7 @@ use self::parsed::Parsed;
 use self::spool::{BUFFER_BYTES, Spool};
 use self::stamp::Stamp;
 use self::tenth::{Judged, Tally};
-use crate::connection::Connection;
+use crate::connection::{DraftConnection, destination};
 use crate::exit::bad_input;
 use crate::imports;
 use crate::output::print;
@@ -70,7 +70,7 @@ pub struct Args {
     #[command(flatten)]
     imports: imports::Options,
     #[command(flatten)]
-    connection: Connection,
+    connection: DraftConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -295,8 +295,8 @@ impl Ingest {
             return print(serde_json::to_string(batch)?);
         }
         let (saved, triples) = (if *already { "already saved" } else { "saved" }, count(batch.triples));
-        let (name, id, version) = (path.display(), &batch.batch, batch.version);
-        print(format!("{name}: {saved} as batch {id}, {triples} triples, for version {version}"))
+        let (name, id, place) = (path.display(), &batch.batch, destination(&self.client, batch.version));
+        print(format!("{name}: {saved} as batch {id}, {triples} triples, for {place}"))
     }
 }
 

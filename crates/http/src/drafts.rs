@@ -1,0 +1,145 @@
+//! Listing, publishing and discarding drafts.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, HeaderName};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use tessera_api::{self as api, VERSION_HEADER};
+use tessera_catalog::{Catalog, Command, Draft, DraftChange, Refusal, RunState};
+use tessera_node::{Node, now_ms};
+use tessera_read::Reads;
+
+use crate::if_match::if_match;
+use crate::publication::Publication;
+use crate::status::{names, record};
+use crate::{Caller, Problem, Role};
+
+/// A repeated publication is recognised among so many of the latest versions.
+const VERSIONS_SEARCHED: usize = 1_000;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/drafts", get(list))
+        .route("/drafts/{name}", get(look_up).delete(discard))
+        .route("/drafts/{name}/publish", post(publish))
+}
+
+async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::Draft>>, Problem> {
+    let catalog = node.catalog().await?;
+    Ok(Json(catalog.drafts.iter().map(|(name, draft)| describe(&catalog, name, draft)).collect()))
+}
+
+async fn look_up(
+    State(node): State<Arc<Node>>,
+    Path(name): Path<String>,
+) -> Result<Json<api::Draft>, Problem> {
+    let catalog = node.catalog().await?;
+    Ok(Json(describe(&catalog, &name, catalog.draft(&name)?)))
+}
+
+fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
+    let change = |change: &Arc<DraftChange>| match &**change {
+        DraftChange::Batch { id, record, .. } => {
+            let api::Source { kind, graph, sender, saved_ms, .. } = record.source.clone();
+            api::DraftChange::Batch {
+                batch: id.clone(),
+                kind,
+                graph,
+                triples: record.triples(),
+                sender,
+                saved_ms,
+            }
+        }
+        DraftChange::Withdrawal(id) => api::DraftChange::Withdrawal { batch: id.clone() },
+        DraftChange::Rules(rules) => api::DraftChange::Rules { rules: names(rules) },
+    };
+    let closure = catalog.closure_of_draft(draft, None);
+    api::Draft {
+        draft: name.to_owned(),
+        id: draft.id.to_string(),
+        owner: draft.owner.clone(),
+        created_ms: draft.created_ms,
+        age_seconds: now_ms().saturating_sub(draft.created_ms) / 1000,
+        base: draft.base,
+        changes: draft.changes.values().map(change).collect(),
+        run: closure.and_then(|number| Some(catalog.previews.get(&number)?.run)),
+        triples: closure.and_then(|number| Some(catalog.version(number)?.triples)),
+        running: draft
+            .reports
+            .iter()
+            .filter(|(_, it)| it.state == RunState::Running)
+            .map(|(run, _)| *run)
+            .collect(),
+    }
+}
+
+/// The id of the draft of this name, if it is the `expected` one.
+fn id_of(catalog: &Catalog, name: &str, expected: Option<u64>) -> Result<u64, Refusal> {
+    let id = Some(catalog.draft(name)?.id).filter(|id| expected.is_none_or(|it| it == *id));
+    id.ok_or_else(|| Refusal::UnknownDraft(format!("{name} with that id")))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DiscardOptions {
+    id: Option<u64>,
+}
+
+async fn discard(
+    State(node): State<Arc<Node>>,
+    Path(draft): Path<String>,
+    Query(options): Query<DiscardOptions>,
+) -> Result<Json<api::Draft>, Problem> {
+    let catalog = node.catalog().await?;
+    let (id, described) =
+        (id_of(&catalog, &draft, options.id)?, describe(&catalog, &draft, catalog.draft(&draft)?));
+    node.propose(Command::DiscardDraft { draft, id }).await?;
+    Ok(Json(described))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PublishOptions {
+    id: Option<u64>,
+    #[serde(default)]
+    force: bool,
+}
+
+async fn publish(
+    State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(name): Path<String>,
+    Query(PublishOptions { mut id, force }): Query<PublishOptions>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    caller.role.require(if force { Role::Admin } else { Role::Write })?;
+    let if_match = if_match(&headers)?;
+    let published = async {
+        let id = *id.insert(id_of(&*node.catalog().await?, &name, id)?);
+        Publication { node: &node, reads: &reads, caller: &caller, name: &name, id, if_match, force }
+            .carry_out()
+            .await
+    };
+    let version = match published.await {
+        Ok(version) => version,
+        // An earlier try may have done it, or may have been under way all this while.
+        Err(problem) => {
+            let catalog = node.consensus.local();
+            let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
+            let found =
+                recent.find(|it| it.draft.as_ref().is_some_and(|it| Some(it.id) == id && it.name == name));
+            let version = found.ok_or(problem)?.version;
+            node.consensus.confirm_history(None).await?;
+            version
+        }
+    };
+    Ok((
+        [(HeaderName::from_static(VERSION_HEADER), version)],
+        record(&node.consensus.local(), Some(version))?,
+    ))
+}

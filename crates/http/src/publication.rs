@@ -1,0 +1,158 @@
+//! Takes a draft through its checks to its publication.
+//!
+//! The catalog publishes only the closure that was checked, and only if nothing has changed since. Live changes are made to wait
+//! meanwhile, but merely so that this comes true.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_catalog::{Catalog, Command, DraftChange, JobId, Outcome, PublishedDraft, Purpose, Refusal};
+use tessera_failpoints::failpoint;
+use tessera_node::{Error, Node, now_ms};
+use tessera_read::{Reads, Wanted, start_draft_run, until_ended};
+use tokio::time::sleep;
+
+use crate::write::{TRIES_MAX, publish_waiting};
+use crate::{Caller, Problem, Role};
+
+const WAIT_FOR_COPIES: Duration = Duration::from_millis(250);
+
+/// One request to publish a draft.
+pub(crate) struct Publication<'a> {
+    pub node: &'a Node,
+    pub reads: &'a Reads,
+    pub caller: &'a Caller,
+    pub name: &'a str,
+    pub id: u64,
+    pub if_match: Option<u64>,
+    pub force: bool,
+}
+
+impl Publication<'_> {
+    /// Gives the version.
+    pub async fn carry_out(&self) -> Result<u64, Problem> {
+        self.check_records(&*self.node.catalog().await?)?;
+        // The live run may be a long one, and nothing is to be held up for that.
+        self.finish_live_work().await?;
+        let job = self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?;
+        let mut outcome = Ok(None);
+        for _ in 0..TRIES_MAX {
+            outcome = self.try_once(job.id()).await;
+            if !matches!(outcome, Ok(None)) {
+                break;
+            }
+        }
+        job.close().await;
+        outcome?.ok_or_else(|| Problem::retry("the draft keeps changing, or its closure is short of copies"))
+    }
+
+    async fn finish_live_work(&self) -> Result<(), Error> {
+        publish_waiting(self.node).await?;
+        match self.node.consensus.local().main.run.as_ref().map(|run| run.id) {
+            Some(run) => until_ended(self.node, run).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// `None` if something came between the checks and the publication.
+    async fn try_once(&self, job: JobId) -> Result<Option<u64>, Problem> {
+        self.finish_live_work().await?;
+        let mut catalog = self.node.consensus.local();
+        self.check_records(&catalog)?;
+        if catalog.draft(self.name)?.base != catalog.latest().version {
+            start_draft_run(self.node, self.name, true, Some(0)).await?;
+            catalog = self.node.consensus.local();
+            self.check_records(&catalog)?;
+        }
+        if !self.force {
+            self.check_updates(&catalog).await?;
+        }
+        let reader = self
+            .reads
+            .versions
+            .open(Wanted { draft: Some(self.name.to_owned()), ..Wanted::default() })
+            .await?;
+        let (checked, preview, now) =
+            (catalog.draft(self.name)?, reader.version, self.node.consensus.local());
+        let made = now.previews.get(&preview).map(|it| (it.base, it.changes));
+        if made != Some((checked.base, checked.changes.len())) || checked.base != catalog.latest().version {
+            return Ok(None);
+        }
+        let objections = if self.force { Vec::new() } else { self.reads.queries.objections(reader).await? };
+        if !objections.is_empty() {
+            return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
+        }
+        failpoint("draft-before-publication");
+        let (name, published_by) = (self.name.to_owned(), self.caller.sender());
+        let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
+        match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
+            Ok(Outcome::Version(version)) => {
+                tracing::info!(draft = self.name, version, forced = self.force, "published");
+                failpoint("draft-after-publication");
+                Ok(Some(version))
+            }
+            Ok(other) => Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
+            Err(Error::Refused(Refusal::Outdated)) => Ok(None),
+            Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
+                sleep(WAIT_FOR_COPIES).await;
+                Ok(None)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn check_records(&self, catalog: &Catalog) -> Result<(), Problem> {
+        if catalog.draft(self.name)?.contents().rules.is_some() {
+            self.caller.role.require(Role::Admin)?;
+        }
+        catalog.check_unchanged(self.if_match)?;
+        match catalog.check_withdrawals(self.name) {
+            Err(refusal) if !self.force => Err(self.refusal(&refusal.to_string())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Evaluates each update that has read again, on the draft's new base and the changes before it.
+    async fn check_updates(&self, catalog: &Catalog) -> Result<(), Problem> {
+        for (&position, change) in &catalog.draft(self.name)?.changes {
+            let DraftChange::Batch { id, record, update: Some(update) } = &**change else { continue };
+            let has_same_rules =
+                catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
+            let is_withdrawn = || catalog.drafts[self.name].contents().withdrawn.contains(id);
+            if (has_same_rules && catalog.has_all_changes(update.base)) || is_withdrawn() {
+                continue;
+            }
+            let Some(request) = &update.request else {
+                // Whoever names the version has seen what the draft does to it.
+                if self.if_match.is_some() {
+                    continue;
+                }
+                return Err(self.refusal(&format!(
+                    "a purge has erased the text of its update {id}, which therefore cannot be tried on version {0}. \
+                     Look at `tessera diff --draft`, and publish with --if-match {0}",
+                    catalog.latest().version
+                )));
+            };
+            let request = Arc::new(serde_json::from_str(request).map_err(Problem::internal)?);
+            let sender = self.caller.principal();
+            if !self
+                .reads
+                .queries
+                .has_same_effect((self.name, position), (id, record), request, &sender)
+                .await?
+            {
+                return Err(self.refusal(&format!(
+                    "its update {id} read version {}, and would have another effect on version {}. \
+                     Withdraw that batch from the draft, and send the update again",
+                    update.base,
+                    catalog.latest().version
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn refusal(&self, why: &str) -> Problem {
+        Problem::conflict(format!("draft {} was not published: {why}", self.name))
+    }
+}
