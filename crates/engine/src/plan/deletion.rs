@@ -45,6 +45,7 @@ impl Joins {
     /// The joins that find which of the given triples follow in one step from live ones.
     pub fn rederiving(program: &Program) -> Self {
         let mut joins = Self::default();
+        joins.seeks_reasons = true;
         for (template, mut rows) in program.tables() {
             rows.retain(|row| !program.is_closed(template.shape, row));
             let mut groups = program.group(template.shape, rows);

@@ -70,8 +70,9 @@ pub(super) struct DeltaRule {
     pub starts_with_delta: bool,
     /// Whether it doubles the paths of a transitive predicate.
     pub doubles: bool,
-    /// Whether the other atoms' triples must be asserted, or older than the given one. The given ones are then read by
-    /// subject.
+    /// Whether it asks which of the given triples follow. They are then read by subject.
+    pub seeks_reasons: bool,
+    /// Whether the other atoms' triples must then be asserted, or older than the given one.
     pub limits_births: bool,
 }
 

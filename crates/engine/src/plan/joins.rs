@@ -15,7 +15,8 @@ pub(crate) struct Joins {
     instances: Vec<Rc<Instance>>,
     /// An instance's position and an atom of it, under each predicate that the atom can match. Under `None` if it can match any.
     triggers: HashMap<Option<Id>, Vec<(usize, usize)>>,
-    /// Whether the triples of the other atoms must be older than the given one.
+    /// These are as in a [`DeltaRule`].
+    pub(super) seeks_reasons: bool,
     pub(super) limits_births: bool,
 }
 
@@ -76,6 +77,7 @@ impl Joins {
                 false => (Age::All, instance.count(atom, cardinalities).all()),
             })?;
             (task.delta_rule.starts_with_delta, task.delta_rule.limits_births) = (true, self.limits_births);
+            task.delta_rule.seeks_reasons = self.seeks_reasons || self.limits_births;
             Some(task)
         };
         self.triggered_by(given.within(Span::ALL).map(|(predicate, _)| predicate)).filter_map(task).collect()

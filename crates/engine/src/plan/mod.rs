@@ -33,6 +33,7 @@ pub(crate) use self::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
         Reduction, RowLayout, Seek, Side, Step, Take, Trigger, Visit,
     },
+    table::Index,
     template::{Atom, Comparison, Predicate, RangeIndex},
     upper::{Clause, Component, Groups, PairTests, Start, UpperProgram},
 };

@@ -12,7 +12,7 @@
 //! | filter | [`Filter`](Operator::Filter), [`Compare`](Operator::Compare) |
 //! | anti-join | [`Absent`](Operator::Absent) |
 //! | map | [`Collect`](Operator::Collect), [`MakeTuple`](Operator::MakeTuple), [`Replace`](Operator::Replace), [`Evaluate`](Operator::Evaluate) |
-//! | reduce | [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex), [`Reduce`](Operator::Reduce) |
+//! | reduce | [`Bundle`](Operator::Bundle), [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex), [`Reduce`](Operator::Reduce) |
 
 use std::rc::Rc;
 
@@ -106,6 +106,8 @@ pub(crate) enum Operator {
     Gather(Probe),
     /// Makes a variable's value a set, so that it can be united with others where rows meet.
     Collect(Register, Side),
+    /// Holds back the matches of some triggers. Those that differ only in this variable then go on as one, with the carried set.
+    Bundle(Register),
     /// Ends the plan of an [index builder](Plan::index_builder), by adding the key and the `outputs` to the index.
     AddToIndex {
         key: IndexKey,
@@ -183,6 +185,13 @@ pub(crate) enum Take {
     Each,
     /// Each that is asserted, or was born before the birth in the register.
     Older(Register),
+    /// Each that the `table` pairs with a member of the [bundle](Operator::Bundle), which then has that `member` as its one value.
+    /// If there is a `birth`, the match must be [older](Take::Older) too.
+    Paired {
+        table: Rc<Index>,
+        member: Register,
+        birth: Option<Register>,
+    },
     /// All at once, as the set for one end of the head.
     AsSet(Side),
     /// As a set, of all paths while there is credit for [doubling](crate::operators::Doubling), and after that of only

@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use super::{
+    bundles::Pairs,
     functions::Finder,
     prefetch::{self, Prefetched},
     values::Bucket,
@@ -144,6 +145,7 @@ pub(super) struct Lookup<'a> {
     counts: HashMap<Pattern, usize>,
     /// The version of the set that the matches were made into, if they were.
     pub set_version: Option<u64>,
+    pub pairs: Pairs,
     /// The rows of the join's index that were found last.
     pub found: Vec<usize>,
     /// The terms and the rule of the latest comparison, and its outcome.

@@ -16,6 +16,7 @@
 
 mod ahead;
 mod arrivals;
+mod bundles;
 mod costs;
 mod doubling;
 mod functions;

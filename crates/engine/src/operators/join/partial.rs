@@ -69,6 +69,8 @@ pub(super) struct PartialMatch<'a> {
     pub site: &'a Site<'a>,
     pub registers: Vec<Id>,
     pub head: Conclusions<'a>,
+    /// The matches that an [`Operator::Bundle`] holds back: the registers of its row, end to end.
+    pub bundled: Vec<Id>,
 }
 
 impl<'a> PartialMatch<'a> {
@@ -118,6 +120,10 @@ impl<'a> PartialMatch<'a> {
             Operator::Collect(register, side) => {
                 let is_in_bucket = self.replace_set(*side, [self.registers[*register]].into_iter(), sink);
                 if is_in_bucket { go_on(self, sink) } else { at.step }
+            }
+            Operator::Bundle(_) => {
+                self.bundled.extend(step.row.registers.iter().map(|&register| self.registers[register]));
+                at.step
             }
             Operator::Gather(_) if at.has_arrived => go_on(self, sink),
             Operator::SearchIndex { key, outputs } if at.has_arrived => {
@@ -288,6 +294,9 @@ impl<'a> PartialMatch<'a> {
         match take {
             Take::Each => until_enough(step, position, matches.filter_map(try_match)),
             Take::Older(_) => until_enough(step, position, matches.filter(is_older).filter_map(try_match)),
+            Take::Paired { table, member, birth } => {
+                self.take_paired(position, (probe, table, *member, *birth), lookup, |this| go_on(this, sink))
+            }
             &Take::AsSet(side) | &Take::DoubledPaths(side) => {
                 if matches!(take, Take::DoubledPaths(_)) && !lookup.requires(DIRECT) {
                     let ends = self.head.sets[1 - side as usize].members().len().max(1);

@@ -20,8 +20,12 @@ fn columns(probe: &Probe, given: bool) -> impl Iterator<Item = Register> {
     (0..3).filter(move |&it| probe.given[it] == given).map(|it| probe.registers[it])
 }
 
-fn read_by(take: &Take) -> Option<Register> {
-    if let Take::Older(birth) = take { Some(*birth) } else { None }
+fn read_by(take: &Take) -> Vec<Register> {
+    match take {
+        Take::Older(birth) => vec![*birth],
+        Take::Paired { table, birth, .. } => table.inputs.iter().chain(birth).copied().collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// The registers that a step reads, and those that it writes. Its rows are sorted by the former, in that order.
@@ -30,14 +34,15 @@ pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, 
         Operator::Table(index) => (index.inputs.clone(), index.outputs.clone()),
         Operator::Filter(condition) => (condition.registers().into(), Vec::new()),
         Operator::Lookup(probe, take) => {
-            (columns(probe, true).chain(read_by(take)).collect(), columns(probe, false).collect())
+            let member = if let Take::Paired { member, .. } = take { Some(*member) } else { None };
+            (columns(probe, true).chain(read_by(take)).collect(), columns(probe, false).chain(member).collect())
         }
         Operator::Intersect(Intersection { visits, take, .. }) => {
             let given = operator.probes().into_iter().flat_map(|probe| columns(probe, true));
             (given.chain(read_by(take)).collect(), columns(&visits[0].probe, false).collect())
         }
         Operator::Gather(probe) => (columns(probe, true).collect(), Vec::new()),
-        Operator::Collect(register, _) => (vec![*register], Vec::new()),
+        Operator::Collect(register, _) | Operator::Bundle(register) => (vec![*register], Vec::new()),
         Operator::AddToIndex { key, outputs } => ([&key.equal[..], outputs].concat(), Vec::new()),
         Operator::SearchIndex { key, outputs } => {
             let given = key.bounds.iter().flatten().map(|bound| bound.given);

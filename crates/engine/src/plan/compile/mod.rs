@@ -10,7 +10,7 @@ use tessera_store::{Flags, Id};
 pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
-    rewrite::{double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows},
+    rewrite::{bundle, double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows},
 };
 use super::{
     instance::{DeltaRule, Instance, Source, Strategy},
@@ -56,14 +56,18 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     }
     let first = if let Shape::SharedKey { first, .. } = template.shape { Some(first) } else { None };
     let meeting = first.and_then(|first| meet_by_shared_key(&mut plan, first, leading_steps));
-    let carried = take_sets(&mut plan, collected, first.is_none());
+    let bundled = delta_rule.seeks_reasons.then(|| bundle(&mut plan, instance)).flatten();
+    let carried = bundled.or_else(|| {
+        let (register, from) = take_sets(&mut plan, collected, first.is_none())?;
+        Some((register, from..plan.steps.len()))
+    });
     if delta_rule.doubles {
         double_paths(&mut plan);
     }
     let concluded = template.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
     let needed = mark_needs(&mut plan.steps, concluded, instance);
-    if let Some((register, from)) = carried {
-        unite_rows(&mut plan.steps[from..], register);
+    if let Some((register, steps)) = carried {
+        unite_rows(&mut plan.steps[steps], register);
     }
     if let Some((first, position)) = first.zip(meeting) {
         merge_rows(&mut plan.steps[position].row, first, Merge::KeepLeast);

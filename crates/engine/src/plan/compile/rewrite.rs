@@ -1,10 +1,16 @@
 //! Rewrites of a plain plan, each for rules of some shape.
 
+use std::ops::Range;
+
 use super::analysis::{reads_and_writes, reads_triples};
 use crate::plan::{
+    instance::Instance,
     steps::{Grouping, Head, Intersection, Merge, Operator, Plan, Probe, RowLayout, Side, Step, Take},
     template::Register,
 };
+
+/// A bundle pays only if the table pairs each of its members with at most so many values, on average.
+const PAIRED_VALUES_MAX: f64 = 4.0;
 
 /// Lets a variable that only one end of the head uses hold all its values at once, so that the steps run once for all.
 ///
@@ -135,6 +141,35 @@ pub(super) fn take_older(plan: &mut Plan, birth: Register) {
             *take = Take::Older(birth);
         }
     }
+}
+
+/// Lets a trigger's values travel as one set, if only the table reads them, and does so after a second look-up. A thing that
+/// loses a neighbour has many classes in doubt, and asks each other neighbour about them all at once.
+///
+/// Returns the register of the set, and the steps for which it is one.
+pub(super) fn bundle(plan: &mut Plan, instance: &Instance) -> Option<(Register, Range<usize>)> {
+    let member = plan.trigger.as_ref()?.probe.registers[2];
+    let is_lookup = |step: &Step| matches!(step.operator, Operator::Gather(_) | Operator::Lookup(..));
+    let is_at_hand = |step: &Step| matches!(step.operator, Operator::Table(_) | Operator::Filter(_));
+    let reads_member = |step: &Step| reads_and_writes(&step.operator).0.contains(&member);
+    let first = plan.steps.iter().position(|step| !is_at_hand(step))?;
+    let last = (first + plan.steps[first..].iter().position(reads_member)?).checked_sub(1)?;
+    (first < last && plan.steps[first..last].iter().all(|it| is_lookup(it) || is_at_hand(it))).then_some(())?;
+
+    let [lookup, check] = plan.steps.get_disjoint_mut([last, last + 1]).ok()?.map(|step| &mut step.operator);
+    let (Operator::Lookup(probe @ Probe { given: [true, true, false], checked: [.., false], .. }, take), Operator::Table(check)) =
+        (lookup, check)
+    else {
+        return None;
+    };
+    let (outputs, inputs): (Vec<_>, Vec<_>) = check.inputs.iter().partition(|&&it| it == probe.registers[2]);
+    let pairs_max = PAIRED_VALUES_MAX * instance.distinct(inputs.clone());
+    let table = (!outputs.is_empty()).then(|| instance.index(inputs, outputs)).filter(|it| it.rows as f64 <= pairs_max)?;
+    let birth = if let Take::Older(birth) = take { Some(*birth) } else { None };
+    *take = Take::Paired { table, member, birth };
+    plan.steps.insert(first, Step::new(Operator::Bundle(member)));
+    plan.carried_set = Some(Side::Object);
+    Some((member, first..last + 2))
 }
 
 impl Plan {

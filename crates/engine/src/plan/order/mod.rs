@@ -62,7 +62,7 @@ pub(super) fn choose(
         } else {
             MARGINS[usize::from(estimates.len() <= 2)]
         };
-        let orders = if delta_rule.limits_births {
+        let orders = if delta_rule.seeks_reasons {
             vec![Order::BySubject]
         } else {
             start_orders(instance, template.data[atom])
