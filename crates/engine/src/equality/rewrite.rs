@@ -13,7 +13,7 @@ use crate::{
     dataflow::{Address, Channel, Exchange, Outbox},
     execution::Statistics,
     operators::{CandidateOutbox, Candidates},
-    state::{DIRECT, Store},
+    state::{DIRECT, Store, made_in},
 };
 
 /// Stored entries, by object, whose object is no longer a representative.
@@ -54,7 +54,7 @@ pub(super) fn rewrite(
         statistics,
     };
     for stored in store.stored() {
-        for_each_live(stored, Order::ByObject, &keys(stored.index, &hub_objects), |entry| {
+        for_each_replaced(stored, Order::ByObject, &keys(stored.index, &hub_objects), store, |entry| {
             let (predicate, subject, object) = (entry.predicate(), entry.value(), entry.key());
             let new = Entry::new(predicate, subject, replacements.of(object)).with(directness(entry));
             if are_all {
@@ -73,7 +73,7 @@ pub(super) fn rewrite(
         let by_object = told.as_mut().map(|(retired, moved)| {
             [retired.take_entries(here, Entry::flipped), moved.take_entries(here, |entry| entry)]
         });
-        rewriter.rewrite_partition(stored, &keys(stored.index, &hub_subjects), by_object.unwrap_or_default());
+        rewriter.rewrite_partition((stored, store), &keys(stored.index, &hub_subjects), by_object.unwrap_or_default());
     }
     rewriter.candidates.deliver(rewriter.exchange)
 }
@@ -94,7 +94,7 @@ struct Rewriter<'a, 'e> {
 impl Rewriter<'_, '_> {
     fn rewrite_partition(
         &mut self,
-        stored: &Partition,
+        (stored, store): (&Partition, &Store),
         subjects: &[Id],
         [by_object, moved]: [Vec<Entry>; 2],
     ) {
@@ -114,7 +114,7 @@ impl Rewriter<'_, '_> {
                 self.propose(entry);
             }
         };
-        for_each_live(stored, Order::BySubject, subjects, &mut replace);
+        for_each_replaced(stored, Order::BySubject, subjects, store, &mut replace);
         let (mut reader, mut unread) = (stored.stored_reader(Order::BySubject), Span::FACTS_AND_HELPERS);
         while let Some(predicate) = reader.next_predicate(&mut unread) {
             if replace_predicate(predicate, replacements) == predicate {
@@ -171,6 +171,20 @@ fn replace_predicate(predicate: Id, replacements: &Replacements) -> Id {
 
 fn directness(entry: Entry) -> Flags {
     if entry.flags().has(DIRECT) { DIRECT } else { Flags::NONE }
+}
+
+/// The same as [`for_each_live`], but not in order. Most of the aliases that a deletion frees are merged again. The segments from
+/// before that deletion have no live triple with them, and are not searched for them.
+fn for_each_replaced(stored: &Partition, order: Order, keys: &[Id], store: &Store, mut take: impl FnMut(Entry)) {
+    let Some(from) = store.deleted_from else { return for_each_live(stored, order, keys, take) };
+    let since = Partition::new(stored.index, made_in(stored, from + 1..));
+    let (mut reader, mut entries) = (since.stored_reader(Order::BySubject), Vec::new());
+    let (freed, others): (Vec<Id>, Vec<Id>) = keys.iter().partition(|&&key| {
+        reader.read(&mut Span::key(Id::ALIAS_OF, key), &mut entries);
+        entries.iter().any(|it| it.flags().has(Flags::AMENDS))
+    });
+    for_each_live(&since, order, &freed, &mut take);
+    for_each_live(stored, order, &others, take);
 }
 
 /// Hands over the live entries that have one of the sorted representatives as their key.

@@ -4,6 +4,9 @@
 //! a fixed share of a rebuild's work on retiring, in both layers together. If it does not finish, only that share is
 //! wasted. The work of adding triples is not counted, since a rebuild would have to add them too.
 //!
+//! A changeset that has retired little is likely to end soon, however dear its searches are. So it also has a reserve, which it
+//! loses once it has retired too much.
+//!
 //! The share is divided among the workers. When one has used up its part, all stop, since the others would have to wait
 //! for it.
 
@@ -27,11 +30,20 @@ const PLAN_WORK: u64 = 64;
 const QUAD_WORK: u64 = 16;
 /// If one in so many triples of the input goes, the old closure no longer tells what a rebuild would derive.
 const INPUT_PER_LOST_MIN: u64 = 12;
+/// The reserve is this many times the share.
+const RESERVE_FACTOR: u64 = 3;
+/// A worker keeps its reserve until it has retired one in so many of its triples. That is twice as many as when a tenth of the
+/// closure goes, since workers differ, and some triples come back.
+const TRIPLES_PER_RETIRED_MIN: u64 = 5;
 
 /// What one worker may still spend.
 pub(crate) struct Allowance {
+    /// With the reserve.
     work: u64,
     work_at_first: u64,
+    reserve: u64,
+    /// How many more triples it may retire before it loses the reserve.
+    retirements: u64,
     rounds: u64,
     round_work: u64,
 }
@@ -52,7 +64,10 @@ impl Allowance {
         let rebuild = (deriving * (1.0 - doubt)) as u64 + QUAD_WORK * input.quads;
         let own = ((rebuild + SHARED_ROUNDS_MIN * round_work) / workers + OWN_ROUNDS_MIN * round_work).max(1);
         let work = (tuning.deletion_work_max * own as f64) as u64;
-        Self { work, work_at_first: work, rounds: 0, round_work }
+        let (reserve, retirements) =
+            (work.saturating_mul(RESERVE_FACTOR), cardinalities.total.all() / workers / TRIPLES_PER_RETIRED_MIN);
+        let whole = work.saturating_add(reserve);
+        Self { work: whole, work_at_first: work, reserve: whole - work, retirements, rounds: 0, round_work }
     }
 
     /// Adds the fixed amount that only the upper layer may spend.
@@ -63,6 +78,11 @@ impl Allowance {
 
     /// Returns false if too little is left for the join that has to start from these `triples` next.
     pub fn spend_on_retiring(&mut self, triples: u64) -> bool {
+        if triples > self.retirements {
+            let reserve = std::mem::take(&mut self.reserve);
+            self.spend(reserve);
+        }
+        self.retirements = self.retirements.saturating_sub(triples);
         self.spend(triples * TRIPLE_WORK) > triples * TRIPLE_WORK
     }
 

@@ -13,6 +13,9 @@ use crate::{
     state::{Broadcast, Degrees, Purpose, Replicated, Store},
 };
 
+/// So many triples count as one unit of work if they are derived in sets, or dropped as repeats.
+const DERIVED_PER_WORK: u64 = 8;
+
 /// The closure as it was after some generation.
 pub(crate) struct Earlier<'a> {
     pub store: Store<'a>,
@@ -77,11 +80,12 @@ impl Context<'_, '_> {
         given: &Triples,
         earlier: Option<&Earlier>,
     ) -> Result<Candidates, Error> {
-        let Statistics { work, derived, .. } = *self.statistics;
+        let Statistics { work, derived, shipped, .. } = *self.statistics;
         let work_max = work.saturating_add(self.allowance.for_join(plans.len(), given.own_len()));
         // The filter is new, since a suspect that was spared has to be sent again when it loses another reason.
         let candidates = self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max);
-        self.allowance.spend(self.statistics.work - work + self.statistics.derived - derived);
+        let now = &self.statistics;
+        self.allowance.spend(now.work - work + now.shipped - shipped + (now.derived - derived) / DERIVED_PER_WORK);
         candidates.ok_or(Error::NeedsRebuild)
     }
 

@@ -53,6 +53,16 @@ impl Triples {
         triples
     }
 
+    /// The live entries that are stored for the triples that wait at each partition.
+    pub(super) fn live(arrivals: Arrivals<Vec<Entry>>, worker: &mut Context) -> Self {
+        Self::stored(arrivals, worker, |entry| entry.is_live().then_some(entry))
+    }
+
+    /// The same triples, not counted. They share their runs.
+    pub(super) fn share(&self) -> Self {
+        Self { partitions: self.partitions.clone(), counts: Cardinalities::default() }
+    }
+
     /// Adds entries by subject to the partition at `place`.
     pub(super) fn push(&mut self, place: usize, run: SortedRun, store: &Store) {
         if !run.is_empty() {
@@ -67,6 +77,22 @@ impl Triples {
             let both = self.partitions.iter_mut().zip(other.partitions);
             both.for_each(|(own, other)| own.segments.extend(other.segments));
         }
+    }
+
+    /// Those that are not among the `others`, by subject only.
+    pub(super) fn without(&self, others: &Self, store: &Store) -> Self {
+        let mut rest = Self::none(store);
+        for (place, (mut own, mut others)) in self.readers().zip(others.readers()).enumerate() {
+            let (mut span, mut entries, mut kept) = (Span::ALL, Vec::new(), Vec::new());
+            while own.read(&mut span, &mut entries) {
+                kept.extend(entries.iter().filter(|&&entry| others.get(entry).is_none()));
+                if size_of_val(&kept[..]) >= store.portion_bytes / 4 {
+                    rest.push(place, SortedRun::of_sorted(&std::mem::take(&mut kept)), store);
+                }
+            }
+            rest.push(place, SortedRun::of_sorted(&kept), store);
+        }
+        rest
     }
 
     /// Takes an exchange.

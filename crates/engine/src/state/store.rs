@@ -150,6 +150,8 @@ pub(crate) struct Store<'a> {
     pub deleting_from: Option<u64>,
     pub range_indexes: Vec<u64>,
     pub work_per_triple: u64,
+    /// What `deleting_from` was, from the end of the retiring until the lower layer's fixpoint.
+    pub deleted_from: Option<u64>,
     /// Whether the upper layer is looking for other reasons, among facts that it may yet retire.
     pub seeks_reasons: bool,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
@@ -181,6 +183,7 @@ impl<'a> Store<'a> {
             deleting_from: execution.start.deleting_from,
             range_indexes: execution.start.range_indexes.clone(),
             work_per_triple: execution.start.work_per_triple,
+            deleted_from: None,
             seeks_reasons: false,
             hub_objects: layout.hubs.keys().copied().collect(),
             layout,

@@ -221,6 +221,7 @@ impl<'a> Worker<'a> {
             self.timed(INSERT, Self::index_ranges);
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
             if !changed && self.program.unsettled().is_empty() {
+                self.store.deleted_from = None;
                 return self.follow_with_upper_layer();
             }
             self.end_round(changed)?;

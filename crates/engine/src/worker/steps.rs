@@ -19,7 +19,7 @@ impl Worker<'_> {
     /// Ends the first half of a deletion. The rules' tables lose the schema that was retired, and their constants leave the
     /// cliques that were dissolved.
     pub(super) fn forget_retired(&mut self) -> Result<(), Error> {
-        (self.store.deleting_from, self.sent) = Default::default();
+        (self.store.deleted_from, self.sent) = (self.store.deleting_from.take(), Default::default());
         self.replicated.broadcast.forget_births();
         let Self { program, store, exchange, statistics, .. } = self;
         drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
@@ -81,7 +81,10 @@ impl Worker<'_> {
         }
         let mut grown = program.functionals();
         grown.retain(|it| {
-            replicated.cardinalities.get(it.predicate).delta > execution.tuning.round_cost_triples
+            let delta = replicated.cardinalities.get(it.predicate).delta;
+            // What a deletion brings back is mostly the keys of cliques that it has dissolved.
+            delta > execution.tuning.round_cost_triples
+                || (store.deleted_from.is_some() && execution.tuning.are_many_in_pairs(delta))
         });
         if !grown.is_empty() {
             equality::link_values(&mut links, &grown, store, exchange, statistics);

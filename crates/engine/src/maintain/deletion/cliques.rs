@@ -8,7 +8,9 @@
 //! So a suspect that mentions a clique is spared only if it was born after the clique's last merge. Only the owner of the
 //! clique knows when that was. So the spared triples are remembered until the owners of their terms have been asked.
 
-use hashbrown::HashSet;
+use std::collections::BTreeSet;
+
+use hashbrown::{HashMap, HashSet};
 use tessera_failpoints::planted;
 use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
 
@@ -17,7 +19,7 @@ use super::{
     terms,
 };
 use crate::{
-    dataflow::{Any, Outbox},
+    dataflow::{Any, Exchange, Outbox},
     equality::{for_each_live, for_each_value},
     maintain::{Context, Triples},
     state::Store,
@@ -25,6 +27,10 @@ use crate::{
 
 /// Each step along functional predicates takes an exchange. After so many they are left to the rounds, which have a limit.
 const FOLLOWED_STEPS_MAX: usize = 512;
+/// What the owner of a hub answers in place of its last merge, since its aliases lie everywhere.
+const OF_A_HUB: Id = Id::from_bits(u32::MAX as u64);
+/// The last merge of a clique with so many aliases is remembered while the owner answers.
+const LARGE_CLIQUE_ALIASES: usize = 64;
 
 /// The cliques that a deletion has dissolved.
 #[derive(Default)]
@@ -32,26 +38,36 @@ pub(super) struct Dissolved {
     /// The representatives that this worker owns.
     representatives: HashSet<Id>,
     followed_steps: usize,
+    /// What was retired for mentioning them, if any was dissolved. No rule can derive it from what is left, since a term gets
+    /// into a conclusion from a premise. A round that dissolves the clique of a rule's constant adds nothing to it.
+    underivable: Option<Triples>,
 }
 
 impl Dissolved {
-    /// Adds to the `retirements` all that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`.
-    pub fn extend(
-        &mut self,
-        retired: &Triples,
-        before: &Store,
-        retirements: &mut Retirements,
-        worker: &mut Context,
-    ) {
+    /// All that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`, and that is still live.
+    pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Triples {
         let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
-        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return };
+        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return Triples::none(worker.store) };
         let mut found = Vec::new();
         for reader in retired.readers() {
             reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
                 found.extend((entry.key() == entry.value()).then_some(entry.key()));
             });
         }
-        retire_mentions(self.follow(found, same_as, before, worker), before, retirements, worker);
+        let cliques = self.follow(found, same_as, before, worker);
+        let has_constant = Any(cliques.iter().any(|&it| worker.program.constants.contains(it)));
+        let outbox = send_mentions(cliques, before, worker);
+        let (mentions, has_constant) = worker.exchange.complete((outbox, has_constant));
+        let mentions = Triples::live(mentions, worker);
+        if !has_constant {
+            self.underivable.get_or_insert_with(|| Triples::none(worker.store)).extend([mentions.share()]);
+        }
+        mentions
+    }
+
+    /// Those of the `retired` triples that may still follow, counted, unless all may.
+    pub fn others_among(&self, retired: &Triples, worker: &mut Context) -> Option<Triples> {
+        Some(retired.without(self.underivable.as_ref()?, worker.store).counted(worker.exchange))
     }
 
     /// Those of the `found` cliques that are new, and the cliques that are their values under functional predicates, and so on.
@@ -93,8 +109,8 @@ fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
     by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
 }
 
-/// Adds to the `retirements` the triples that mention one of the `terms`, of which each worker has its own.
-fn retire_mentions(mut terms: Vec<Id>, before: &Store, retirements: &mut Retirements, worker: &mut Context) {
+/// Sends the triples that mention one of the `terms`, of which each worker has its own, to the partitions that decide on them.
+fn send_mentions(mut terms: Vec<Id>, before: &Store, worker: &mut Context) -> Outbox<Entry> {
     let Context { replicated, exchange, .. } = worker;
     // The triples of these may lie in any partition.
     let is_widely_known = |&mut term: &mut Id| {
@@ -121,18 +137,30 @@ fn retire_mentions(mut terms: Vec<Id>, before: &Store, retirements: &mut Retirem
             }
         }
     }
-    retirements.receive(exchange.complete(outbox), worker);
+    outbox
 }
 
 /// Those of the `spared` triples that are no younger than a clique among their terms `before` the deletion, if any are.
 pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
     worker.has_aliases().then_some(())?;
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
+    // Every partition may ask about a large clique.
+    let mut large = HashMap::new();
     let last_merges = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
-        let mut reader = stored.stored_reader(Order::BySubject);
+        let (mut reader, mut last_merge) = (stored.stored_reader(Order::BySubject), last_merges(stored));
         terms.retain(|&term| is_clique(term, same_as, &mut reader));
-        last_merges(&terms, stored, before)
+        let answer = |clique: Id| {
+            let known = before.is_spread(Order::ByObject, clique).then_some(OF_A_HUB);
+            let birth = known.or(large.get(&clique).copied()).unwrap_or_else(|| {
+                let (birth, aliases) = last_merge(clique);
+                large.extend((aliases >= LARGE_CLIQUE_ALIASES).then_some((clique, birth)));
+                birth
+            });
+            Entry::new(Id::ALIAS_OF, clique, birth)
+        };
+        terms.into_iter().map(answer).collect()
     })?;
+    let of_hubs = last_merges_of_hubs(&last_merges, before, exchange);
 
     let mut outbox = Outbox::new(UNSPARED, exchange);
     for (spared, last_merges) in spared.partitions.iter().zip(last_merges) {
@@ -142,7 +170,7 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
             let birth = Id::from_bits(births.get(triple).unwrap_or(0).into());
             let is_merged_since = |(term, reader): (Id, &mut Reader)| {
                 let first = reader.first_from(Entry::new(Id::ALIAS_OF, term, birth));
-                first.is_some_and(|it| it.key() == term)
+                first.is_some_and(|it| it.key() == term && (it.value() != OF_A_HUB || of_hubs[&term] >= birth))
             };
             if terms::of(triple).into_iter().zip(&mut readers).any(is_merged_since) {
                 outbox.push(exchange, spared.index, triple.bare());
@@ -155,14 +183,37 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
     any.then_some(retirements)
 }
 
-/// Each of the sorted `cliques` with the birth of its youngest alias. Those of a hub lie everywhere, so it counts as just merged.
-fn last_merges(cliques: &[Id], stored: &Partition, store: &Store) -> Vec<Entry> {
+/// For a clique, gives the birth of the youngest alias that is `stored` here, and how many aliases those are.
+fn last_merges(stored: &Partition) -> impl FnMut(Id) -> (Id, usize) {
     let (mut reader, mut births) =
         (stored.stored_reader(Order::ByObject), Births::new(stored, Order::ByObject));
-    let last_merge = |&clique: &Id| {
-        let mut last = if store.is_spread(Order::ByObject, clique) { u32::MAX } else { 0 };
-        reader.for_each(Span::key(Id::ALIAS_OF, clique), |it| last = last.max(births.get(it).unwrap_or(0)));
-        Entry::new(Id::ALIAS_OF, clique, Id::from_bits(last.into()))
+    move |clique| {
+        let (mut last, mut aliases) = (0, 0);
+        reader.for_each(Span::key(Id::ALIAS_OF, clique), |it| {
+            (last, aliases) = (last.max(births.get(it).unwrap_or(0)), aliases + 1);
+        });
+        (Id::from_bits(last.into()), aliases)
+    }
+}
+
+/// The last merges of the cliques for which some worker has got [`OF_A_HUB`] among its `answers`.
+fn last_merges_of_hubs(answers: &[Partition], store: &Store, exchange: &mut Exchange) -> HashMap<Id, Id> {
+    let (mut hubs, mut last) = (BTreeSet::new(), HashMap::new());
+    for answers in answers {
+        let mut reader = answers.stored_reader(Order::BySubject);
+        reader.for_each(Span::ALL, |it| hubs.extend((it.value() == OF_A_HUB).then_some(it.key())));
+    }
+    if !store.layout.hubs.is_empty() {
+        hubs = exchange.all_gather(hubs).into_iter().collect();
+    }
+    let raise = |last: &mut HashMap<Id, Id>, (hub, birth): (Id, Id)| {
+        last.entry(hub).and_modify(|it| *it = birth.max(*it)).or_insert(birth);
     };
-    cliques.iter().map(last_merge).collect()
+    if !hubs.is_empty() {
+        for mut last_merge in store.stored().map(last_merges) {
+            hubs.iter().for_each(|&hub| raise(&mut last, (hub, last_merge(hub).0)));
+        }
+        exchange.all_gather(last.clone()).into_iter().for_each(|it| raise(&mut last, it));
+    }
+    last
 }

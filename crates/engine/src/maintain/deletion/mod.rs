@@ -91,13 +91,15 @@ impl<'a> Deletion<'a> {
         worker.allowance.spend_on_round();
         let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
         let derived = worker.join(&plans, retired, Some(&self.before))?;
-        let Suspects { asserted, derived, hopeless } = Suspects::among(derived, worker);
+        let mentions = self.dissolved.extend(retired, &self.before.store, worker);
+        let mut gone = Triples::since(self.before.store.generation + 1, worker.store);
+        gone.extend([mentions.share()]);
+        let Suspects { asserted, derived, hopeless } = Suspects::among(derived, &gone, worker);
         let [supported, unsupported] = self.support.divide(derived, worker)?;
         self.spared.extend([asserted, supported]);
 
         let mut retirements = Retirements::none(worker.store);
-        retirements.add([hopeless, unsupported]);
-        self.dissolved.extend(retired, &self.before.store, &mut retirements, worker);
+        retirements.add([hopeless, unsupported, mentions]);
         Ok(retirements)
     }
 
@@ -120,8 +122,10 @@ impl<'a> Deletion<'a> {
     pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, joins) = (self.retired(worker), Joins::rederiving(worker.program));
         worker.allowance.top_up();
-        let plans = worker.plan(&joins, &retired, None);
-        let mut candidates = worker.join(&plans, &retired, None)?;
+        let others = self.dissolved.others_among(&retired, worker);
+        let asked = others.as_ref().unwrap_or(&retired);
+        let plans = worker.plan(&joins, asked, None);
+        let mut candidates = worker.join(&plans, asked, None)?;
         input::reassert(&retired, &self.before.store, &mut candidates, worker)?;
         Ok(candidates)
     }

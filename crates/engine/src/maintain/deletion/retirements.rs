@@ -29,7 +29,7 @@ impl Retirements {
 
     /// Adds the `unspared` triples that an exchange brought.
     pub(super) fn receive(&mut self, unspared: Arrivals<Vec<Entry>>, worker: &mut Context) {
-        self.add([Triples::stored(unspared, worker, |entry| entry.is_live().then_some(entry))]);
+        self.add([Triples::live(unspared, worker)]);
     }
 
     /// Adds them to the delta, unless they are more than the allowance is enough for.

@@ -30,11 +30,13 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
-    /// Takes an exchange.
-    pub fn among(candidates: Candidates, worker: &mut Context) -> Self {
+    /// Leaves out the triples that are known to be `gone`, which spares it their blocks. Takes an exchange.
+    pub fn among(candidates: Candidates, gone: &Triples, worker: &mut Context) -> Self {
         let program = worker.program;
         let [mut asserted, mut derived, mut hopeless] = [(); 3].map(|()| Triples::none(worker.store));
-        for_each_portion(candidates.by_partition, worker, |place, entries, store| {
+        for_each_portion(candidates.by_partition, worker, |place, mut entries, store| {
+            let mut known = gone.partitions[place].stored_reader(Order::BySubject);
+            entries.retain(|&entry| known.get(entry).is_none());
             let stored = &store.partitions[place].stored;
             let mut births = [Order::BySubject, Order::ByObject].map(|order| Births::new(stored, order));
             let mut writers = [(); 3].map(|()| SortedRunWriter::new(None));
@@ -95,7 +97,7 @@ pub(crate) fn unsupported(
     joins: &Joins,
     worker: &mut Context,
 ) -> Result<Triples, Error> {
-    let suspects = Suspects::among(candidates, worker).derived;
+    let suspects = Suspects::among(candidates, &Triples::none(worker.store), worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
     worker.store.seeks_reasons = true;
     let divided = divide(suspects, joins, worker);

@@ -23,7 +23,7 @@ pub(super) fn ask<'r>(
     triples: impl Iterator<Item = Reader<'r>>,
     store: &Store,
     exchange: &mut Exchange,
-    answer: impl Fn(&Partition, Vec<Id>) -> Vec<Entry>,
+    mut answer: impl FnMut(&Partition, Vec<Id>) -> Vec<Entry>,
 ) -> Option<Vec<Partition>> {
     let (mut questions, mut any) = (Outbox::new(QUESTIONS, exchange), false);
     let (mut entries, mut terms) = (Vec::new(), Vec::new());
