@@ -145,6 +145,37 @@ fn of_many_reasons_that_lie_elsewhere_one_is_tried_first() {
     assert!(!outcome.gave_way && outcome.statistics.rows_shipped < 12_000, "{:?}", outcome.statistics);
 }
 
+/// Three layers of 200 nodes have 20 edges each from the layer before, and lose all their 30 classes.
+#[test]
+fn a_node_asks_each_neighbour_once_about_all_its_classes() {
+    let classes = (0..30)
+        .map(|it| format!(":K{it} owl:onProperty :to ; owl:allValuesFrom :K{it} . :source a :K{it} ."));
+    let edge =
+        |layer, it| format!(":n{layer}_{} :to :n{}_{}", (it / 20 + it % 20 * 7) % 200, layer + 1, it / 20);
+    let edges = (0..3).flat_map(|layer| (0..4000).map(move |number| edge(layer, number)));
+    // These make the classes too many to be broadcast.
+    let others = (0..200)
+        .map(|it| format!(":relay :to :n0_{it}"))
+        .chain((0..200_000).map(|it| format!(":t{it} a :T")));
+    let statements =
+        edges.chain(others).map(|it| (it, false)).chain([(":source :to :relay".to_owned(), true)]);
+    let Outcome { gave_way, statistics, .. } =
+        delete_among(&owl_horst(), &String::from_iter(classes), statements);
+    assert!(
+        !gave_way && statistics.retired == 1 + 801 * 30 && statistics.rows_shipped < 14_000,
+        "{statistics:?}"
+    );
+}
+
+/// `:human` is a hub with an alias. It loses one of its reasons for being a taxon, and its things stay organisms.
+#[test]
+fn a_hub_with_an_alias_does_not_take_its_class_with_it() {
+    let schema = ":human = :sapiens . :of rdfs:range :Taxon . :Organism owl:onProperty :of ; owl:someValuesFrom :Taxon .";
+    let things = (0..40_000).map(|it| (format!(":t{it} :of :human"), it == 7));
+    let outcome = delete_among(&owl_horst(), schema, things);
+    assert!(!outcome.gave_way && outcome.statistics.retired == 2, "{:?}", outcome.statistics);
+}
+
 /// The class has all instances as their hub, and 20,000 superclasses that no row needs to know.
 #[test]
 fn one_triple_does_not_fetch_what_hubs_have() {

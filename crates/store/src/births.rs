@@ -23,17 +23,23 @@ impl<'a> Births<'a> {
         Self { cursors: runs.map(|(run, generation)| (Cursor::new(run, Flags::NONE), generation)).collect() }
     }
 
+    /// The same as [`Reader::announce`](crate::Reader::announce).
+    #[inline]
+    pub fn announce(&mut self, targets: impl Iterator<Item = Entry> + Clone) {
+        self.cursors.iter_mut().for_each(|(cursor, _)| cursor.announce(targets.clone()));
+    }
+
     /// The newest entry for the triple of the bare `entry`. Asking for its birth next takes no further search.
     #[inline]
     pub fn stored(&mut self, entry: Entry) -> Option<Entry> {
-        self.cursors.iter_mut().find_map(|(cursor, _)| cursor.get(entry))
+        self.cursors.iter_mut().find_map(|(cursor, _)| cursor.get_next(entry))
     }
 
     /// The birth of the triple of `entry`, if it is live and not asserted.
     #[inline]
     pub fn get(&mut self, entry: Entry) -> Option<u32> {
         for (cursor, generation) in &mut self.cursors {
-            let Some(stored) = cursor.get(entry.bare()) else { continue };
+            let Some(stored) = cursor.get_next(entry.bare()) else { continue };
             needs_birth(stored).then_some(())?;
             match cursor.stored_birth().unwrap_or_else(|| unmerged_birth(stored, *generation)) {
                 NONE => {}

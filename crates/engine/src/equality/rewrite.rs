@@ -73,7 +73,11 @@ pub(super) fn rewrite(
         let by_object = told.as_mut().map(|(retired, moved)| {
             [retired.take_entries(here, Entry::flipped), moved.take_entries(here, |entry| entry)]
         });
-        rewriter.rewrite_partition((stored, store), &keys(stored.index, &hub_subjects), by_object.unwrap_or_default());
+        rewriter.rewrite_partition(
+            (stored, store),
+            &keys(stored.index, &hub_subjects),
+            by_object.unwrap_or_default(),
+        );
     }
     rewriter.candidates.deliver(rewriter.exchange)
 }
@@ -175,7 +179,13 @@ fn directness(entry: Entry) -> Flags {
 
 /// The same as [`for_each_live`], but not in order. Most of the aliases that a deletion frees are merged again. The segments from
 /// before that deletion have no live triple with them, and are not searched for them.
-fn for_each_replaced(stored: &Partition, order: Order, keys: &[Id], store: &Store, mut take: impl FnMut(Entry)) {
+fn for_each_replaced(
+    stored: &Partition,
+    order: Order,
+    keys: &[Id],
+    store: &Store,
+    mut take: impl FnMut(Entry),
+) {
     let Some(from) = store.deleted_from else { return for_each_live(stored, order, keys, take) };
     let since = Partition::new(stored.index, made_in(stored, from + 1..));
     let (mut reader, mut entries) = (since.stored_reader(Order::BySubject), Vec::new());

@@ -64,8 +64,10 @@ impl Allowance {
         let rebuild = (deriving * (1.0 - doubt)) as u64 + QUAD_WORK * input.quads;
         let own = ((rebuild + SHARED_ROUNDS_MIN * round_work) / workers + OWN_ROUNDS_MIN * round_work).max(1);
         let work = (tuning.deletion_work_max * own as f64) as u64;
-        let (reserve, retirements) =
-            (work.saturating_mul(RESERVE_FACTOR), cardinalities.total.all() / workers / TRIPLES_PER_RETIRED_MIN);
+        let (reserve, retirements) = (
+            work.saturating_mul(RESERVE_FACTOR),
+            cardinalities.total.all() / workers / TRIPLES_PER_RETIRED_MIN,
+        );
         let whole = work.saturating_add(reserve);
         Self { work: whole, work_at_first: work, reserve: whole - work, retirements, rounds: 0, round_work }
     }

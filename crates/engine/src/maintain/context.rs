@@ -85,7 +85,8 @@ impl Context<'_, '_> {
         // The filter is new, since a suspect that was spared has to be sent again when it loses another reason.
         let candidates = self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max);
         let now = &self.statistics;
-        self.allowance.spend(now.work - work + now.shipped - shipped + (now.derived - derived) / DERIVED_PER_WORK);
+        self.allowance
+            .spend(now.work - work + now.shipped - shipped + (now.derived - derived) / DERIVED_PER_WORK);
         candidates.ok_or(Error::NeedsRebuild)
     }
 

@@ -18,5 +18,5 @@ pub(crate) use self::{
 };
 use self::{
     context::Earlier,
-    triples::{Triples, find, for_each_portion},
+    triples::{Triples, for_each_portion},
 };

@@ -79,22 +79,6 @@ impl Triples {
         }
     }
 
-    /// Those that are not among the `others`, by subject only.
-    pub(super) fn without(&self, others: &Self, store: &Store) -> Self {
-        let mut rest = Self::none(store);
-        for (place, (mut own, mut others)) in self.readers().zip(others.readers()).enumerate() {
-            let (mut span, mut entries, mut kept) = (Span::ALL, Vec::new(), Vec::new());
-            while own.read(&mut span, &mut entries) {
-                kept.extend(entries.iter().filter(|&&entry| others.get(entry).is_none()));
-                if size_of_val(&kept[..]) >= store.portion_bytes / 4 {
-                    rest.push(place, SortedRun::of_sorted(&std::mem::take(&mut kept)), store);
-                }
-            }
-            rest.push(place, SortedRun::of_sorted(&kept), store);
-        }
-        rest
-    }
-
     /// Takes an exchange.
     pub fn counted(self, exchange: &mut Exchange) -> Self {
         Self { counts: Cardinalities::of(&self.partitions, 0, exchange), ..self }
@@ -143,7 +127,7 @@ pub(super) fn for_each_portion(
 }
 
 /// The entries that are stored for those of the sorted `triples` that have one.
-pub(super) fn find(triples: &[Entry], stored: &Partition) -> impl Iterator<Item = Entry> {
+fn find(triples: &[Entry], stored: &Partition) -> impl Iterator<Item = Entry> {
     triples
         .iter()
         .zip(stored.find_stored(triples))

@@ -1,7 +1,7 @@
 //! The joins of a [deletion](crate::maintain::Deletion). Each starts from triples that it is [given](crate::state::Age::Given), and is planned like any
 //! other.
 
-use std::{ops::Range, rc::Rc};
+use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
 use tessera_store::Id;
 
@@ -42,11 +42,11 @@ impl Joins {
         joins
     }
 
-    /// The joins that find which of the given triples follow in one step from live ones.
-    pub fn rederiving(program: &Program) -> Self {
+    /// The joins that find which of the given triples follow in one step from live ones, by the templates whose positions are `wanted`.
+    pub fn rederiving(program: &Program, wanted: impl Fn(usize) -> bool) -> Self {
         let mut joins = Self::default();
         joins.seeks_reasons = true;
-        for (template, mut rows) in program.tables() {
+        for (_, (template, mut rows)) in program.tables().enumerate().filter(|it| wanted(it.0)) {
             rows.retain(|row| !program.is_closed(template.shape, row));
             let mut groups = program.group(template.shape, rows);
             let linear = Vec::from_iter(groups.extract_if(.., |(_, strategy)| *strategy == Strategy::Linear));
@@ -58,17 +58,20 @@ impl Joins {
         joins
     }
 
-    /// The joins that find which of the given triples follow from older ones, by the asserted part of the `schema`.
+    /// The joins that find which of the given triples follow, and whether from older ones, by the asserted part of the `schema`.
     ///
     /// They leave out linear chains, whose output is never spared. They also leave out rules with a constant that is an
-    /// alias, since the age of that equality is not known.
-    pub fn supporting(program: &Program, schema: &Broadcast) -> Self {
+    /// alias, since the age of that equality is not known. The positions of templates that are not wholly among them go to
+    /// `left_out`, and so do those of all chains, whose strategies may change.
+    pub fn supporting(program: &Program, schema: &Broadcast, left_out: &mut BTreeSet<usize>) -> Self {
         let mut joins = Self::default();
-        joins.limits_births = true;
-        for (template, mut rows) in
-            program.tables().filter(|(template, _)| !template.mentions_an_alias(&program.constants))
-        {
-            rows.retain(|row| table::is_asserted(&template, row, schema));
+        (joins.limits_births, joins.takes_younger) = (true, true);
+        for (position, (template, mut rows)) in program.tables().enumerate() {
+            let (all, has_alias) = (rows.len(), template.mentions_an_alias(&program.constants));
+            rows.retain(|row| !has_alias && table::is_asserted(&template, row, schema));
+            left_out.extend(
+                (rows.len() < all || matches!(template.shape, Shape::Chain { .. })).then_some(position),
+            );
             let mut groups = program.group(template.shape, rows);
             groups.retain(|(_, strategy)| *strategy == Strategy::Plain);
             joins.push_for_heads(&template, &groups);

@@ -6,7 +6,7 @@ use super::{
     instance::{Instance, Source},
     joins::Task,
 };
-use crate::state::{Cardinalities, Degrees, Question};
+use crate::state::{Age, Cardinalities, Degrees, Question};
 
 /// Of an atom with many predicates, only the largest are sampled.
 const SAMPLED_PREDICATES_MAX: usize = 16;
@@ -53,10 +53,25 @@ fn listed_keys(instance: &Instance, atom: usize, order: Order) -> Option<Vec<Id>
     }
 }
 
-/// What is worth measuring before `instance` is planned. Two atoms leave too little choice.
-pub(super) fn questions(instance: &Instance, cardinalities: &Cardinalities) -> Vec<Question> {
+/// The atoms that are worth measuring, which reads blocks all over their predicates.
+///
+/// Two atoms leave too little choice. So do three if the first is given and only one can follow it. And if the given atom
+/// says which predicate another is about, the largest predicates tell nothing of that one.
+fn worth_measuring(Task { instance, delta_rule }: &Task) -> Vec<usize> {
+    let data = &instance.template.data;
+    let mut atoms = Vec::from_iter((0..data.len()).filter(|_| data.len() > 2));
+    let Some(given) = delta_rule.ages.iter().position(|&age| age == Age::Given) else { return atoms };
+    let is_given = |it| instance.sources[it] == Source::Data && data[given].registers().contains(&it);
+    let followers = atoms.iter().filter(|&&it| it != given && data[it].registers().into_iter().any(is_given));
+    let has_choice = data.len() > 3 || followers.count() != 1;
+    atoms.retain(|&atom| has_choice && (atom == given || !is_given(data[atom].predicate)));
+    if atoms == [given] { Vec::new() } else { atoms }
+}
+
+/// What is worth measuring before the `task` is planned.
+pub(super) fn questions(task @ Task { instance, .. }: &Task, cardinalities: &Cardinalities) -> Vec<Question> {
     let mut questions = Vec::new();
-    for atom in (0..instance.template.data.len()).filter(|_| instance.template.data.len() > 2) {
+    for atom in worth_measuring(task) {
         for order in [Order::BySubject, Order::ByObject] {
             let keys = listed_keys(instance, atom, order)
                 .map_or(vec![None], |listed| listed.into_iter().map(Some).collect());

@@ -74,6 +74,8 @@ pub(super) struct DeltaRule {
     pub seeks_reasons: bool,
     /// Whether the other atoms' triples must then be asserted, or older than the given one.
     pub limits_births: bool,
+    /// Whether it [finds the other reasons too](super::Trigger::takes_younger).
+    pub takes_younger: bool,
 }
 
 impl DeltaRule {

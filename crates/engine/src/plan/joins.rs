@@ -18,6 +18,7 @@ pub(crate) struct Joins {
     /// These are as in a [`DeltaRule`].
     pub(super) seeks_reasons: bool,
     pub(super) limits_births: bool,
+    pub(super) takes_younger: bool,
 }
 
 /// One join that is to be planned and run.
@@ -78,6 +79,7 @@ impl Joins {
             })?;
             (task.delta_rule.starts_with_delta, task.delta_rule.limits_births) = (true, self.limits_births);
             task.delta_rule.seeks_reasons = self.seeks_reasons || self.limits_births;
+            task.delta_rule.takes_younger = self.takes_younger;
             Some(task)
         };
         self.triggered_by(given.within(Span::ALL).map(|(predicate, _)| predicate)).filter_map(task).collect()

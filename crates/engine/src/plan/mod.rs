@@ -30,8 +30,8 @@ pub(crate) use self::{
     planner::{Planner, questions_for},
     program::{Equivalence, Functional, Program},
     steps::{
-        Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Operator, Plan, Probe,
-        Reduction, RowLayout, Seek, Side, Step, Take, Trigger, Visit,
+        Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, OLDER, Operator, Plan,
+        Probe, Reduction, RowLayout, Seek, Side, Step, Take, Trigger, Visit,
     },
     table::Index,
     template::{Atom, Comparison, Predicate, RangeIndex},

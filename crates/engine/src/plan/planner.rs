@@ -135,5 +135,5 @@ impl Task<'_> {
 /// What should be measured before `tasks` are planned.
 pub(crate) fn questions_for(tasks: &[Task], cardinalities: &Cardinalities) -> BTreeSet<Question> {
     let unplanned = tasks.iter().filter(|task| task.earlier_plan().is_none());
-    unplanned.flat_map(|task| questions(task.instance, cardinalities)).collect()
+    unplanned.flat_map(|task| questions(task, cardinalities)).collect()
 }

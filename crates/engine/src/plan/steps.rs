@@ -59,7 +59,12 @@ pub(crate) struct Trigger {
     pub enough: usize,
     /// The register for the birth of its triple, if the steps take only [older](Take::Older) ones.
     pub birth: Option<Register>,
+    /// Whether they take the others too. A match then has its birth set to [`Id::MIN`], and its conclusion lacks [`OLDER`].
+    pub takes_younger: bool,
 }
+
+/// Marks a conclusion that follows from triples which are all asserted, or older than the trigger's.
+pub(crate) const OLDER: Flags = Flags::AMENDS;
 
 /// How many of a trigger's entries the steps are carried out for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,6 +22,21 @@ pub(crate) fn unmerged_birth(entry: Entry, generation: u64) -> u32 {
     if is_new { generation.try_into().unwrap_or(u32::MAX) } else { NONE }
 }
 
+impl SortedRun {
+    /// Hands over the entries a block at a time, with the births that they were written with.
+    pub fn for_each_block_with_births(&self, mut take: impl FnMut(&[Entry], &[u64])) {
+        let (mut block, mut ahead) = (Block::default(), ReadAhead::default());
+        let (mut entries, mut births) = (Vec::new(), Vec::new());
+        for index in 0..self.firsts.len() {
+            block.open(self, index, &mut ahead);
+            entries.clear();
+            block.unpack_into(0, &mut entries);
+            block.unpack_births(&mut births);
+            take(&entries, &births);
+        }
+    }
+}
+
 /// An entry with its birth in place of its predicate, as one number that sorts by key and value.
 #[derive(Clone, Copy)]
 struct Born(u128);

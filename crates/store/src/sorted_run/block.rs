@@ -23,6 +23,8 @@ use crate::{
 pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
 /// So many triples are looked for in a group before those that were found are handed over.
 const HITS_MAX: usize = 64;
+/// To find so many births one by one takes about as long as to unpack all those of a block.
+const SINGLE_BIRTHS_MAX: usize = 8;
 /// Names the optional column of births.
 pub(super) const BIRTHS: u8 = 1;
 
@@ -64,6 +66,9 @@ pub(super) struct Block<'a> {
     first_keys: [u64; GROUPS_MAX],
     group: Option<usize>,
     unpacked: EntryGroup,
+    /// How many births have been asked for, and all of them once those are many.
+    births_asked: usize,
+    births: Vec<u64>,
     pub firsts: Finger<Entry>,
     pub headers: Finger<BlockHeader>,
 }
@@ -75,6 +80,7 @@ impl<'a> Block<'a> {
         (self.predicate, self.entries) =
             (first.predicate(), run.headers.at(&mut self.headers, index).entries.into());
         (self.bytes, self.group, self.records) = (run.blocks.get_next(index, ahead), None, None);
+        self.births_asked = 0;
         let fits = match &run.headers {
             Headers::Columns(_) => dispatch!(level(), simd => self.find_columns(simd)).is_some(),
             Headers::Records(headers) => {
@@ -128,8 +134,15 @@ impl<'a> Block<'a> {
     }
 
     /// The birth that is stored for the entry at `index`.
-    pub fn birth(&self, index: usize) -> u32 {
+    pub fn birth(&mut self, index: usize) -> u32 {
+        self.births_asked += 1;
+        if self.births_asked == SINGLE_BIRTHS_MAX {
+            let mut births = std::mem::take(&mut self.births);
+            self.unpack_births(&mut births);
+            self.births = births;
+        }
         match &self.records {
+            _ if self.births_asked >= SINGLE_BIRTHS_MAX => self.births[index] as u32,
             None => self.optional(BIRTHS).map_or(NONE, |births| births.get(&self.bytes, index) as u32),
             Some(records) => records.birth(&self.bytes, index),
         }
@@ -137,9 +150,10 @@ impl<'a> Block<'a> {
 
     /// Replaces `births` with those that are stored for all its entries.
     pub fn unpack_births(&self, births: &mut Vec<u64>) {
-        if self.records.is_some() {
+        if let Some(records) = &self.records {
             births.clear();
-            return births.extend((0..self.entries).map(|index| u64::from(self.birth(index))));
+            return births
+                .extend((0..self.entries).map(|index| u64::from(records.birth(&self.bytes, index))));
         }
         self.optional(BIRTHS).unwrap_or(Column::constant(NONE.into())).unpack(
             &self.bytes,

@@ -114,6 +114,16 @@ impl<'a> Cursor<'a> {
         (is_read && self.head.bare() == target && passes(self.head.flags(), self.needed)).then_some(self.head)
     }
 
+    /// The same, but quicker if that is the very next entry.
+    #[inline]
+    pub fn get_next(&mut self, target: Entry) -> Option<Entry> {
+        if self.head < target && self.head.key() == target.key() && self.index + 1 < self.block.entries {
+            (self.floor, self.index) = (self.head.successor(), self.index + 1);
+            self.find_head();
+        }
+        self.get(target)
+    }
+
     /// Calls `found` with the position and the stored entry of each of the sorted `wanted` whose triple the run has.
     pub fn get_each(&mut self, all: &[Entry], mut found: impl FnMut(usize, Entry)) {
         let (mut wanted, needed) = (all, self.needed);
@@ -149,7 +159,7 @@ impl<'a> Cursor<'a> {
 
     /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.
     #[inline]
-    pub fn stored_birth(&self) -> Option<u32> {
+    pub fn stored_birth(&mut self) -> Option<u32> {
         self.run.has_births.then(|| self.block.birth(self.index))
     }
 

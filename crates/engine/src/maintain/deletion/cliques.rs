@@ -38,16 +38,14 @@ pub(super) struct Dissolved {
     /// The representatives that this worker owns.
     representatives: HashSet<Id>,
     followed_steps: usize,
-    /// What was retired for mentioning them, if any was dissolved. No rule can derive it from what is left, since a term gets
-    /// into a conclusion from a premise. A round that dissolves the clique of a rule's constant adds nothing to it.
-    underivable: Option<Triples>,
 }
 
 impl Dissolved {
     /// All that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`, and that is still live.
-    pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Triples {
+    pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Retirements {
+        let mut retirements = Retirements::none(worker.store);
         let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
-        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return Triples::none(worker.store) };
+        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return retirements };
         let mut found = Vec::new();
         for reader in retired.readers() {
             reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
@@ -59,15 +57,10 @@ impl Dissolved {
         let outbox = send_mentions(cliques, before, worker);
         let (mentions, has_constant) = worker.exchange.complete((outbox, has_constant));
         let mentions = Triples::live(mentions, worker);
-        if !has_constant {
-            self.underivable.get_or_insert_with(|| Triples::none(worker.store)).extend([mentions.share()]);
-        }
-        mentions
-    }
-
-    /// Those of the `retired` triples that may still follow, counted, unless all may.
-    pub fn others_among(&self, retired: &Triples, worker: &mut Context) -> Option<Triples> {
-        Some(retired.without(self.underivable.as_ref()?, worker.store).counted(worker.exchange))
+        // Otherwise no rule can derive them from what is left, since a term gets into a conclusion from a premise.
+        retirements.doubtful.extend(has_constant.then(|| mentions.share()));
+        retirements.all = mentions;
+        retirements
     }
 
     /// Those of the `found` cliques that are new, and the cliques that are their values under functional predicates, and so on.
@@ -170,7 +163,8 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
             let birth = Id::from_bits(births.get(triple).unwrap_or(0).into());
             let is_merged_since = |(term, reader): (Id, &mut Reader)| {
                 let first = reader.first_from(Entry::new(Id::ALIAS_OF, term, birth));
-                first.is_some_and(|it| it.key() == term && (it.value() != OF_A_HUB || of_hubs[&term] >= birth))
+                first
+                    .is_some_and(|it| it.key() == term && (it.value() != OF_A_HUB || of_hubs[&term] >= birth))
             };
             if terms::of(triple).into_iter().zip(&mut readers).any(is_merged_since) {
                 outbox.push(exchange, spared.index, triple.bare());

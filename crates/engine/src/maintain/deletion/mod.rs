@@ -25,7 +25,7 @@ use tessera_store::SortedRun;
 
 use self::{
     cliques::Dissolved,
-    support::{Support, Suspects},
+    support::{Reasons, Support, Suspects},
 };
 pub(crate) use self::{retirements::Retirements, support::unsupported};
 use crate::{
@@ -45,6 +45,9 @@ pub(crate) struct Deletion<'a> {
     /// The suspects that stay unless they turn out to have a clique among their terms.
     spared: Triples,
     dissolved: Dissolved,
+    /// The retired triples that may follow from what stays: by any rule, and only by those that the support has left out.
+    doubtful: Triples,
+    unsupported: Triples,
 }
 
 impl<'a> Deletion<'a> {
@@ -64,6 +67,8 @@ impl<'a> Deletion<'a> {
             support: Support::default(),
             spared: Triples::none(worker.store),
             dissolved: Dissolved::default(),
+            doubtful: Triples::since(from + 1, worker.store),
+            unsupported: Triples::none(worker.store),
         }
     }
 
@@ -91,27 +96,28 @@ impl<'a> Deletion<'a> {
         worker.allowance.spend_on_round();
         let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
         let derived = worker.join(&plans, retired, Some(&self.before))?;
-        let mentions = self.dissolved.extend(retired, &self.before.store, worker);
+        let mut retirements = self.dissolved.extend(retired, &self.before.store, worker);
         let mut gone = Triples::since(self.before.store.generation + 1, worker.store);
-        gone.extend([mentions.share()]);
-        let Suspects { asserted, derived, hopeless } = Suspects::among(derived, &gone, worker);
-        let [supported, unsupported] = self.support.divide(derived, worker)?;
-        self.spared.extend([asserted, supported]);
-
-        let mut retirements = Retirements::none(worker.store);
-        retirements.add([hopeless, unsupported, mentions]);
+        gone.extend([retirements.all.share()]);
+        let Suspects { asserted, derived, hopeless } =
+            Suspects::among(derived, (&self.before.store, &gone), worker);
+        let Reasons { older, younger, none } = self.support.divide(derived, worker)?;
+        self.spared.extend([asserted, older]);
+        self.unsupported.extend([none.share()]);
+        retirements.all.extend([none]);
+        retirements.add([hopeless, younger]);
         Ok(retirements)
     }
 
     /// Makes the round's delta of the `retirements`, and returns it.
     pub fn retire(&mut self, retirements: Retirements, worker: &mut Context) -> Result<Triples, Error> {
-        retirements.file(worker)?;
+        self.doubtful.extend([retirements.file(worker)?]);
         // This takes up to three exchanges. So it is done only in rounds 1, 2, 4, 8 and so on, and in the last.
         let is_last = worker.replicated.cardinalities.total.delta == 0;
         if is_last || (worker.store.generation - self.before.store.generation).is_power_of_two() {
             let spared = mem::replace(&mut self.spared, Triples::none(worker.store));
             if let Some(more) = cliques::find_among(&spared, &self.before.store, worker) {
-                more.file(worker)?;
+                self.doubtful.extend([more.file(worker)?]);
             }
         }
         Ok(Triples::delta(worker))
@@ -120,13 +126,20 @@ impl<'a> Deletion<'a> {
     /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of
     /// what is left.
     pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
-        let (retired, joins) = (self.retired(worker), Joins::rederiving(worker.program));
+        let (retired, mut candidates) = (self.retired(worker), Candidates::none(worker.store));
+        let Self { doubtful, unsupported: mut both, support, before, .. } = self;
+        both.extend([doubtful.share()]);
         worker.allowance.top_up();
-        let others = self.dissolved.others_among(&retired, worker);
-        let asked = others.as_ref().unwrap_or(&retired);
-        let plans = worker.plan(&joins, asked, None);
-        let mut candidates = worker.join(&plans, asked, None)?;
-        input::reassert(&retired, &self.before.store, &mut candidates, worker)?;
+        for (asked, is_left_out) in [(doubtful, false), (both, true)] {
+            if !is_left_out || !support.left_out.is_empty() {
+                let joins =
+                    Joins::rederiving(worker.program, |it| support.left_out.contains(&it) == is_left_out);
+                let asked = asked.counted(worker.exchange);
+                let plans = worker.plan(&joins, &asked, None);
+                candidates.append(worker.join(&plans, &asked, None)?);
+            }
+        }
+        input::reassert(&retired, &before.store, &mut candidates, worker)?;
         Ok(candidates)
     }
 }

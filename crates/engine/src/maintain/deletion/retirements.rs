@@ -16,15 +16,23 @@ pub(super) const UNSPARED: Channel<Vec<Entry>> = Channel::new("triples to retire
 pub(super) const LOST: Channel<Vec<Entry>> = Channel::new("lost triples");
 
 /// Stored entries, less [`Flags::ASSERTED`] if they have lost it. They lie at the partitions that decide on them.
-pub(crate) struct Retirements(Triples);
+pub(crate) struct Retirements {
+    pub(super) all: Triples,
+    /// Those of them that may follow from what stays, by any rule.
+    pub(super) doubtful: Triples,
+}
 
 impl Retirements {
     pub(super) fn none(store: &Store) -> Self {
-        Self(Triples::none(store))
+        Self { all: Triples::none(store), doubtful: Triples::none(store) }
     }
 
+    /// Adds doubtful ones.
     pub(super) fn add(&mut self, stored: impl IntoIterator<Item = Triples>) {
-        self.0.extend(stored);
+        for stored in stored {
+            self.doubtful.extend([stored.share()]);
+            self.all.extend([stored]);
+        }
     }
 
     /// Adds the `unspared` triples that an exchange brought.
@@ -32,9 +40,9 @@ impl Retirements {
         self.add([Triples::live(unspared, worker)]);
     }
 
-    /// Adds them to the delta, unless they are more than the allowance is enough for.
-    pub(super) fn file(self, worker: &mut Context) -> Result<(), Error> {
-        let is_exhausted = !worker.allowance.spend_on_retiring(self.0.own_len());
+    /// Adds them to the delta, unless they are more than the allowance is enough for. Returns the doubtful ones.
+    pub(super) fn file(self, worker: &mut Context) -> Result<Triples, Error> {
+        let is_exhausted = !worker.allowance.spend_on_retiring(self.all.own_len());
         let mut retired = 0;
         let retire = |entry: Entry| {
             retired += u64::from(entry.is_live() && entry.predicate().is_resource());
@@ -46,11 +54,17 @@ impl Retirements {
             }
         };
         let Context { store, replicated, exchange, statistics, .. } = worker;
-        if amend((self.0.readers().collect(), retire), is_exhausted, store, replicated, exchange, statistics)
-        {
+        if amend(
+            (self.all.readers().collect(), retire),
+            is_exhausted,
+            store,
+            replicated,
+            exchange,
+            statistics,
+        ) {
             return Err(Error::NeedsRebuild);
         }
         statistics.retired += retired;
-        Ok(())
+        Ok(self.doubtful)
     }
 }

@@ -3,17 +3,20 @@
 //! Every triple that is not asserted follows from triples that are no younger. So an older reason cannot rest on the suspect
 //! itself, and the suspect holds for as long as that reason does. If the reason is retired, it is a suspect again.
 //! Missing a reason is harmless, since the triple is then retired and rederived.
+//!
+//! The same search finds the younger reasons. A triple that has none either is not searched for again after the retiring,
+//! since no reason is added until then.
 
-use std::{mem, rc::Rc};
+use std::{collections::BTreeSet, mem, rc::Rc};
 
 use tessera_failpoints::planted;
-use tessera_store::{Births, Flags, Order, Reader, SortedRun, SortedRunWriter, Span};
+use tessera_store::{Births, Entry, Flags, Order, SortedRun, SortedRunWriter};
 
 use crate::{
     execution::Error,
-    maintain::{Context, Triples, find, for_each_portion},
+    maintain::{Context, Triples, for_each_portion},
     operators::Candidates,
-    plan::Joins,
+    plan::{Joins, OLDER},
     state::{Broadcast, DIRECT, Purpose, Replicated, Store},
 };
 
@@ -30,23 +33,28 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
-    /// Leaves out the triples that are known to be `gone`, which spares it their blocks. Takes an exchange.
-    pub fn among(candidates: Candidates, gone: &Triples, worker: &mut Context) -> Self {
+    /// The live triples are those of the closure `before` that are not `gone`. Takes an exchange.
+    pub fn among(candidates: Candidates, (before, gone): (&Store, &Triples), worker: &mut Context) -> Self {
         let program = worker.program;
         let [mut asserted, mut derived, mut hopeless] = [(); 3].map(|()| Triples::none(worker.store));
         for_each_portion(candidates.by_partition, worker, |place, mut entries, store| {
-            let mut known = gone.partitions[place].stored_reader(Order::BySubject);
-            entries.retain(|&entry| known.get(entry).is_none());
-            let stored = &store.partitions[place].stored;
+            let mut is_gone = gone.partitions[place].find_stored(&entries).into_iter();
+            entries.retain(|_| is_gone.next() == Some(None));
+            let stored = &before.partitions[place].stored;
             let mut births = [Order::BySubject, Order::ByObject].map(|order| Births::new(stored, order));
             let mut writers = [(); 3].map(|()| SortedRunWriter::new(None));
             let [to_asserted, to_derived, to_hopeless] = &mut writers;
-            for entry in find(&entries, stored).filter(|entry| entry.is_live()) {
-                let (predicate, flags) = (entry.predicate(), entry.flags());
-                let mut birth = || match entry.key().partition() == stored.index {
-                    true => births[0].get(entry),
-                    false => births[1].get(entry.flipped()),
+            for (position, &triple) in entries.iter().enumerate() {
+                births[0].announce(entries[position..].iter().copied());
+                // The triples of hub subjects are found by object.
+                let (births, filed) = match triple.key().partition() == stored.index {
+                    true => (&mut births[0], triple.bare()),
+                    false => (&mut births[1], triple.bare().flipped()),
                 };
+                let Some(flags) = births.stored(filed).map(Entry::flags).filter(|it| it.is_live()) else {
+                    continue;
+                };
+                let (entry, predicate) = (triple.bare().with(flags), triple.predicate());
                 match () {
                     () if planted("deleted-fact-survives") && !flags.has(DIRECT) => {}
                     // A clique or a closed component goes as a whole, so that those that stay have all their pairs.
@@ -57,7 +65,9 @@ impl Suspects {
                     () if !flags.has(DIRECT) => to_hopeless.push(entry),
                     // Paths that were doubled may be older than their parts.
                     () if program.is_transitive(predicate) => to_hopeless.push(entry),
-                    () => to_derived.push_born(entry, birth().expect("a derived triple has a birth")),
+                    () => {
+                        to_derived.push_born(entry, births.get(filed).expect("a derived triple has a birth"))
+                    }
                 }
             }
             let all = [&mut asserted, &mut derived, &mut hopeless].into_iter().zip(writers);
@@ -72,20 +82,30 @@ impl Suspects {
 pub(super) struct Support {
     /// Made when they are first needed, and again when the schema has lost an asserted triple.
     joins: Option<Joins>,
+    /// The templates that some search has not covered, by their positions.
+    pub left_out: BTreeSet<usize>,
+}
+
+/// Suspects, by the best reason that was found for them.
+pub(super) struct Reasons {
+    pub older: Triples,
+    pub younger: Triples,
+    pub none: Triples,
 }
 
 impl Support {
-    /// Returns the `suspects` that have an older reason, and the others.
-    pub fn divide(&mut self, suspects: Triples, worker: &mut Context) -> Result<[Triples; 2], Error> {
+    pub fn divide(&mut self, suspects: Triples, worker: &mut Context) -> Result<Reasons, Error> {
         if suspects.is_empty() {
-            return Ok([Triples::none(worker.store), suspects]);
+            return Ok(Reasons { older: suspects.share(), younger: suspects.share(), none: suspects });
         }
         let (Replicated { cardinalities, broadcast, .. }, schema) =
             (&mut *worker.replicated, worker.program.whole_schema());
         broadcast.fetch(schema.clone(), Purpose::Schema, worker.store, cardinalities, worker.exchange);
         let changed = mem::take(&mut broadcast.changed);
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
-        let joins = self.joins.get_or_insert_with(|| Joins::supporting(worker.program, broadcast));
+        let joins = self
+            .joins
+            .get_or_insert_with(|| Joins::supporting(worker.program, broadcast, &mut self.left_out));
 
         divide(suspects, joins, worker)
     }
@@ -97,15 +117,16 @@ pub(crate) fn unsupported(
     joins: &Joins,
     worker: &mut Context,
 ) -> Result<Triples, Error> {
-    let suspects = Suspects::among(candidates, &Triples::none(worker.store), worker).derived;
+    let (all, none) = (worker.store.as_of(worker.store.generation), Triples::none(worker.store));
+    let suspects = Suspects::among(candidates, (&all, &none), worker).derived;
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
     worker.store.seeks_reasons = true;
     let divided = divide(suspects, joins, worker);
     (worker.replicated.broadcast, worker.store.seeks_reasons) = (own, false);
-    divided.map(|[_, unsupported]| unsupported)
+    divided.map(|reasons| reasons.none)
 }
 
-fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<[Triples; 2], Error> {
+fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<Reasons, Error> {
     // Most suspects have many reasons, and one is enough. But reasons in other partitions are all tried at once. So if the
     // suspects are worth further exchanges, a first join tries one reason for each, and a second tries all for those that
     // are left.
@@ -116,33 +137,38 @@ fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<
             second.extend(plan.with_first_matches().map(|quick| mem::replace(plan, Rc::new(quick))));
         }
     }
-    let mut supported = Triples::none(worker.store);
+    // Of the plans that are not repeated, the first join has found the younger reasons.
+    let [mut older, mut with_younger] = [(); 2].map(|()| Triples::none(worker.store));
     for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
         let derived = worker.join(plans, &suspects, None)?;
-        let mut found = Triples::none(worker.store);
-        for_each_portion(derived.by_partition, worker, |place, entries, store| {
-            found.push(place, SortedRun::of_sorted(&entries), store);
+        let mut with_older = Triples::none(worker.store);
+        for_each_portion(derived.by_partition, worker, |place, mut entries, store| {
+            let younger = Vec::from_iter(entries.extract_if(.., |it| !it.flags().has(OLDER)));
+            with_older.push(place, SortedRun::of_sorted(&entries), store);
+            with_younger.push(place, SortedRun::of_sorted(&younger), store);
         });
-        let [among, others] = split(&suspects, &found, worker.store);
-        supported.extend([among]);
-        suspects.partitions = others.partitions;
+        older.extend([take_out(&mut suspects, &with_older, worker.store)]);
     }
-    Ok([supported, suspects])
+    Ok(Reasons { older, younger: take_out(&mut suspects, &with_younger, worker.store), none: suspects })
 }
 
-/// The `suspects` that are among those `found`, and the others. Both keep their births.
-fn split(suspects: &Triples, found: &Triples, store: &Store) -> [Triples; 2] {
-    let mut both = [(); 2].map(|()| Triples::none(store));
-    for (place, (partition, mut found)) in suspects.partitions.iter().zip(found.readers()).enumerate() {
-        let mut births = Births::new(partition, Order::BySubject);
-        for segment in &partition.segments {
+/// Takes out the `suspects` that are among those `found`. All keep their births.
+fn take_out(suspects: &mut Triples, found: &Triples, store: &Store) -> Triples {
+    let mut taken = Triples::none(store);
+    for (place, found) in found.partitions.iter().enumerate().filter(|(_, it)| !it.segments.is_empty()) {
+        let mut found = found.stored_reader(Order::BySubject);
+        for segment in mem::take(&mut suspects.partitions[place].segments) {
             let mut writers = [(); 2].map(|()| SortedRunWriter::new(None));
-            Reader::new([&segment.by_subject]).for_each(Span::ALL, |entry| {
-                let birth = births.get(entry).expect("it was kept with its birth");
-                writers[usize::from(found.get(entry).is_none())].push_born(entry, birth);
+            segment.by_subject.for_each_block_with_births(|entries, births| {
+                let mut is_found = vec![false; entries.len()];
+                found.get_each(entries, |at, _| is_found[at] = true);
+                for ((&entry, &birth), is_found) in entries.iter().zip(births).zip(is_found) {
+                    writers[usize::from(is_found)].push_born(entry, birth as u32);
+                }
             });
-            both.iter_mut().zip(writers).for_each(|(it, writer)| it.push(place, writer.finish(), store));
+            let both = [&mut *suspects, &mut taken].into_iter().zip(writers);
+            both.for_each(|(triples, writer)| triples.push(place, writer.finish(), store));
         }
     }
-    both
+    taken
 }

@@ -6,7 +6,7 @@ use super::{Candidates, outbox::CandidateOutbox, products::ProductOutbox};
 use crate::{
     dataflow::{Exchange, Port},
     execution::{Host, Statistics},
-    state::Store,
+    state::{DIRECT, Store},
 };
 
 /// With this many bits for a slot's number, the filter stays in a core's own cache.
@@ -125,7 +125,7 @@ impl<'a> Derivations<'a> {
         for position in 0..self.unfiltered.len() {
             let candidate = self.unfiltered[position];
             self.unfiltered[admitted] = candidate;
-            admitted += usize::from(self.sent.admit(candidate.bare()));
+            admitted += usize::from(self.sent.admit(candidate.without(DIRECT)));
         }
         self.triples_shipped += admitted as u64;
         self.unfiltered.drain(..).take(admitted).for_each(|candidate| self.triples.push(exchange, candidate));

@@ -47,7 +47,8 @@ impl<'a> PartialMatch<'a> {
             return;
         }
         let (bundled, steps) = (std::mem::take(&mut self.bundled), &self.plan.steps);
-        let position = steps.iter().position(|it| matches!(it.operator, Operator::Bundle(_))).expect("it held them");
+        let position =
+            steps.iter().position(|it| matches!(it.operator, Operator::Bundle(_))).expect("it held them");
         let (_, shared) = steps[position].row.registers.split_last().expect("the member is the last");
         let mut rows = Vec::from_iter(bundled.chunks_exact(shared.len() + 1));
         rows.sort_unstable();
@@ -70,7 +71,6 @@ impl<'a> PartialMatch<'a> {
     ) -> Reached {
         lookup.pairs.update(self.head.sets[BUNDLE as usize].members(), (table, member), &mut self.registers);
         let (mut pairs, mut matches) = (&lookup.pairs.pairs[..], lookup.matches());
-        let limit = birth.map(|register| self.registers[register]);
         while let (Some(&(value, paired)), Some(&entry)) = (pairs.first(), matches.first()) {
             if value < entry.value() {
                 pairs = &pairs[pairs.partition_point(|it| it.0 < entry.value())..];
@@ -78,9 +78,9 @@ impl<'a> PartialMatch<'a> {
                 matches = &matches[matches.partition_point(|it| it.value() < value)..];
             } else {
                 (pairs, self.registers[member]) = (&pairs[1..], paired);
-                if limit.is_none_or(|limit| lookup.is_older(entry, limit, self.site, probe.order))
-                    && bind(probe, entry, &mut self.registers)
-                {
+                if let Some(birth) = birth {
+                    self.take_by_age(position, (probe, entry, birth), lookup, &mut true, &mut go_on);
+                } else if bind(probe, entry, &mut self.registers) {
                     go_on(self);
                 }
             }

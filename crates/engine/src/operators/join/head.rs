@@ -7,13 +7,15 @@
 use tessera_store::{Entry, Id};
 
 use super::{sink::Sink, values::SetValues};
-use crate::plan::{Head, Plan, Side};
+use crate::plan::{Head, OLDER, Plan, Side};
 
 /// Gathered ends are derived when there are this many, since one row can have any number of them.
 const GATHERED_MAX: usize = 1 << 14;
 
 pub(super) struct Conclusions<'a> {
     plan: &'a Plan,
+    /// As in the plan's trigger.
+    birth: Option<usize>,
     /// For each end of the head, if it is a set. They may be read freely, but changed only by [`Conclusions::set_to_change`].
     pub sets: [SetValues; 2],
     gathered: Vec<Id>,
@@ -24,12 +26,16 @@ pub(super) struct Conclusions<'a> {
 impl<'a> Conclusions<'a> {
     pub fn new(plan: &'a Plan, partitions: usize) -> Self {
         let sets = [(); 2].map(|()| SetValues::new(partitions));
-        Self { plan, sets, gathered: Vec::new(), gathered_for: Default::default() }
+        let birth = plan.trigger.as_ref().and_then(|trigger| trigger.birth);
+        Self { plan, birth, sets, gathered: Vec::new(), gathered_for: Default::default() }
     }
 
     #[inline(always)]
     pub fn conclude(&mut self, registers: &[Id], sink: &mut impl Sink) {
-        let (rule, flags) = (registers[self.plan.rule].bits() as usize, self.plan.head_flags);
+        let (rule, mut flags) = (registers[self.plan.rule].bits() as usize, self.plan.head_flags);
+        if self.birth.is_some_and(|birth| registers[birth] != Id::MIN) {
+            flags = flags | OLDER;
+        }
         match self.plan.head {
             Head::Triples(ref atoms) => {
                 for atom in atoms {

@@ -33,7 +33,14 @@ impl<'a> Matcher<'a> {
     pub fn new(number: usize, plan: &'a Plan, site: &'a Site<'a>) -> Self {
         let head = Conclusions::new(plan, site.store.layout.partitions);
         Self {
-            partial: PartialMatch { number, plan, site, registers: plan.registers.clone(), head, bundled: Vec::new() },
+            partial: PartialMatch {
+                number,
+                plan,
+                site,
+                registers: plan.registers.clone(),
+                head,
+                bundled: Vec::new(),
+            },
             lookups: plan.steps.iter().map(|_| Lookup::default()).collect(),
             done_before: Entry::default(),
             old_triggers: None,

@@ -286,14 +286,19 @@ impl<'a> PartialMatch<'a> {
         sink: &mut S,
         go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
-        let (step, site) = (&self.plan.steps[position], self.site);
-        let birth = if let Take::Older(birth) = take { self.registers[*birth] } else { Id::MAX };
-        let is_older = |entry: &&Entry| lookup.is_older(**entry, birth, site, probe.order);
+        let step = &self.plan.steps[position];
         let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
         let matches = lookup.matches().iter();
         match take {
             Take::Each => until_enough(step, position, matches.filter_map(try_match)),
-            Take::Older(_) => until_enough(step, position, matches.filter(is_older).filter_map(try_match)),
+            &Take::Older(birth) => {
+                let mut wants_younger = true;
+                let try_match = |&entry: &Entry| {
+                    let go_on = |this: &mut Self| go_on(this, sink);
+                    self.take_by_age(position, (probe, entry, birth), lookup, &mut wants_younger, go_on)
+                };
+                until_enough(step, position, matches.map(try_match))
+            }
             Take::Paired { table, member, birth } => {
                 self.take_paired(position, (probe, table, *member, *birth), lookup, |this| go_on(this, sink))
             }
@@ -310,6 +315,31 @@ impl<'a> PartialMatch<'a> {
                 if self.head.sets[side as usize].is_empty() { position } else { go_on(self, sink) }
             }
         }
+    }
+
+    /// Goes on with a match if it is older than the `birth`, or if the plan takes younger ones and the step still `wants` one.
+    /// However far a younger one gets, it is never enough.
+    #[inline(always)]
+    pub(super) fn take_by_age(
+        &mut self,
+        position: usize,
+        (probe, entry, birth): (&Probe, Entry, usize),
+        lookup: &Lookup<'a>,
+        wants: &mut bool,
+        go_on: impl FnOnce(&mut Self) -> Reached,
+    ) -> Reached {
+        let limit = self.registers[birth];
+        let is_younger = limit != Id::MIN && !lookup.is_older(entry, limit, self.site, probe.order);
+        let is_wanted =
+            !is_younger || (*wants && self.plan.trigger.as_ref().is_some_and(|it| it.takes_younger));
+        if !is_wanted || !bind(probe, entry, &mut self.registers) {
+            return position;
+        }
+        self.registers[birth] = if is_younger { Id::MIN } else { limit };
+        let reached = go_on(self);
+        self.registers[birth] = limit;
+        *wants &= reached < self.plan.steps[position].enough;
+        if is_younger && reached != SKIP_KEY { position } else { reached }
     }
 
     /// Ships the match as a row.

@@ -35,7 +35,10 @@ pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, 
         Operator::Filter(condition) => (condition.registers().into(), Vec::new()),
         Operator::Lookup(probe, take) => {
             let member = if let Take::Paired { member, .. } = take { Some(*member) } else { None };
-            (columns(probe, true).chain(read_by(take)).collect(), columns(probe, false).chain(member).collect())
+            (
+                columns(probe, true).chain(read_by(take)).collect(),
+                columns(probe, false).chain(member).collect(),
+            )
         }
         Operator::Intersect(Intersection { visits, take, .. }) => {
             let given = operator.probes().into_iter().flat_map(|probe| columns(probe, true));

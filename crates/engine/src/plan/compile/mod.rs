@@ -10,7 +10,9 @@ use tessera_store::{Flags, Id};
 pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
-    rewrite::{bundle, double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows},
+    rewrite::{
+        bundle, double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows,
+    },
 };
 use super::{
     instance::{DeltaRule, Instance, Source, Strategy},
@@ -64,7 +66,9 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     if delta_rule.doubles {
         double_paths(&mut plan);
     }
-    let concluded = template.head.iter().flat_map(|atom| atom.registers()).chain([rule]).collect();
+    let birth = plan.trigger.as_ref().and_then(|trigger| trigger.birth);
+    let concluded =
+        template.head.iter().flat_map(|atom| atom.registers()).chain([rule]).chain(birth).collect();
     let needed = mark_needs(&mut plan.steps, concluded, instance);
     if let Some((register, steps)) = carried {
         unite_rows(&mut plan.steps[steps], register);
@@ -188,6 +192,7 @@ impl<'a> Compiler<'a> {
             grouping: Grouping::Each,
             enough: usize::MAX,
             birth: None,
+            takes_younger: self.delta_rule.takes_younger,
         }
     }
 

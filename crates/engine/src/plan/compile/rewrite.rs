@@ -154,17 +154,22 @@ pub(super) fn bundle(plan: &mut Plan, instance: &Instance) -> Option<(Register, 
     let reads_member = |step: &Step| reads_and_writes(&step.operator).0.contains(&member);
     let first = plan.steps.iter().position(|step| !is_at_hand(step))?;
     let last = (first + plan.steps[first..].iter().position(reads_member)?).checked_sub(1)?;
-    (first < last && plan.steps[first..last].iter().all(|it| is_lookup(it) || is_at_hand(it))).then_some(())?;
+    (first < last && plan.steps[first..last].iter().all(|it| is_lookup(it) || is_at_hand(it)))
+        .then_some(())?;
 
     let [lookup, check] = plan.steps.get_disjoint_mut([last, last + 1]).ok()?.map(|step| &mut step.operator);
-    let (Operator::Lookup(probe @ Probe { given: [true, true, false], checked: [.., false], .. }, take), Operator::Table(check)) =
-        (lookup, check)
+    let (
+        Operator::Lookup(probe @ Probe { given: [true, true, false], checked: [.., false], .. }, take),
+        Operator::Table(check),
+    ) = (lookup, check)
     else {
         return None;
     };
     let (outputs, inputs): (Vec<_>, Vec<_>) = check.inputs.iter().partition(|&&it| it == probe.registers[2]);
     let pairs_max = PAIRED_VALUES_MAX * instance.distinct(inputs.clone());
-    let table = (!outputs.is_empty()).then(|| instance.index(inputs, outputs)).filter(|it| it.rows as f64 <= pairs_max)?;
+    let table = (!outputs.is_empty())
+        .then(|| instance.index(inputs, outputs))
+        .filter(|it| it.rows as f64 <= pairs_max)?;
     let birth = if let Take::Older(birth) = take { Some(*birth) } else { None };
     *take = Take::Paired { table, member, birth };
     plan.steps.insert(first, Step::new(Operator::Bundle(member)));
@@ -177,6 +182,7 @@ impl Plan {
     /// no such look-up. Also `None` if the plan has an intersection, since most of what that proposes fails.
     pub fn with_first_matches(&self) -> Option<Self> {
         let mut plan = self.clone();
+        plan.trigger.iter_mut().for_each(|trigger| trigger.takes_younger = false);
         let intersects = plan.steps.iter().any(|step| matches!(step.operator, Operator::Intersect(_)));
         let lookups =
             plan.steps.iter_mut().enumerate().filter(|(_, it)| matches!(it.operator, Operator::Lookup(..)));
