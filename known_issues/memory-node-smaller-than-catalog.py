@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A node goes past its --memory if it is started with less than the catalog already takes.
+"""A node goes past its --memory if it is started with less than the batches that wait for a run already take.
 
 Promised (docs/operations.md, "Memory"): --memory covers the node.
-Instead: a node takes a catalog of any size. Only what a member had when it was last heard from limits the catalog.
-That is kept in the file `rooms`, and is unknown while the member is down if no running node has such a note of it,
-or if the leader's note is from before its memory was changed.
-Meanwhile: give all nodes the same --memory, or restart that one with more. Its log warns.
+Instead: a node takes a catalog of any size. Only what a member had when it last joined limits how many batches may wait.
+Meanwhile: give all nodes the same --memory, or publish the batches with `tessera run`.
 Here the records are as long as they may be, so that fewer will do.
 """
 from concurrent.futures import ThreadPoolExecutor

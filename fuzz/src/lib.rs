@@ -106,6 +106,7 @@ pub fn lone_node(data: &Path) -> Config {
         disk_reserve_bytes: None,
         gone_after: never,
         collect_after: never,
+        volume_records: 4096,
         grid_from: 32,
         allowed_hosts: Vec::new(),
         allowed_services: Vec::new(),
@@ -118,7 +119,7 @@ pub fn lone_node(data: &Path) -> Config {
 /// Applies to a new catalog of one node `first`, and then all the commands that can be read from `bytes`.
 pub fn apply_commands(first: Option<Command>, mut bytes: &[u8]) {
     let (mut catalog, name) = (Catalog::default(), String::from("n"));
-    let node = Profile { address: name.clone(), machine: name, workers: 1, disk: 0, incarnation: 0 };
+    let node = Profile { address: name.clone(), machine: name, workers: 1, ..Profile::default() };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
     let later = std::iter::from_fn(|| {
         let command;

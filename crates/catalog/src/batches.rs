@@ -11,10 +11,17 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
-use crate::{Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot};
+use crate::refusal::require;
+use crate::{
+    Catalog, Content, FileId, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot, planted,
+};
 
 /// A retry that comes after so many other updates is not told what its batch did.
 const EFFECTS_KEPT: usize = 10_000;
+/// What a string takes beside its text.
+const STRING_BYTES: usize = 48;
+/// What a map of strings takes once it has an entry.
+const MAP_BYTES: usize = 512;
 
 /// A saved batch. Its record is kept for good, and its files until a purge, even once it is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +61,10 @@ pub struct Upload {
     pub if_after: Option<u64>,
     /// It is refused unless the catalog is still at this position.
     pub if_at: Option<Position>,
+    /// Its sender has found that no batch up to this sequence number has its id. It is refused if a later one has been sealed.
+    pub new_through: u64,
+    /// Its parts, if they are in the pack of a group.
+    pub packed: Vec<Chunk>,
 }
 
 /// A place in the order of changes. Two catalogs at one position have the same batches, withdrawals and rules for their next version.
@@ -80,6 +91,41 @@ pub struct Chunk {
     pub file: FileId,
     /// How many triples it has.
     pub triples: u64,
+    /// Where in that file, if the file is a *pack*: small chunks, one after another.
+    #[serde(default)]
+    pub part: Option<Part>,
+}
+
+/// The place of a chunk in a pack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Where it begins.
+    pub offset: u32,
+    /// Its size.
+    pub bytes: u32,
+    /// That of `checksum`.
+    pub seed: u64,
+    /// Of its bytes. It stays the same when a chunk moves into a pack, so a backup knows the chunk again.
+    pub checksum: u64,
+}
+
+impl Chunk {
+    /// Tells it from any other, given the checksums of its `file`.
+    pub fn checksum(&self, file: crate::Checksums) -> u64 {
+        self.part.map_or(file.whole, |part| part.checksum)
+    }
+}
+
+impl Part {
+    /// Whether these are its bytes.
+    pub fn has(&self, bytes: &[u8]) -> bool {
+        xxhash_rust::xxh3::xxh3_64_with_seed(bytes, self.seed) == self.checksum
+    }
+}
+
+/// The memory of some strings.
+pub fn texts_bytes<'a>(texts: impl IntoIterator<Item = &'a String>) -> usize {
+    texts.into_iter().map(|text| STRING_BYTES + text.len()).sum()
 }
 
 /// A part of a batch that is being saved.
@@ -95,6 +141,20 @@ impl Batch {
     /// How many triples it was sent with.
     pub fn triples(&self) -> u64 {
         self.purged.map_or_else(|| self.chunks.iter().map(|chunk| chunk.triples).sum(), |it| it.triples_sent)
+    }
+
+    /// The last version that is the first to hold it, or to leave it out.
+    pub fn changed_in(&self) -> u64 {
+        self.withdrawn.unwrap_or(self.version)
+    }
+
+    /// The memory of one copy of this record under its `id`, with the records of its chunks.
+    pub fn record_bytes(&self, id: &String) -> usize {
+        let Source { graph, sender, prefixes, imports, traces, .. } = &self.source;
+        let names = prefixes.0.iter().flat_map(|(prefix, namespace)| [prefix, namespace]);
+        let texts = [id, sender].into_iter().chain(graph).chain(imports).chain(&traces.request).chain(names);
+        let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
+        size_of::<Self>() + texts_bytes(texts) + chunks + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }
 
     /// The version of the last purge that has rewritten it.
@@ -114,12 +174,12 @@ impl Batch {
         })
     }
 
-    /// Whether its chunk `file` may delete or clear. A replacement clears its graph in its first.
-    pub fn may_remove_in(&self, file: FileId) -> bool {
+    /// Whether its `chunk` may delete or clear. A replacement clears its graph in its first.
+    pub fn may_remove_in(&self, chunk: &Chunk) -> bool {
         match self.source.kind {
             _ if self.purged_in().is_some() => false,
             BatchKind::Add => false,
-            BatchKind::Replace => self.chunks.first().is_some_and(|first| first.file == file),
+            BatchKind::Replace => self.chunks.first() == Some(chunk),
             BatchKind::Patch => true,
         }
     }
@@ -151,14 +211,14 @@ impl Batch {
 }
 
 impl Catalog {
-    /// The record of a batch.
+    /// The record of a batch, if it is open.
     pub fn batch(&self, id: &str) -> Result<&Batch, Refusal> {
         let missing =
             || if self.awaits(id) { Refusal::Restoring } else { Refusal::UnknownBatch(id.to_owned()) };
         self.batches.get(id).map(Arc::as_ref).ok_or_else(missing)
     }
 
-    /// The batches that the next version must hold.
+    /// The batches with open records that the next version must hold.
     pub fn live_batches(&self) -> impl Iterator<Item = &String> {
         self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
     }
@@ -168,10 +228,19 @@ impl Catalog {
         self.main.pending.iter().map(|id| (id, &*self.batches[id]))
     }
 
+    /// Roughly the memory of one copy of their records.
+    pub fn pending_bytes(&self) -> u64 {
+        if self.main.pending.is_empty() { 0 } else { self.pending_bytes }
+    }
+
+    /// The size of a chunk.
+    pub fn chunk_bytes(&self, chunk: &Chunk) -> u64 {
+        chunk.part.map_or_else(|| self.files.get(&chunk.file).map_or(0, |it| it.bytes), |it| it.bytes.into())
+    }
+
     /// All that a client may know about a batch.
     pub fn listed(&self, id: &str, batch: &Batch) -> ListedBatch {
-        let bytes =
-            batch.chunks.iter().filter_map(|chunk| self.files.get(&chunk.file)).map(|file| file.bytes).sum();
+        let bytes = batch.chunks.iter().map(|chunk| self.chunk_bytes(chunk)).sum();
         ListedBatch {
             batch: batch.acknowledgement(id),
             source: Source { traces: Default::default(), ..batch.source.clone() },
@@ -215,10 +284,11 @@ impl Catalog {
     }
 
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
-        let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at } = upload;
+        let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at, .. } = upload;
         if let Some(before) = self.batches.get(id).cloned() {
             return self.repeat_batch(job, id, &before, upload);
         }
+        self.check_id_is_new(upload)?;
         if if_after.is_some_and(|sequence| self.last_sequence > sequence)
             || if_at.is_some_and(|it| it != self.position())
         {
@@ -246,7 +316,9 @@ impl Catalog {
             }
         }
         self.finish(job)?;
-        let chunks = chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
+        let own = chunks.iter().map(|chunk| self.add_chunk(job, chunk));
+        let chunks: Vec<_> = own.chain(upload.packed.iter().copied().map(Ok)).collect::<Result<_, _>>()?;
+        require(chunks.iter().all(|it| it.file.job == job && self.files.contains_key(&it.file)), "its pack")?;
         let created = restored.is_none();
         let record = restored.unwrap_or_else(|| {
             self.last_sequence += 1;
@@ -254,15 +326,24 @@ impl Catalog {
             Batch { content_hash, sequence, source: source.clone(), version, ..Batch::default() }
         });
         let mut batch = Batch { chunks, ..record };
-        if let Some(replaced) = self.restore.as_mut().and_then(|restore| restore.left_here.remove(id)) {
-            replaced.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        let replaces_chunks = self.restore.as_mut().is_some_and(|it| it.left_here.remove(id).is_some());
+        if replaces_chunks {
             let triples_left = batch.chunks.iter().map(|chunk| chunk.triples).sum();
             batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
         }
         let outcome = batch.saved(created);
         self.free_id_in_drafts(id, batch.sequence);
         self.record_batch(id, batch);
+        if replaces_chunks {
+            self.drop_unused_chunks();
+        }
         Ok(outcome)
+    }
+
+    /// Refuses an upload whose id may be that of a sealed batch.
+    pub(crate) fn check_id_is_new(&self, upload: &Upload) -> Result<(), Refusal> {
+        let may_be = upload.new_through < self.ledger.end().sequence && !planted("unchecked-sealed-id");
+        if may_be { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
     /// The outcome of an upload under the id of a batch that was saved `before`.
@@ -280,8 +361,32 @@ impl Catalog {
         Ok(before.saved(false))
     }
 
+    pub(crate) fn save_batches(
+        &mut self,
+        job: JobId,
+        pack: &NewFile,
+        batches: &[(String, Upload)],
+    ) -> Result<(), Refusal> {
+        self.check_unsealed()?;
+        self.add_new_file(job, pack, Content::Chunk)?;
+        let mut is_used = false;
+        for (id, upload) in batches {
+            let mut next = self.clone();
+            if let Ok(Outcome::Saved { created: true, .. }) = next.save_batch(job, id, upload) {
+                // The job stays open for the others.
+                *self = Self { jobs: std::mem::take(&mut self.jobs), ..next };
+                is_used |= !upload.packed.is_empty();
+            }
+        }
+        if !is_used {
+            self.files.remove(&pack.label.id);
+        }
+        self.finish(job).map(drop)
+    }
+
     pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
-        if batch.withdrawn.unwrap_or(batch.version) > self.latest().version {
+        if batch.changed_in() > self.latest().version {
+            self.pending_bytes = self.pending_bytes() + batch.record_bytes(&id.to_owned()) as u64;
             self.main.pending.insert(id.to_owned());
         }
         self.batches.insert(id.to_owned(), Arc::new(batch));
@@ -289,7 +394,7 @@ impl Catalog {
 
     pub(crate) fn add_chunk(&mut self, job: JobId, new: &NewChunk) -> Result<Chunk, Refusal> {
         self.add_new_file(job, &new.file, Content::Chunk)?;
-        Ok(Chunk { file: new.file.label.id, triples: new.triples })
+        Ok(Chunk { file: new.file.label.id, triples: new.triples, part: None })
     }
 
     /// What a batch did, if that has been noted and is still kept.
@@ -336,8 +441,9 @@ impl Catalog {
 
     /// Whether `version` has been published, and with every batch and withdrawal that is on record.
     pub fn has_all_changes(&self, version: u64) -> bool {
-        let mut later = self.main.versions.range(version..).skip(1);
-        (self.version(version).is_some() && !self.is_restoring() && self.main.pending.is_empty())
+        let mut later = self.main.versions.range(version.saturating_add(1)..);
+        (self.version(version).is_some() || version <= self.ledger.end().version)
+            && (version >= self.ledger.last_change && !self.is_restoring() && self.main.pending.is_empty())
             && !self.main.has_old_labels
             && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
     }

@@ -20,7 +20,7 @@ pub struct Branch {
     pub(crate) rules_in_force: RulesInForce,
     /// The batches whose saving or withdrawal no version lists yet. A run looks only at these, unless it is a rebuild.
     pub(crate) pending: OrdSet<String>,
-    /// The record of every version, from version 0 on. A restore leaves a gap after its backup.
+    /// The open records of versions. Version 0, the latest and all whose closures are kept are among them.
     #[serde(deserialize_with = "read_map")]
     pub versions: OrdMap<u64, Arc<Version>>,
     /// The closures of the versions that are kept. Version 0 is empty and needs none.

@@ -93,6 +93,13 @@ pub enum Command {
     /// Records a batch and closes its upload. Yields [`Outcome::Saved`]. Waits for a seal and, unless the batch only
     /// adds, for a guard.
     SaveBatch { job: JobId, batch: String, upload: Box<Upload> },
+    /// Records small batches whose chunks share a `pack`, and closes the job. Waits for a seal. A batch that would be refused for any
+    /// other reason is passed over.
+    SaveBatches { job: JobId, pack: NewFile, batches: Vec<(String, Upload)> },
+    /// Takes records out of the catalog, which a new volume holds. Closes the job.
+    Seal { job: JobId, seal: crate::Seal },
+    /// Brings back these `records` of a volume, so that they can be changed. If they are `all` that it has, its files are freed.
+    Reopen { volume: FileId, records: Arc<crate::Records>, all: bool },
     /// Gives a batch `new` chunks in the place of its `old` ones, some of which cannot be read. Closes the job.
     RefillBatch { job: JobId, batch: String, old: Vec<Chunk>, new: Vec<NewChunk>, is_relabelled: bool },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
@@ -120,7 +127,13 @@ pub enum Command {
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.
-    RewriteBatches { job: JobId, run: u64, through: u64, batches: BTreeMap<String, Vec<Remaining>> },
+    RewriteBatches {
+        job: JobId,
+        run: u64,
+        through: u64,
+        batches: BTreeMap<String, Vec<Remaining>>,
+        volumes: crate::RewrittenVolumes,
+    },
     /// A node's disk has nothing that the purge of this version took away.
     Erased { holder: Holder, version: u64 },
     /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
@@ -190,6 +203,7 @@ impl Command {
         matches!(
             self,
             Self::RecordStep { .. }
+                | Self::Reopen { .. }
                 | Self::Publish { .. }
                 | Self::NoteChanges { .. }
                 | Self::EndAttempt { .. }

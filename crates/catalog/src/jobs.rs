@@ -24,7 +24,7 @@ pub struct Job {
 pub enum Purpose {
     /// Making new files, on any nodes: the chunks of a restored batch or of a purge.
     Write,
-    /// The same for a merged segment. A purge closes it.
+    /// The same for a merged segment, or a volume and its packs. A purge closes it.
     Merge,
     /// Copying these existing files to the owner.
     Fetch(Vec<FileId>),

@@ -24,6 +24,7 @@ mod files;
 mod fork;
 mod ids;
 mod jobs;
+mod ledger;
 mod lost;
 mod nodes;
 pub mod policy;
@@ -45,18 +46,17 @@ mod state;
 mod stored;
 mod unclaimed;
 mod versions;
-mod weight;
 
 #[cfg(test)]
 use simulation::planted;
 #[cfg(not(test))]
 use tessera_failpoints::planted;
 
-pub use batches::{Batch, Chunk, NewChunk, Position, Upload};
+pub use batches::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
 pub use changes::ChangeOfRules;
-pub use changesets::Changeset;
+pub use changesets::{Changeset, SealedChanges};
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use drafts::{
@@ -65,9 +65,10 @@ pub use drafts::{
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};
+pub use ledger::{Bounds, Ledger, Records, Seal, Volume};
 pub use lost::{Event, LostHistory};
 pub use nodes::{Copies, Health, Members, Node, Profile};
-pub use purge::{LastPurge, Purge, Remaining};
+pub use purge::{LastPurge, Purge, Remaining, RewrittenVolumes};
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
@@ -80,4 +81,3 @@ pub use slots::Slot;
 pub use state::Catalog;
 pub use stored::read_map;
 pub use versions::{ClosureFiles, Placement, Version};
-pub use weight::{Scales, Weight, texts_bytes};

@@ -128,6 +128,7 @@ impl Catalog {
     }
 
     /// Whether the catalog neither knows of the event, nor has been told by an operator to go on without it.
+    /// It knows of a sealed record only once that has been [put in view](Self::put_in_view).
     pub fn lacks(&self, event: &Event) -> bool {
         let is_known = match event {
             Event::Saved { batch, content_hash } => {
@@ -200,6 +201,7 @@ impl Catalog {
         accept_loss: bool,
         place: Place,
     ) -> Result<(), Refusal> {
+        self.forget_volumes()?;
         let pending = self.next_version();
         let reported = self.lost.events.iter().filter_map(Event::version);
         let (forked_at, seen) = (reported.clone().min(), reported.fold(pending - 1, u64::max));

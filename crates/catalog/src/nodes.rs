@@ -28,6 +28,8 @@ pub struct Profile {
     pub zone: String,
     /// How many reasoning threads it has.
     pub workers: u32,
+    /// How much memory it has for the open records of batches. Release 0.3 did not say.
+    pub room_bytes: Option<u64>,
     /// Drawn at random when the data directory was made.
     pub disk: u64,
     /// Drawn at random when the process started.

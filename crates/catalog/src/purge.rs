@@ -14,8 +14,8 @@ use tessera_api::{KeyedHash, Purged};
 use crate::change_log::ChangeLog;
 use crate::refusal::require;
 use crate::{
-    Batch, Catalog, Chunk, Content, Event, FileId, Health, Holder, JobId, NewChunk, NodeId, Purpose, Refusal,
-    Report, Run, RunState, Slot, planted,
+    Batch, Catalog, Chunk, Content, Event, FileId, Health, Holder, JobId, NewChunk, NewFile, NodeId, Purpose,
+    Refusal, Report, Run, RunState, Slot, Volume, planted,
 };
 
 /// A purge that has been accepted, and has not published yet.
@@ -27,6 +27,25 @@ pub struct Purge {
     pub through: u64,
     /// The new chunks of the batches that change, once they have been saved.
     pub rewritten: Option<Arc<BTreeMap<String, Vec<Chunk>>>>,
+    /// From then on, what is to take the place of the volumes.
+    #[serde(default)]
+    pub volumes: Arc<Vec<Arc<Volume>>>,
+    /// And the [graphs that they name](RewrittenVolumes::graphs).
+    #[serde(default)]
+    pub sealed_graphs: Arc<BTreeSet<String>>,
+}
+
+/// What a purge has made of the sealed records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RewrittenVolumes {
+    /// That of the ledger from which they were made.
+    pub revision: u64,
+    /// One for each of its volumes.
+    pub volumes: Arc<Vec<Arc<Volume>>>,
+    /// Their new files, and the new packs of open records.
+    pub files: Vec<NewFile>,
+    /// Of the graphs and imports in open records, those that a sealed record still names as its graph.
+    pub graphs: Arc<BTreeSet<String>>,
 }
 
 /// The latest purge that has published.
@@ -45,6 +64,8 @@ pub enum Remaining {
     Kept(Chunk),
     /// One that takes the place of a larger one.
     New(NewChunk),
+    /// One in a new pack. No old pack is kept, since it may also hold what is to be erased.
+    Packed(Chunk),
 }
 
 impl Catalog {
@@ -61,13 +82,22 @@ impl Catalog {
     /// Whether a purge has failed or was cancelled, and none has been accepted since. Only another purge erases what it was to.
     pub fn is_purge_unfinished(&self) -> bool {
         let is_left = |purged: &Purged| purged.version.is_none();
-        self.purge.is_none() && self.batches.values().any(|batch| batch.purged.as_ref().is_some_and(is_left))
+        let is_any_left = || self.batches.values().any(|batch| batch.purged.as_ref().is_some_and(is_left));
+        self.purge.is_none() && (self.ledger.awaits_a_purge() || is_any_left())
     }
 
     /// The chunks of a batch as the run in progress is to load them.
     pub fn chunks_to_load(&self, id: &str) -> &[Chunk] {
         let rewritten = self.purge.as_ref().and_then(|purge| purge.rewritten.as_ref()?.get(id));
         rewritten.unwrap_or(&self.batches[id].chunks)
+    }
+
+    /// The same for the volumes.
+    pub fn volumes_to_load(&self, slot: Slot) -> &[Arc<Volume>] {
+        self.purge
+            .as_ref()
+            .filter(|it| it.rewritten.is_some() && slot == Slot::Live)
+            .map_or(&self.ledger.volumes, |it| &it.volumes)
     }
 
     /// Whether a file is from before the last purge and of no more use, so that no disk may keep it or take it.
@@ -126,7 +156,9 @@ impl Catalog {
                 Purged { triples_sent: batch.triples(), triples_left: batch.triples(), version: None };
             self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
         }
-        self.purge = Some(Purge { run, through, rewritten: None });
+        self.make_sealed_final();
+        let (volumes, sealed_graphs) = Default::default();
+        self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs });
         Ok(run)
     }
 
@@ -150,39 +182,69 @@ impl Catalog {
         run: u64,
         through: u64,
         batches: &BTreeMap<String, Vec<Remaining>>,
+        RewrittenVolumes { revision, volumes, files, graphs }: &RewrittenVolumes,
     ) -> Result<(), Refusal> {
-        if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through)) {
+        if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through))
+            || *revision != self.ledger.revision
+        {
             return Err(Refusal::Superseded);
         }
         self.finish(job)?;
+        files.iter().try_for_each(|file| self.add_new_file(job, file, Content::Chunk))?;
+        let ranges = |volume: &Arc<Volume>| (volume.after, volume.through, volume.labels.is_empty());
+        require(volumes.iter().map(ranges).eq(self.ledger.volumes.iter().map(ranges)), "every volume")?;
+        require(volumes.iter().all(|volume| self.has_files_of(volume)), "the files of the volumes")?;
         let mut rewritten = BTreeMap::new();
         for (id, remaining) in batches {
             let batch = self.batch(id)?.clone();
             require(batch.sequence <= through && batch.withdrawn.is_none(), "a live batch before the purge")?;
             let record = |chunk: &Remaining| match chunk {
                 Remaining::Kept(kept) => {
-                    require(batch.chunks.contains(kept), "its own chunk").map(|()| *kept)
+                    require(batch.chunks.contains(kept) && kept.part.is_none(), "its own chunk")
+                        .map(|()| *kept)
                 }
                 Remaining::New(new) => self.add_chunk(job, new),
+                Remaining::Packed(new) => {
+                    require(new.file.job == job && self.files.contains_key(&new.file), "a new pack")
+                        .map(|()| *new)
+                }
             };
             rewritten.insert(id.clone(), remaining.iter().map(record).collect::<Result<_, _>>()?);
         }
-        self.purge = Some(Purge { run, through, rewritten: Some(Arc::new(rewritten)) });
+        let is_packed =
+            |batch: &Batch| batch.sequence <= through && batch.chunks.iter().any(|it| it.part.is_some());
+        let mut packed = self.live_batches().filter(|id| is_packed(&self.batches[*id]));
+        require(packed.all(|id| rewritten.contains_key(id)), "no old pack to be kept")?;
+        drop(packed);
+        let (rewritten, volumes, sealed_graphs) =
+            (Some(Arc::new(rewritten)), volumes.clone(), graphs.clone());
+        self.purge = Some(Purge { run, through, rewritten, volumes, sealed_graphs });
         Ok(())
+    }
+
+    /// Has the running purge start over.
+    pub(crate) fn rewrite_again(&mut self, reason: &str) {
+        self.end_attempt(Slot::Live, reason);
+        self.note_lost_work(Slot::Live, reason);
+        self.go_back_to(Slot::Live, None);
+        self.purge.as_mut().expect("a purge is running").rewritten = None;
     }
 
     /// Refuses while the run in progress is a purge, and what is to remain is not saved as safely as a batch.
     pub(crate) fn check_remains(&self) -> Result<(), Refusal> {
         let Some(purge) = self.running_purge() else { return Ok(()) };
         purge.rewritten.as_ref().ok_or(Refusal::Unfinished)?;
-        let mut files = self.live_batches().flat_map(|id| self.chunks_to_load(id)).map(|chunk| chunk.file);
+        let open = self.live_batches().flat_map(|id| self.chunks_to_load(id)).map(|chunk| chunk.file);
+        let mut files = open.chain(purge.volumes.iter().flat_map(|volume| volume.files()));
         let short = files.find(|id| !self.has_copies(&self.files[id]) && !planted("purge-without-copies"));
         short.map_or(Ok(()), |id| Err(Refusal::ShortOfCopies(id)))
     }
 
     /// For the purge whose run has just recorded `version`.
     pub(crate) fn publish_purge(&mut self, version: u64) {
-        let Some(through) = self.running_purge().map(|purge| purge.through) else { return };
+        let Some(Purge { through, volumes, sealed_graphs, .. }) = self.running_purge().cloned() else {
+            return;
+        };
         for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.sequence <= through) {
             let chunks =
                 if batch.withdrawn.is_some() { Vec::new() } else { self.chunks_to_load(&id).to_vec() };
@@ -190,7 +252,8 @@ impl Catalog {
             let purged = Purged { triples_sent: batch.triples(), triples_left, version: Some(version) };
             self.batches.insert(id, Arc::new(Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) }));
         }
-        self.erase_sources(through);
+        self.erase_sources(through, &sealed_graphs);
+        self.replace_volumes(volumes, version);
         self.purge = None;
         self.drop_all_before(version);
     }
@@ -265,7 +328,8 @@ impl Catalog {
         let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
         let of_drafts = self.draft_batches().flat_map(|(_, batch)| &batch.chunks);
         let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here).chain(of_drafts);
-        let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file));
+        let sealed = self.ledger.volumes.iter().flat_map(|volume| volume.files());
+        let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file).chain(sealed));
         let unused =
             self.files.iter().filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));
         for id in Vec::from_iter(unused.map(|(id, _)| *id)) {

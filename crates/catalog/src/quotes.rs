@@ -16,6 +16,26 @@ const ERASED: &str = "a purge has erased the reason";
 /// Stands for the graph of an import of which nothing is left.
 const ERASED_GRAPH: &str = "urn:tessera:purged";
 
+impl Batch {
+    /// The graph that the record of the batch `id` keeps on record, once those up to the sequence `through` have been rewritten.
+    pub fn graph_after_purge(&self, id: &str, through: u64) -> Option<&String> {
+        let is_spent_import = id.trim_start_matches(DROPPED_PREFIX).starts_with(IMPORT_PREFIX)
+            && self.sequence <= through
+            && self.chunks.is_empty();
+        self.source.graph.as_ref().filter(|_| !is_spent_import)
+    }
+
+    /// Only those imports stay that name a graph that `is_on_record`. They are the ones by which a later release knows what to empty.
+    pub fn erase_source(&mut self, is_on_record: impl Fn(&String) -> bool) {
+        // A namespace may spell out a term that is being erased.
+        self.source.prefixes.0.clear();
+        self.source.imports.retain(&is_on_record);
+        if self.source.graph.as_ref().is_some_and(|iri| !is_on_record(iri)) {
+            self.source.graph = Some(ERASED_GRAPH.to_owned());
+        }
+    }
+}
+
 impl Catalog {
     /// Takes all that may quote a term out of this catalog from before a purge, going by the `purged` one.
     pub fn erase_terms(&mut self, purged: &Self) {
@@ -34,25 +54,13 @@ impl Catalog {
         }
     }
 
-    /// For the batches up to the sequence `through`, which have been rewritten. Only those imports stay that name a graph
-    /// on record. They are the ones by which a later release knows what to empty.
-    pub(crate) fn erase_sources(&mut self, through: u64) {
-        let is_spent_import = |id: &str, batch: &Batch| {
-            id.trim_start_matches(DROPPED_PREFIX).starts_with(IMPORT_PREFIX)
-                && batch.sequence <= through
-                && batch.chunks.is_empty()
-        };
+    /// For the open records up to the sequence `through`, whose batches have been rewritten.
+    pub(crate) fn erase_sources(&mut self, through: u64, sealed_graphs: &BTreeSet<String>) {
         let batches = self.batches.clone();
-        let naming = batches.iter().filter(|(id, batch)| !is_spent_import(id, batch));
-        let graphs = BTreeSet::from_iter(naming.filter_map(|(_, batch)| batch.source.graph.as_ref()));
+        let named = batches.iter().filter_map(|(id, batch)| batch.graph_after_purge(id, through));
+        let graphs = BTreeSet::from_iter(named.chain(sealed_graphs));
         for (id, _) in batches.iter().filter(|(_, batch)| batch.sequence <= through) {
-            let source = &mut Arc::make_mut(&mut self.batches[id]).source;
-            // A namespace may spell out a term that is being erased.
-            source.prefixes.0.clear();
-            source.imports.retain(|iri| graphs.contains(iri));
-            if source.graph.as_ref().is_some_and(|iri| !graphs.contains(iri)) {
-                source.graph = Some(ERASED_GRAPH.to_owned());
-            }
+            Arc::make_mut(&mut self.batches[id]).erase_source(|iri| graphs.contains(iri));
         }
     }
 

@@ -28,7 +28,7 @@ impl Catalog {
     /// Those of them that the run in progress waits for.
     pub fn lost_input(&self) -> Option<LostBatches> {
         self.main.run.as_ref().filter(|run| run.attempt.is_none())?;
-        self.describe_lost(self.input_of(Slot::Live).iter())
+        self.describe_lost(self.input_of(Slot::Live).batches.iter())
     }
 
     /// Whether some of these chunks is on no node that is up.
@@ -36,10 +36,10 @@ impl Catalog {
         chunks.iter().any(|chunk| !self.files[&chunk.file].holders.iter().any(|node| self.is_up(*node)))
     }
 
-    /// The batches that the next attempt of a run has to load.
-    pub(crate) fn input_of(&self, slot: Slot) -> Vec<String> {
+    /// What the next attempt of a run has to load.
+    pub(crate) fn input_of(&self, slot: Slot) -> crate::Changeset {
         let held = self.run(slot).and_then(|run| run.closure.as_ref()).filter(|it| !self.is_unreachable(it));
-        self.changes_lacking(slot, &held.cloned().unwrap_or_default()).batches
+        self.changes_lacking(slot, &held.cloned().unwrap_or_default())
     }
 
     fn describe_lost<'a>(&self, ids: impl Iterator<Item = &'a String>) -> Option<LostBatches> {
@@ -76,7 +76,7 @@ impl Catalog {
         let mut changesets = self.attempt(Slot::Live).into_iter().flat_map(|attempt| &attempt.changesets);
         // What a purge has rewritten may keep some of the old chunks.
         let starts_over = has_old_labels || self.running_purge().is_some();
-        if starts_over || changesets.any(|it| it.batches.iter().any(|loaded| loaded == id)) {
+        if starts_over || changesets.any(|it| it.may_load(id, batch.sequence)) {
             self.end_attempt(Slot::Live, &reason);
         }
         if starts_over && run.is_some() {
@@ -104,9 +104,6 @@ impl Catalog {
         let batch = Arc::make_mut(&mut self.batches[id]);
         let old = std::mem::replace(&mut batch.chunks, chunks);
         batch.replaces = old.first().map(|chunk| chunk.file);
-        if self.purge.is_some() {
-            return self.drop_unused_chunks();
-        }
-        old.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        self.drop_unused_chunks();
     }
 }

@@ -30,13 +30,10 @@ impl Catalog {
         let Some(run) = &self.main.run else { return Ok(()) };
         let is_held =
             run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
-        let mut loaded = run
-            .attempt
-            .iter()
-            .flat_map(|attempt| &attempt.changesets)
-            .flat_map(|changeset| &changeset.batches);
+        let mut changesets = run.attempt.iter().flat_map(|attempt| &attempt.changesets);
+        let is_loaded = changesets.any(|changeset| changeset.may_load(id, self.batches[id].sequence));
         let is_lost = is_held && run.round.is_some();
-        if is_lost || (is_held && run.attempt.is_some()) || loaded.any(|loaded| loaded == id) {
+        if is_lost || (is_held && run.attempt.is_some()) || is_loaded {
             self.set_back("a batch was withdrawn")?;
         }
         match is_lost {

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::drafts::{DraftRun, WaitingRun};
 use crate::{
-    Batch, Branch, Command, Copies, Draft, File, FileId, Job, JobId, LastPurge, LayoutId, LostHistory, Node,
-    NodeId, Outcome, Placement, Preview, Purge, Refusal, Report, Restore, RuleSets, Slot, read_map,
+    Batch, Branch, Command, Copies, Draft, File, FileId, Job, JobId, LastPurge, LayoutId, Ledger,
+    LostHistory, Node, NodeId, Outcome, Placement, Preview, Purge, Refusal, Report, Restore, RuleSets, Slot,
+    read_map,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -42,9 +43,12 @@ pub struct Catalog {
     /// Every file that something refers to.
     #[serde(deserialize_with = "read_map")]
     pub files: OrdMap<FileId, File>,
-    /// Every batch ever saved.
+    /// The open records of batches.
     #[serde(deserialize_with = "read_map")]
     pub batches: OrdMap<String, Arc<Batch>>,
+    /// Where the other records of batches and versions are.
+    #[serde(default)]
+    pub ledger: Arc<Ledger>,
     /// Where the partitions of each layout in use belong.
     pub layouts: BTreeMap<LayoutId, Arc<Placement>>,
     /// The reports of recent runs, the one in progress included.
@@ -69,6 +73,9 @@ pub struct Catalog {
     pub(crate) left_addresses: OrdSet<u64>,
     /// Chunks that a node came back without, until they have been copied again.
     pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,
+    /// The memory of the records that wait for the next version, unless there are none.
+    #[serde(default)]
+    pub(crate) pending_bytes: u64,
     pub(crate) next_node: u32,
     pub(crate) next_job: u64,
     /// The ids that recoveries have passed over, since a history that was lost may have used them.
@@ -124,6 +131,7 @@ impl Catalog {
             _ if !self.is_created() => return Err(Refusal::NotCreated),
             _ if command.term().is_some_and(|term| term != self.term) => return Err(Refusal::Superseded),
             C::SaveBatch { .. }
+            | C::SaveBatches { .. }
             | C::RefillBatch { .. }
             | C::Withdraw { .. }
             | C::SetRules { .. }
@@ -174,6 +182,9 @@ impl Catalog {
             C::Open { owner, purpose } => return self.open(*owner, purpose).map(Outcome::Job),
             C::Close { job } => self.close(*job),
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
+            C::SaveBatches { job, pack, batches } => self.save_batches(*job, pack, batches)?,
+            C::Seal { job, seal } => self.seal(*job, seal)?,
+            C::Reopen { volume, records, all } => self.reopen(*volume, records, *all)?,
             C::RefillBatch { job, batch, old, new, is_relabelled } => {
                 self.refill_batch(*job, batch, (old, new), *is_relabelled)?
             }
@@ -192,8 +203,8 @@ impl Catalog {
             }
             C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
-            C::RewriteBatches { job, run, through, batches } => {
-                self.rewrite_batches(*job, *run, *through, batches)?
+            C::RewriteBatches { job, run, through, batches, volumes } => {
+                self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }
             C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,
             C::Erased { holder, version } => self.erased(*holder, *version)?,

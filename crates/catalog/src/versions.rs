@@ -227,7 +227,10 @@ impl Catalog {
         {
             return Err(Refusal::OmitsBatch(omitted.clone()));
         }
-        if closure.rules != *self.rules_to_apply(slot) || !lacking.forgotten.is_empty() {
+        if closure.rules != *self.rules_to_apply(slot)
+            || !lacking.forgotten.is_empty()
+            || !lacking.sealed.is_empty()
+        {
             return Err(Refusal::Outdated);
         }
         if !closure.fixpoint || attempt.checkpoints == 0 {

@@ -58,6 +58,7 @@ fn created() -> Catalog {
         zone: String::new(),
         workers: 1,
         disk: 0,
+        room_bytes: None,
         incarnation: 0,
     };
     let mut catalog = Catalog::default();

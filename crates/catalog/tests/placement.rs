@@ -6,7 +6,15 @@ use tessera_catalog::{Catalog, Command, Holder, LayoutId, NodeId, Placement, Pro
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
-    Profile { address, machine, zone: String::new(), workers, disk: node as u64, incarnation: 0 }
+    Profile {
+        address,
+        machine,
+        zone: String::new(),
+        workers,
+        disk: node as u64,
+        room_bytes: None,
+        incarnation: 0,
+    }
 }
 
 /// A cluster whose first attempt has started on all nodes but the last.

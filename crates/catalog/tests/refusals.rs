@@ -17,7 +17,15 @@ const ATTEMPT: JobId = JobId(3);
 /// Nodes 2 and 3 share a machine.
 fn profile(node: u32, incarnation: u64) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{}", node.min(2)));
-    Profile { address, machine, zone: String::new(), workers: 1, disk: node.into(), incarnation }
+    Profile {
+        address,
+        machine,
+        room_bytes: None,
+        zone: String::new(),
+        workers: 1,
+        disk: node.into(),
+        incarnation,
+    }
 }
 
 fn holder(node: u32) -> Holder {
@@ -596,7 +604,7 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
         }
         assert_eq!(
             catalog.attempt(Slot::Live).unwrap().changesets,
-            [Changeset { batches: vec!["a".into()], forgotten: vec![] }]
+            [Changeset { batches: vec!["a".into()], ..Changeset::default() }]
         );
         assert_eq!(catalog.apply(&TurnToRebuild { term: 0, attempt: ATTEMPT }), Err(Refusal::Superseded));
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);

@@ -12,6 +12,7 @@ fn cluster(zones: &str) -> Catalog {
         zone: zone.to_string().replace('.', ""),
         workers: 2,
         disk: node,
+        room_bytes: None,
         incarnation: 0,
     };
     let (mut catalog, nodes) = (Catalog::default(), (0..).zip(zones.chars()).map(profile).collect());

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use tessera_catalog::{Catalog, FileId, Label};
 
 /// What a node must say to take part.
@@ -23,10 +25,8 @@ pub struct Config {
     pub zone: String,
     /// How many reasoning threads it has.
     pub workers: u32,
-    /// How much memory it has for the catalog. All nodes hear of the [least](crate::Consensus::catalog_room_bytes).
-    pub catalog_room_bytes: u64,
-    /// Where to note what the members have said of theirs, if anywhere. That file may be lost.
-    pub rooms: Option<PathBuf>,
+    /// How much memory it has for the open records of batches, if that is limited.
+    pub room_bytes: Option<u64>,
     /// After how long a silence a node's copies and vote are given to others.
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.
@@ -34,6 +34,9 @@ pub struct Config {
     /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's.
     /// Each with whether its trailer is sound, without which it may be another cluster's. May block.
     pub unknown_chunks: Arc<ListChunks>,
+    /// Reads a file from the node's disk, or from any member of a catalog, up or not.
+    pub read_file: Arc<ReadFile>,
 }
 
+type ReadFile = dyn Fn(Arc<Catalog>, Label) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;
 type ListChunks = dyn Fn(&Catalog) -> std::io::Result<Vec<(FileId, bool)>> + Send + Sync;

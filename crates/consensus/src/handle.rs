@@ -38,6 +38,7 @@ impl Consensus {
             Command::SaveBatch { batch, .. } | Command::RefillBatch { batch, .. } => {
                 self.confirm_history(Some(batch)).await?
             }
+            Command::SaveBatches { pack, batches, .. } => self.confirm_group(pack.label.id, batches).await?,
             Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
             Command::SaveInDraft { .. }
             | Command::WithdrawInDraft { .. }

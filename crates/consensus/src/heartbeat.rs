@@ -1,6 +1,6 @@
 //! What the leader sends to every node several times a second, and what each answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,6 @@ pub struct Heartbeat {
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,
-    /// What each member last said of its room for the catalog, as far as the leader knows.
-    pub catalog_rooms: BTreeMap<NodeId, u64>,
 }
 
 /// Whom a node can call. The leader can call it in any case.
@@ -58,7 +56,4 @@ pub struct HeartbeatReply {
     /// It gets the log from another node.
     pub is_relayed: bool,
     pub fitness: Fitness,
-    pub catalog_room_bytes: u64,
-    /// The member with the least such room that it knows of. The leader may never have heard from that one.
-    pub least_room: Option<(NodeId, u64)>,
 }

@@ -27,7 +27,6 @@ impl Request for Heartbeat {
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
-        node.0.catalog_rooms.lock().extend(self.catalog_rooms);
         let instance = node.instance().filter(|instance| instance.epoch == epoch);
         // A founder has the whole catalog already, and the leader shows that it is committed.
         if let Some(instance) = instance.as_ref().filter(|_| node.position().epoch < epoch) {
@@ -35,7 +34,6 @@ impl Request for Heartbeat {
             node.take_from(&self.leader, CatchUp::Replica(replica))?;
         }
         node.take_from(&self.leader, self.news)?;
-        let least_room = node.catalog_rooms().into_iter().min_by_key(|&(_, room)| room);
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             host: boot_id(),
@@ -45,8 +43,6 @@ impl Request for Heartbeat {
             disk_fails: node.disk_fails(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
-            catalog_room_bytes: node.0.config.catalog_room_bytes,
-            least_room,
         })
     }
 }

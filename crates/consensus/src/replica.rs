@@ -106,7 +106,7 @@ impl Replica {
             &*self.catalog;
         let rule_files = rule_sets.values().chain([rules]).flat_map(|rules| rules.iter());
         200 * (batches.len() + restore.as_ref().map_or(0, |restore| restore.awaited.len()))
-            + 50 * (files.len() + versions.len())
+            + 50 * (files.len() + versions.len() + 3 * self.catalog.ledger.volumes.len())
             + rule_files.map(|file| file.text.len()).sum::<usize>()
             + self.catalog.kept_changes_bytes() as usize
     }

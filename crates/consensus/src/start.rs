@@ -27,7 +27,7 @@ use crate::seeds::{Identify, ListMembers};
 use crate::slow::link::Echo;
 use crate::state::{Consensus, Shared};
 use crate::system::{blocking, random};
-use crate::{Config, Error, rooms};
+use crate::{Config, Error};
 
 /// A read takes as long as a small query, which would take twice that if it had to wait for another's read first.
 const READS_IN_FLIGHT_MAX: usize = 3;
@@ -39,20 +39,20 @@ impl Consensus {
     }
 
     async fn load_and_spawn(config: Config, network: Network) -> Result<Self, Error> {
-        let (dir, history, rooms) = (config.dir.clone(), config.history.clone(), config.rooms.clone());
+        let (dir, history) = (config.dir.clone(), config.history.clone());
         let load = move || {
             let identity = Identity::load_or_create(&dir)?;
             let history = HistoryFile::load([history, dir.join(history::COPY)], identity.cluster)?;
-            let rooms = rooms.map(|path| rooms::load(&path, identity.cluster)).unwrap_or_default();
-            Ok::<_, Error>((identity, InstanceLogs::load(&dir)?, history, rooms))
+            Ok::<_, Error>((identity, InstanceLogs::load(&dir)?, history))
         };
-        let (identity, logs, history, rooms) = blocking(load).await??;
+        let (identity, logs, history) = blocking(load).await??;
         let profile = Profile {
             address: config.address.clone(),
             machine: config.machine.clone(),
             zone: config.zone.clone(),
             workers: config.workers,
             disk: identity.disk,
+            room_bytes: config.room_bytes,
             incarnation: random(),
         };
         let node = Self(Arc::new(Shared {
@@ -86,7 +86,6 @@ impl Consensus {
             fitness: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),
-            catalog_rooms: rooms.into(),
             heartbeat_replies: Default::default(),
             working_relay: Default::default(),
             copy: Default::default(),
@@ -110,7 +109,6 @@ impl Consensus {
         tasks.spawn(node.clone().keep_tidying());
         tasks.spawn(node.clone().keep_history());
         tasks.spawn(node.clone().keep_scrubbing());
-        tasks.spawn(node.clone().keep_noting_rooms());
         tasks.spawn(node.clone().close_dropped_jobs());
         tasks.spawn(node.clone().lead_when_elected());
         *node.0.tasks.lock() = tasks;

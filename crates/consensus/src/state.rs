@@ -92,8 +92,6 @@ pub(crate) struct Shared {
     pub fitness: Mutex<Fitness>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
-    /// The last that this node has heard of each node's room for the catalog.
-    pub catalog_rooms: Mutex<BTreeMap<NodeId, u64>>,
     pub working_relay: Mutex<Option<String>>,
     pub copy: watch::Sender<Applied>,
     /// The catalog of `copy`, and never older than it.
@@ -127,18 +125,6 @@ impl Consensus {
     /// The nodes that answer, but keep being stopped or have a very slow link, as the leader last said.
     pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
         self.0.slow.lock().clone()
-    }
-
-    /// The least memory that this node, or any member, has for the catalog. One that is down counts until it is removed.
-    pub fn catalog_room_bytes(&self) -> u64 {
-        self.catalog_rooms().into_values().fold(self.0.config.catalog_room_bytes, u64::min)
-    }
-
-    /// Those of the members.
-    pub(crate) fn catalog_rooms(&self) -> BTreeMap<NodeId, u64> {
-        let (catalog, mut rooms) = (self.local(), self.0.catalog_rooms.lock().clone());
-        rooms.retain(|node, _| catalog.nodes.contains_key(node));
-        rooms
     }
 
     pub(crate) fn is_slow(&self) -> bool {

@@ -29,8 +29,11 @@ use crate::recovery::Epoch;
 /// So nobody waits longer for a turn, however many senders before it have left.
 const RESERVED_FOR: Duration = Duration::from_secs(2);
 
+/// Says whether a client has left.
+pub type HasLeft = Arc<dyn Fn() -> bool + Send + Sync>;
+
 tokio::task_local! {
-    static HAS_CLIENT_LEFT: Box<dyn Fn() -> bool + Send>;
+    static HAS_CLIENT_LEFT: HasLeft;
     static CLIENTS_TURN: Option<Turn>;
 }
 
@@ -46,10 +49,15 @@ pub fn clients_turn() -> Option<Turn> {
 
 /// Runs the `work` of a client's request. Once the client `has_left`, it proposes nothing that is unsafe to apply late.
 pub fn for_client<F: Future>(
-    has_left: impl Fn() -> bool + Send + 'static,
+    has_left: impl Fn() -> bool + Send + Sync + 'static,
     work: F,
 ) -> impl Future<Output = F::Output> {
-    HAS_CLIENT_LEFT.scope(Box::new(has_left), work)
+    HAS_CLIENT_LEFT.scope(Arc::new(has_left), work)
+}
+
+/// Of the client that this task works [for](for_client), so that another task can propose in its place.
+pub fn this_client() -> HasLeft {
+    HAS_CLIENT_LEFT.try_with(Arc::clone).unwrap_or_else(|_| Arc::new(|| false))
 }
 
 /// Whether this task works [for a client](for_client) that has left.
@@ -83,6 +91,7 @@ impl Ordering {
             C::SaveBatch { upload, .. } | C::SaveInDraft { upload, .. } => {
                 (Line::Clients, upload.only_adds())
             }
+            C::SaveBatches { batches, .. } => (Line::Clients, batches.iter().all(|(_, it)| it.only_adds())),
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
             C::StartDraftRun { rebase: true, .. } => (Line::Clients, true),
             C::Withdraw { .. }
@@ -116,6 +125,8 @@ impl Ordering {
             | C::NoteKeyedHashes { .. }
             | C::RewriteBatches { .. }
             | C::RefillBatch { .. }
+            | C::Seal { .. }
+            | C::Reopen { .. }
             | C::RenewRules { .. }
             | C::Fetched { .. }
             | C::Merge { .. }
@@ -155,6 +166,7 @@ pub fn is_an_operators(command: &Command) -> bool {
     let is_a_writers = matches!(
         command,
         C::SaveBatch { .. }
+            | C::SaveBatches { .. }
             | C::Withdraw { .. }
             | C::StartRun { .. }
             | C::CancelRun { .. }

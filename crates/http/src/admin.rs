@@ -52,9 +52,6 @@ pub(crate) async fn set_rules(
 ) -> StatusAnswer {
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
     let rules = resolve(&node, sets).await?;
-    if !node.consensus.local().rule_sets.values().any(|earlier| *earlier == rules) {
-        node.check_room_for_rules_or_rebuild()?;
-    }
     match draft {
         Some(draft) => change(&node, Command::SetRulesInDraft { draft, rules }).await,
         None => change(&node, Command::SetRules { rules, at_ms: now_ms() }).await,

@@ -1,7 +1,6 @@
 //! The routes of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
 
 use std::io;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -10,12 +9,10 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use futures::stream;
+use futures::TryStreamExt;
 use tessera_api as api;
-use tessera_catalog::{Refusal, RuleSets};
-use tessera_ingest::backup::{
-    RECORDS_PER_PART, changes_of, describe_batch, describe_changes, describe_history, records_of, rule_files,
-};
+use tessera_catalog::Refusal;
+use tessera_ingest::backup::{changes_of, describe_batch, records_of, rule_files};
 use tessera_ingest::{Uploads, backup};
 use tessera_node::Node;
 use tessera_read::Reads;
@@ -40,33 +37,10 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
-    let versions = catalog.main.versions.values().map(|record| (&**record, catalog.rules_of(record)));
-    let mut history = describe_history(&catalog.main.rules, versions, std::iter::empty());
-    describe_changes(&mut history, catalog.changes(), &RuleSets::new());
-    let text = serde_json::to_string(&api::History {
-        cluster: Some(catalog.cluster),
-        revision: catalog.revision,
-        shapes: validation::to_back_up(&catalog),
-        ..history
-    });
-    // The batches come last, and are written as the client takes them.
-    let start = text.map_err(Problem::internal)?.trim_end_matches("]}").to_owned();
-    let mut after = Unbounded::<String>;
-    let batches = std::iter::from_fn(move || {
-        let mut part = String::new();
-        for (id, batch) in
-            catalog.batches.range::<_, String>((after.clone(), Unbounded)).take(RECORDS_PER_PART)
-        {
-            part += if std::mem::replace(&mut after, Excluded(id.clone())) == Unbounded { "" } else { "," };
-            let files = batch.chunks.iter().map(|chunk| &catalog.files[&chunk.file]);
-            let checksums = files.map(|file| format!("{:016x}", file.checksums.whole)).collect();
-            part += &serde_json::to_string(&api::PastBatch { checksums, ..describe_batch(id, batch) })
-                .expect("it has no maps with other keys than text");
-        }
-        (!part.is_empty()).then_some(part)
-    });
-    let parts = [start].into_iter().chain(batches).chain(["]}".to_owned()]);
-    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(parts.map(Ok::<_, io::Error>)))))
+    let shapes = validation::to_back_up(&catalog);
+    let parts =
+        backup::history_in_json(node, catalog, |history| history.shapes = shapes).map_err(io::Error::other);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)))
 }
 
 async fn chunk(
@@ -75,17 +49,17 @@ async fn chunk(
     Extension(room): Extension<ChunkRoom>,
     Path((id, number)): Path<(String, usize)>,
 ) -> Result<impl IntoResponse, Problem> {
-    let catalog = node.catalog().await?;
+    let catalog = node.catalog_with_batch(&id).await?;
     let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
-    let file = chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?.file;
-    if catalog.is_any_lost(&[file]) {
+    let chunk = *chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?;
+    if catalog.is_any_lost(&[chunk.file]) {
         return Err(uploads.unreadable(&id, "").into());
     }
-    let bytes = catalog.files[&file].bytes;
+    let bytes = catalog.chunk_bytes(&chunk);
     drop(catalog);
     let read = move || {
         let node = node.clone();
-        async move { node.read_file(file).await }
+        async move { node.read_chunk(chunk).await }
     };
     Ok(room.answer(bytes, read).await?)
 }
@@ -93,9 +67,16 @@ async fn chunk(
 /// The records of the batches that a backup is to refill. Lost history, or a restore that has begun, comes first.
 async fn refillable(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::PastBatch>>, Problem> {
     let catalog = node.consensus.read().await?;
-    let batches = catalog.batches.iter().filter(|_| !catalog.is_incomplete());
-    let lost = batches.filter(|(_, batch)| catalog.is_out_of_reach(&batch.chunks));
-    Ok(Json(lost.map(|(id, batch)| describe_batch(id, batch)).collect()))
+    let mut pages = node.pages(catalog.clone(), 0).only_from(|volume| !catalog.is_within_reach(volume));
+    let mut lost = Vec::new();
+    while !catalog.is_incomplete()
+        && let Some(mut page) = pages.next().await?
+    {
+        page.retain(|(_, batch)| catalog.is_out_of_reach(&batch.chunks));
+        lost.extend(page.iter().map(|(id, batch)| describe_batch(id, batch)));
+    }
+    lost.sort_by(|one, other| one.batch.cmp(&other.batch));
+    Ok(Json(lost))
 }
 
 async fn begin_restore(

@@ -85,7 +85,7 @@ async fn save(
             ));
         }
     };
-    let (sender, may_erase) = (caller.sender(), caller.role == Role::Admin);
+    let sender = caller.sender();
     let new = NewBatch {
         id,
         kind,
@@ -96,7 +96,6 @@ async fn save(
         request: None,
         condition,
         is_patient: false,
-        may_erase,
         draft: draft.0,
         update: None,
     };
@@ -175,15 +174,18 @@ async fn list(
     let wanted = move |id: &str, batch: &tessera_catalog::Batch| {
         kind.is_none_or(|kind| kind == batch.source.kind)
             && id.starts_with(&prefix)
-            && (since == 0 || batch.sequence > since)
             && adding.as_ref().is_none_or(|adding| adding.contains(id))
     };
-    let rank =
-        |batch: &tessera_catalog::Batch| Reverse((batch.withdrawn.unwrap_or(batch.version), batch.sequence));
+    let ranking = tessera_read::Ranking {
+        of_batch: |batch| Reverse((batch.changed_in(), batch.sequence)),
+        of_volume: |volume| Reverse((volume.changed_in, volume.through.sequence)),
+    };
     let imported =
         if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
-    let list =
-        reads.batches.list(catalog, wanted, rank, limit.unwrap_or(LISTED_BY_DEFAULT), imported).await?;
+    let list = reads
+        .batches
+        .list((catalog, since), wanted, ranking, limit.unwrap_or(LISTED_BY_DEFAULT), imported)
+        .await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
 }
 
@@ -199,7 +201,7 @@ async fn look_up(
     Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
     draft: InDraft,
 ) -> Result<Json<Batch>, Problem> {
-    let catalog = uploads.node.catalog().await?;
+    let catalog = uploads.node.catalog_with_batch(&id).await?;
     Ok(Json(match catalog.batch_in(draft.name(), &id)? {
         _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
@@ -212,7 +214,7 @@ async fn look_up_withdrawal(
     Path(id): Path<String>,
     draft: InDraft,
 ) -> Result<Json<Withdrawal>, Problem> {
-    let version = node.catalog().await?.with_draft(draft.name()).batch(&id)?.withdrawn;
+    let version = node.catalog_with_batch(&id).await?.with_draft(draft.name()).batch(&id)?.withdrawn;
     Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 
@@ -226,7 +228,7 @@ async fn content(
 ) -> Result<impl IntoResponse, Problem> {
     // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
     caller.role.require(Role::Write)?;
-    let catalog = node.catalog().await?.with_draft(draft.name());
+    let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
     Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&catalog, &id).await?, http)?))
 }
 
@@ -254,10 +256,13 @@ async fn withdraw(
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
     if let Some(draft) = draft {
-        node.propose(Command::WithdrawInDraft { draft, batch }).await?;
+        node.propose_for_batch(&batch, Command::WithdrawInDraft { draft, batch: batch.clone() }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }
-    match node.propose(Command::Withdraw { batch, if_match: if_match(&headers)? }).await? {
+    match node
+        .propose_for_batch(&batch, Command::Withdraw { batch: batch.clone(), if_match: if_match(&headers)? })
+        .await?
+    {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
     }

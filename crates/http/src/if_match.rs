@@ -25,7 +25,7 @@ pub(crate) async fn check_history(
 ) -> Result<Request, Problem> {
     if let Some(tag) = tag(request.headers()).filter(|tag| tag.contains('-'))
         && let Some(version) = number_in(tag)
-        && node.catalog().await?.tag(version).is_none_or(|own| own != tag)
+        && node.with_version(node.catalog().await?, version).await?.tag(version).is_none_or(|own| own != tag)
     {
         let why =
             format!("If-Match names a version {version} of another cluster, or of a history that was lost");

@@ -133,11 +133,16 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         ("copies_lost_total", "Files found missing or corrupt here.", counters.copies_lost.get()),
         ("copies_fetched_total", "Files copied here from other nodes.", counters.copies_fetched.get()),
         ("scrubbed_bytes_total", "Bytes checked by the scrub.", counters.scrubbed_bytes.get()),
-        ("catalog_bytes", "The memory that the catalog takes.", node.catalog_bytes()),
+        (
+            "sealed_batches",
+            "Batches whose records are in files, and not in memory.",
+            node.consensus.local().ledger.batches,
+        ),
+        ("catalog_bytes", "The memory of the batches' records that are not sealed.", node.catalog_bytes()),
         (
             "catalog_room_bytes",
-            "How much it may take before batches are refused.",
-            node.consensus.catalog_room_bytes(),
+            "How much they may take before batches must wait for a run.",
+            node.catalog_room_bytes(),
         ),
         ("catalog_repairs_total", "Damaged files of the catalog written again here.", scrub.repairs),
         (

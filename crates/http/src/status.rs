@@ -70,7 +70,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         contradictions,
         contradictions_version,
         rules: names(&catalog.main.rules),
-        batches: catalog.batches.len() as u64,
+        batches: catalog.batch_count(),
         pending_batches: pending().filter(|batch| batch.version > latest.version).count() as u64,
         pending_withdrawals: pending().filter(|batch| batch.withdrawn.is_some()).count() as u64,
         pending_rules: catalog.main.rules != *catalog.rules_of(latest),
@@ -95,7 +95,7 @@ pub(crate) async fn version(
     State(node): State<Arc<Node>>,
     Path(number): Path<u64>,
 ) -> Result<Json<Version>, Problem> {
-    record(&*node.catalog().await?, Some(number))
+    record(&*node.with_version(node.catalog().await?, number).await?, Some(number))
 }
 
 pub(crate) fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {

@@ -132,7 +132,7 @@ impl Update<'_> {
 
     /// A retry may find other solutions than the first try did, so the requests are compared and not their contents.
     async fn first_outcome(&self) -> Result<Option<Batch>, Error> {
-        let (catalog, id) = (self.node.catalog().await?, &self.write.id);
+        let (catalog, id) = (self.node.catalog_with_batch(&self.write.id).await?, &self.write.id);
         let Some(batch) = catalog.batch_seen_from(self.write.draft.name(), id) else { return Ok(None) };
         if batch.source.traces.request != Some(self.request.digest()) {
             return Err(Refusal::Conflict(id.clone()).into());

@@ -74,7 +74,6 @@ impl WriteRequest {
             request: None,
             condition,
             is_patient: true,
-            may_erase: false,
             draft: self.draft.0.clone(),
             update: None,
         }

@@ -17,10 +17,11 @@ use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
 
+pub use crate::history::history_in_json;
 use crate::{Uploads, record};
 
 /// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
-pub const RECORDS_PER_PART: usize = 1_000;
+pub(crate) const RECORDS_PER_PART: usize = 1_000;
 const NAME_BYTES_MAX: usize = 8 << 10;
 /// More than a piece of text takes, even if it does not compress.
 const CHUNK_BYTES_MAX: u32 = 128 << 20;
@@ -34,11 +35,7 @@ pub fn describe_history<'a>(
     batches: impl Iterator<Item = (&'a String, &'a Batch)>,
 ) -> api::History {
     let mut rules_before = None;
-    let versions = versions.map(|(record, rules)| {
-        let has_changed = rules_before.replace(record.rules) != Some(record.rules);
-        let rules = has_changed.then(|| rule_sets(rules));
-        api::PastVersion { version: record.version, rules, triples: record.triples }
-    });
+    let versions = versions.map(|(record, rules)| describe_version(record, rules, &mut rules_before));
     let batches = batches.map(|(id, batch)| describe_batch(id, batch)).collect();
     api::History {
         cluster: None,
@@ -50,6 +47,16 @@ pub fn describe_history<'a>(
         versions: versions.collect(),
         batches,
     }
+}
+
+/// Its `rules` are left out if they are those of the version `before`.
+pub(crate) fn describe_version(
+    record: &Version,
+    rules: &Rules,
+    before: &mut Option<RulesId>,
+) -> api::PastVersion {
+    let rules = (before.replace(record.rules) != Some(record.rules)).then(|| rule_sets(rules));
+    api::PastVersion { version: record.version, rules, triples: record.triples }
 }
 
 /// Adds the changes of rules and the purges, with the rules that are `known`.
@@ -109,6 +116,13 @@ pub async fn begin_restore(
 ) -> Result<Vec<String>, Error> {
     if backup.len() > NAME_BYTES_MAX {
         return Err(Error::bad_input(format!("a backup's name has at most {NAME_BYTES_MAX} bytes")));
+    }
+    // Lost batches are put among all the cluster's own, which may then be numbered anew.
+    let catalog = node.consensus.read().await?;
+    if catalog.check_serving().is_err() {
+        for volume in catalog.ledger.volumes.iter() {
+            node.reopen(&catalog, volume).await?;
+        }
     }
     let is_long = |history: &History| history.versions.len().max(history.batches.len()) > RECORDS_PER_PART;
     let job =
@@ -180,7 +194,7 @@ impl Uploads {
         id: String,
         chunks: impl Read + Send + 'static,
     ) -> Result<api::Batch, Error> {
-        let catalog = self.node.catalog().await?;
+        let catalog = self.node.catalog_with_batch(&id).await?;
         let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
         let record = awaited.or(catalog.batches.get(&id).map(Arc::as_ref)).cloned();
         let record = record.ok_or_else(|| Error::NotFound(format!("no restore awaits the batch {id}")))?;
@@ -198,7 +212,7 @@ impl Uploads {
 async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<Survivors, Error> {
     let mut survivors = Survivors::new(fastrand::u64(..));
     for chunk in chunks {
-        let bytes = node.read_file(chunk.file).await?;
+        let bytes = node.read_chunk(*chunk).await?;
         let note = move || Chunk::decode(&bytes).map(|chunk| survivors.note(&chunk)).map(|()| survivors);
         survivors = spawn_blocking(note).await.map_err(Error::internal)?.map_err(Error::internal)?;
     }

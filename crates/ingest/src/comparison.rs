@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tessera_api::{BatchKind, KeyedHash};
-use tessera_catalog::{Batch, FileId, Refusal};
+use tessera_catalog::{Batch, Refusal};
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, Kind};
 use tokio::task::spawn_blocking;
@@ -222,7 +222,7 @@ impl Uploads {
         graph: Option<&str>,
         state: &UploadState,
     ) -> Result<(), Error> {
-        let catalog = self.node.catalog().await?;
+        let catalog = self.node.catalog_with_batch(id).await?;
         let (saved, sent) = (catalog.batch_in(state.draft.as_deref(), id)?, &state.sent);
         let is_same = saved.source.graph.as_deref() == graph && self.has_rows(saved, sent).await?;
         if is_same { Ok(()) } else { Err(Refusal::Conflict(id.to_owned()).into()) }
@@ -250,8 +250,8 @@ impl Uploads {
         let scratch = &self.node.config.data;
         let detail =
             sent.detail.as_ref().map(|(detail, _)| (*detail, Arc::new(Mutex::new(Sums::new(scratch)))));
-        let saved_sum = futures::stream::iter(Vec::from_iter(saved.chunks.iter().map(|chunk| chunk.file)))
-            .map(|file| self.note_saved(file, hasher, detail.clone()))
+        let saved_sum = futures::stream::iter(saved.chunks.clone())
+            .map(|chunk| self.note_saved(chunk, hasher, detail.clone()))
             .buffered(CHUNKS_AT_ONCE)
             .try_fold(KeyedSum::EMPTY, async |sum, later| Ok(sum.followed_by(later)))
             .await?;
@@ -269,7 +269,7 @@ impl Uploads {
 
     async fn note_saved(
         &self,
-        file: FileId,
+        stored: tessera_catalog::Chunk,
         hasher: RowHasher,
         detail: Option<(Detail, Arc<Mutex<Sums>>)>,
     ) -> Result<KeyedSum, Error> {
@@ -277,7 +277,7 @@ impl Uploads {
         let (node, pieces, cores) = (self.node.clone(), self.pieces.clone(), self.cores.clone());
         let read = async move {
             let _place = pieces.acquire_owned().await.map_err(Error::internal)?;
-            let bytes = node.read_file(file).await.map_err(Error::unavailable)?;
+            let bytes = node.read_chunk(stored).await.map_err(Error::unavailable)?;
             let core = cores.acquire_owned().await.map_err(Error::internal)?;
             let hash = move || {
                 let _core = core;

@@ -71,17 +71,11 @@ fn may_name_stored_nodes(batch: &Batch) -> bool {
     batch.source.kind == BatchKind::Patch || batch.source.traces.request.is_some()
 }
 
-/// The batches that `version` has yet to take in, and whose sequence is above `sequence`.
-fn later(catalog: &Catalog, version: u64, sequence: u64) -> impl Iterator<Item = &Batch> {
-    let is_later =
-        move |it: &&Batch| it.version > version && it.sequence > sequence && it.withdrawn.is_none();
-    catalog.batches.values().map(Arc::as_ref).filter(is_later)
-}
-
 /// The waiting batches that may give `graph` nodes, back to its last replacement or as far as is worth reading.
 fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch> {
     let iri = graph.map(|term| &term[1..term.len() - 1]);
-    let mut batches = Vec::from_iter(later(catalog, catalog.latest().version, 0).filter(|batch| {
+    let pending = catalog.pending_batches().map(|(_, batch)| batch).filter(|batch| batch.withdrawn.is_none());
+    let mut batches = Vec::from_iter(pending.filter(|batch| {
         let named = batch.source.graph.as_ref().map(String::as_bytes);
         named == iri || (named.is_none() && batch.source.kind != BatchKind::Replace)
     }));
@@ -147,12 +141,39 @@ impl Uploads {
         if !labels.keeps_any() {
             return (catalog.last_sequence, false);
         }
-        let mut batches = Vec::from_iter(later(&catalog, labels.version, sequence));
-        batches.retain(|it| {
-            may_name_stored_nodes(it)
-                || (it.source.kind == BatchKind::Add && labels.waiting.contains(&it.sequence))
-        });
-        for chunk in batches.into_iter().flat_map(|batch| &batch.chunks) {
+        let mut pages =
+            self.node.pages(catalog.clone(), sequence).only_from(|it| it.changed_in > labels.version);
+        let read = async {
+            while let Some(mut page) = pages.next().await? {
+                page.retain(|(_, it)| {
+                    let is_waiting =
+                        it.source.kind == BatchKind::Add && labels.waiting.contains(&it.sequence);
+                    it.version > labels.version
+                        && it.withdrawn.is_none()
+                        && (may_name_stored_nodes(it) || is_waiting)
+                });
+                let chunks = Vec::from_iter(page.iter().flat_map(|(_, batch)| &batch.chunks).copied());
+                self.withhold(labels, &chunks, &mut is_changed)
+                    .await
+                    .or_else(|error| pages.again_after(error))?;
+            }
+            Ok::<_, Error>(())
+        };
+        if let Err(error) = read.await {
+            tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
+            labels.keep_none();
+            is_changed = true;
+        }
+        (catalog.last_sequence, is_changed)
+    }
+
+    async fn withhold(
+        &self,
+        labels: &Arc<Labels>,
+        chunks: &[tessera_catalog::Chunk],
+        is_changed: &mut bool,
+    ) -> Result<(), Error> {
+        for chunk in chunks {
             let shared = labels.clone();
             let withhold = move |chunk: Chunk| {
                 let mut relabelling = shared.relabelling.lock();
@@ -165,16 +186,9 @@ impl Uploads {
                 }
                 has_news
             };
-            match self.with_chunk(chunk, withhold).await {
-                Ok(has_news) => is_changed |= has_news,
-                Err(error) => {
-                    tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
-                    labels.keep_none();
-                    return (catalog.last_sequence, true);
-                }
-            }
+            *is_changed |= self.with_chunk(chunk, withhold).await?;
         }
-        (catalog.last_sequence, is_changed)
+        Ok(())
     }
 
     async fn with_chunk<T: Send + 'static>(
@@ -182,7 +196,7 @@ impl Uploads {
         chunk: &tessera_catalog::Chunk,
         work: impl FnOnce(Chunk) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let bytes = self.node.read_file(chunk.file).await.map_err(Error::unavailable)?;
+        let bytes = self.node.read_chunk(*chunk).await.map_err(Error::unavailable)?;
         let done = spawn_blocking(move || Chunk::decode(&bytes).map(work)).await.map_err(Error::internal)?;
         done.map_err(Error::internal)
     }

@@ -13,12 +13,16 @@ mod comparison;
 mod content;
 mod content_hash;
 mod copies;
+mod group;
+mod history;
 mod labels;
+mod packs;
 pub mod prefixes;
 mod purge;
 mod record;
 mod refill;
 pub mod salvage;
+mod seal;
 mod shared;
 mod siphash;
 mod sums;
@@ -70,8 +74,6 @@ pub struct NewBatch {
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
     pub is_patient: bool,
-    /// Whether its sender may purge, so that it may be the patch of an erasure.
-    pub may_erase: bool,
     /// The draft that it goes to, unless it is live.
     pub draft: Option<ToDraft>,
     /// If it is an update that reads a draft: the request, as JSON.
@@ -101,7 +103,7 @@ impl NewBatch {
 }
 
 impl Uploads {
-    /// Also starts this node's part in rewriting batches for a purge.
+    /// Also starts this node's part in sealing records, and in rewriting batches for a purge.
     pub fn start(node: &Arc<Node>, read_structures: ReadStructures) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
@@ -116,8 +118,10 @@ impl Uploads {
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
+            groups: group::Groups::default(),
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
+        node.spawn("sealing", seal::keep_sealing(uploads.clone()));
         uploads
     }
 

@@ -4,26 +4,30 @@
 //! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
 //! or without any later batches. Chunks that lose nothing are not copied, and those after the last deletion are not even read.
 //!
+//! No pack and no volume is kept. A pack may hold a batch that was refused or withdrawn, and a record may quote a term. They are
+//! written anew one at a time, so the memory that a purge takes does not grow with the number of batches.
+//!
 //! A batch of 0.2 that loses rows gets a keyed hash first, so that a repeat can still be [compared](crate::comparison) in those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_api::{BatchKind, KeyedHash};
-use tessera_catalog::{Batch, Catalog, Command, FileId, JobId, NewChunk, NewFile, Purge, Purpose, Remaining};
+use tessera_api::{BatchKind, KeyedHash, Purged};
+use tessera_catalog::{
+    Batch, Catalog, Command, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes, Volume,
+};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
-use tessera_node::files::label_of;
 use tessera_node::priority::spawn_in_background;
 use tessera_rdf::{Chunk, Removals};
 
 use crate::Uploads;
 use crate::comparison::{SentRows, has_all_rows};
 use crate::content_hash::ContentHash;
+use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
@@ -50,151 +54,288 @@ pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
     }
 }
 
-/// A chunk of the batches that are being rewritten.
-struct OldChunk {
-    batch: String,
-    /// `None` once nothing is left of it.
-    chunk: Option<Remaining>,
-    /// Whether it may delete or clear.
-    may_remove: bool,
+type Stored = tessera_catalog::Chunk;
+type Page = Vec<(String, Arc<Batch>)>;
+
+/// The batches as they are so far. They come in pages: those in the range of each volume, and then the rest.
+struct Rewriter<'a> {
+    files: NewFiles<'a>,
+    catalog: &'a Catalog,
+    through: u64,
+    volumes: Vec<Arc<Volume>>,
+    /// The chunks of the open records, where they have changed.
+    open: BTreeMap<String, Vec<Stored>>,
 }
 
-/// Makes new chunks under one job.
-struct Rewriter<'a> {
-    uploads: &'a Uploads,
-    job: JobId,
-    files_made: AtomicU64,
+/// The removals of one pass, as many as fit in memory.
+struct Pass {
+    removals: Arc<Removals>,
+    /// They are all in the chunks before this position.
+    end: u32,
+    /// The batch with which the next pass begins, if there is to be one.
+    next: Option<u64>,
+}
+
+/// What a pass leaves of a chunk.
+enum Left {
+    Nothing,
+    InFile(Stored),
+    ToPack(Stored, Bytes),
 }
 
 async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
-    let job = uploads.node.consensus.open(Purpose::Write).await?;
-    let rewriter = Rewriter { uploads, job: job.id(), files_made: AtomicU64::new(0) };
-    let mut parts = parts(catalog, purge);
-    // Each pass carries out as many removals as fit in memory.
-    while parts.iter().any(|part| part.may_remove) {
-        let (removals, end) = rewriter.gather_removals(&parts).await?;
-        let removals = Arc::new(removals);
-        let passes = Vec::from_iter(
-            (0..).zip(&mut parts[..end]).map(|(at, part)| rewriter.apply(&removals, at, part)),
-        );
-        let at_once = uploads.node.config.workers.min(CHUNKS_AT_ONCE_MAX);
-        stream::iter(passes).buffer_unordered(at_once).try_collect::<()>().await?;
+    let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
+    let (files, volumes) = (NewFiles::new(uploads, catalog, job.id()), catalog.ledger.volumes.to_vec());
+    let (mut rewriter, mut next) =
+        (Rewriter { files, catalog, through, volumes, open: BTreeMap::new() }, Some(0));
+    while let Some(first) = next {
+        let pass = rewriter.gather_removals(first).await?;
+        rewriter.carry_out(&pass).await?;
+        next = pass.next;
     }
+    let graphs = Arc::new(rewriter.erase_sources().await?);
 
-    let mut batches = BTreeMap::<_, Vec<_>>::new();
-    parts.into_iter().for_each(|part| batches.entry(part.batch).or_default().extend(part.chunk));
-    batches
-        .retain(|id, left| !catalog.batches[id].chunks.iter().copied().map(Remaining::Kept).eq(left.clone()));
-    // A patch's rows are not counted once a purge may have taken those that clear a graph.
-    let is_cut = |id: &str, batch: &Batch| {
-        batches.contains_key(id) || batch.withdrawn.is_some() || batch.source.kind == BatchKind::Patch
-    };
     let old = catalog.batches.iter().filter(|(id, batch)| {
-        let is_unkeyed = batch.source.traces.keyed_hash.is_none();
-        is_unkeyed && batch.sequence <= purge.through && is_cut(id, batch) && has_all_rows(batch)
+        batch.sequence <= through && needs_keyed_hash(batch, rewriter.open.contains_key(*id))
     });
     for some in Vec::from_iter(old).chunks(HASHES_PER_COMMAND_MAX) {
         let mut hashes = Vec::new();
         for &(id, batch) in some {
             hashes.extend(rewriter.keyed_hash_of(batch).await.map(|hash| (id.clone(), hash)));
         }
-        uploads.node.propose(Command::NoteKeyedHashes { run: purge.run, hashes }).await?;
+        uploads.node.propose(Command::NoteKeyedHashes { run, hashes }).await?;
     }
+
+    let Rewriter { files, volumes, open, .. } = rewriter;
+    let remaining = |chunk: &Stored| match files.get(chunk.file) {
+        None => Remaining::Kept(*chunk),
+        Some(_) if chunk.part.is_some() => Remaining::Packed(*chunk),
+        Some(file) => Remaining::New(NewChunk { file, triples: chunk.triples }),
+    };
+    let mut batches = BTreeMap::from_iter(
+        open.iter().map(|(id, chunks)| (id.clone(), Vec::from_iter(chunks.iter().map(remaining)))),
+    );
+    let packs = open.values().flatten().filter(|chunk| chunk.part.is_some()).map(|chunk| chunk.file);
+    let shared = BTreeSet::from_iter(volumes.iter().flat_map(|volume| volume.files()).chain(packs));
+    let mut files = Vec::from_iter(shared.into_iter().filter_map(|id| files.get(id)));
     let new = batches.values_mut().flatten().filter_map(|chunk| match chunk {
-        Remaining::Kept(_) => None,
+        Remaining::Kept(_) | Remaining::Packed(_) => None,
         Remaining::New(new) => Some(&mut new.file),
     });
-    uploads.read_back(new.collect()).await?;
+    uploads.read_back(new.chain(&mut files).collect()).await?;
     failpoint("purge-before-rewrite");
-    let command = Command::RewriteBatches { job: job.id(), run: purge.run, through: purge.through, batches };
-    uploads.node.propose(command).await.map(drop)
+    let volumes =
+        RewrittenVolumes { revision: catalog.ledger.revision, volumes: volumes.into(), files, graphs };
+    uploads
+        .node
+        .propose(Command::RewriteBatches { job: job.id(), run, through, batches, volumes })
+        .await
+        .map(drop)
 }
 
-/// The chunks of the live batches before a purge, in the order in which they take effect.
-fn parts(catalog: &Catalog, purge: &Purge) -> Vec<OldChunk> {
-    let before = catalog.live_batches().filter(|id| catalog.batches[*id].sequence <= purge.through);
-    let parts_of = |id: String| {
-        let batch = &catalog.batches[&id];
-        batch.chunks.iter().map(move |&chunk| OldChunk {
-            batch: id.clone(),
-            chunk: Some(Remaining::Kept(chunk)),
-            may_remove: batch.may_remove_in(chunk.file),
-        })
-    };
-    catalog.in_sequence(before).into_iter().flat_map(parts_of).collect()
+/// A patch's rows are not counted once a purge may have taken those that clear a graph.
+fn needs_keyed_hash(batch: &Batch, has_changed: bool) -> bool {
+    let is_cut = has_changed || batch.withdrawn.is_some() || batch.source.kind == BatchKind::Patch;
+    batch.source.traces.keyed_hash.is_none() && is_cut && has_all_rows(batch)
+}
+
+/// The chunks of the live batches in the order in which they take effect, each with the place of its batch.
+fn live_chunks(page: &Page) -> Vec<(usize, Stored)> {
+    let live = page.iter().enumerate().filter(|(_, (_, batch))| batch.withdrawn.is_none());
+    live.flat_map(|(place, (_, batch))| batch.chunks.iter().map(move |chunk| (place, *chunk))).collect()
 }
 
 impl Rewriter<'_> {
-    /// All the removals in the first few parts, and how many parts that is.
-    async fn gather_removals(&self, parts: &[OldChunk]) -> Result<(Removals, usize), Error> {
-        let (mut removals, mut end) = (Removals::new(fastrand::u64(..)), 0);
-        // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
-        let bytes_max = self.uploads.node.reasoning_bytes() / 2;
-        for (at, part) in parts.iter().enumerate() {
-            let Some(stored) = part.chunk.as_ref().filter(|_| part.may_remove) else { continue };
-            let note = move |chunk| {
-                removals.note(at as u32, &chunk);
-                removals
-            };
-            (removals, end) = (self.with_chunk(stored, note).await?, at + 1);
-            if removals.bytes() as u64 >= bytes_max {
-                break;
+    /// The batches of a page that are before the purge, and all that its volume holds.
+    async fn page(&self, number: usize) -> Result<(Page, Arc<Records>), Error> {
+        let (range, sealed) = match self.volumes.get(number) {
+            Some(volume) => (volume.sequences(), self.files.read_volume(volume).await?),
+            None => (self.catalog.ledger.end().sequence + 1..=self.through, Arc::default()),
+        };
+        let mut page = self.catalog.page(range, &sealed);
+        for (id, batch) in &mut page {
+            if let Some(chunks) = self.open.get(id) {
+                Arc::make_mut(batch).chunks.clone_from(chunks);
             }
         }
-        Ok((removals, end))
+        Ok((page, sealed))
     }
 
-    async fn apply(&self, removals: &Arc<Removals>, at: u32, part: &mut OldChunk) -> Result<(), Error> {
-        part.may_remove = false;
-        let Some(stored) = &part.chunk else { return Ok(()) };
-        let (removals, id) =
-            (removals.clone(), FileId { job: self.job, number: self.files_made.fetch_add(1, Relaxed) });
-        let encode = move |left: Chunk| {
-            let content = left.encode();
-            (left.triples.len() as u64, label_of(id, &content), content)
-        };
-        match self.with_chunk(stored, move |chunk| removals.apply(at, &chunk).map(encode)).await? {
-            None => {}
-            Some((0, ..)) => part.chunk = None,
-            Some((triples, label, content)) => {
-                let mut file = NewFile { label, holders: Vec::new() };
-                self.uploads.complete_copies(&mut file, content.into()).await?;
-                failpoint("purge-after-chunk");
-                part.chunk = Some(Remaining::New(NewChunk { file, triples }));
+    fn chunks_at_once(&self) -> usize {
+        self.files.uploads.node.config.workers.min(CHUNKS_AT_ONCE_MAX)
+    }
+
+    /// From the batch with the sequence number `first` on.
+    async fn gather_removals(&self, first: u64) -> Result<Pass, Error> {
+        let (mut removals, mut end, mut positions) = (Removals::new(fastrand::u64(..)), 0, 0..);
+        // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
+        let bytes_max = self.files.uploads.node.reasoning_bytes() / 2;
+        for number in 0..=self.volumes.len() {
+            let (page, _) = self.page(number).await?;
+            for ((place, stored), at) in live_chunks(&page).into_iter().zip(&mut positions) {
+                let batch = &page[place].1;
+                if batch.sequence < first || !batch.may_remove_in(&stored) {
+                    continue;
+                }
+                let note = move |chunk| {
+                    removals.note(at, &chunk);
+                    removals
+                };
+                (removals, end) = (decoded(self.files.read_chunk(stored).await?, note).await?, at + 1);
+                if removals.bytes() as u64 >= bytes_max {
+                    return Ok(Pass { removals: Arc::new(removals), end, next: Some(batch.sequence) });
+                }
             }
         }
+        Ok(Pass { removals: Arc::new(removals), end, next: None })
+    }
+
+    async fn carry_out(&mut self, pass: &Pass) -> Result<(), Error> {
+        let mut positions = 0..;
+        for number in 0..=self.volumes.len() {
+            let (page, sealed) = self.page(number).await?;
+            let (mut chunks, mut batches) = (vec![Vec::new(); page.len()], Vec::new());
+            let (this, placed) = (&*self, Vec::from_iter(live_chunks(&page).into_iter().zip(&mut positions)));
+            let apply = |((place, stored), at)| async move { (place, this.apply(pass, at, stored).await) };
+            let mut applied = stream::iter(placed).map(apply).buffered(self.chunks_at_once());
+            while let Some((place, left)) = applied.next().await {
+                let chunks: &mut Vec<Stored> = &mut chunks[place];
+                match left? {
+                    Left::Nothing => {}
+                    Left::InFile(stored) => chunks.push(stored),
+                    Left::ToPack(stored, bytes) => chunks.push(self.files.pack(stored, &bytes).await?),
+                }
+            }
+            drop(applied);
+            for ((id, batch), chunks) in page.into_iter().zip(chunks) {
+                if !self.catalog.batches.contains_key(&id) {
+                    batches.push((id, self.rewritten(&batch, chunks).await));
+                } else if batch.withdrawn.is_none() && chunks != batch.chunks {
+                    self.open.insert(id, chunks);
+                }
+            }
+            self.files.end_pack().await?;
+            self.write_volume(number, batches, &sealed).await?;
+        }
         Ok(())
+    }
+
+    async fn apply(&self, pass: &Pass, at: u32, stored: Stored) -> Result<Left, Error> {
+        if at >= pass.end && stored.part.is_none() {
+            return Ok(Left::InFile(stored));
+        }
+        let (bytes, removals) = (self.files.read_chunk(stored).await?, pass.removals.clone());
+        let apply =
+            move |chunk| removals.apply(at, &chunk).map(|left| (left.triples.len() as u64, left.encode()));
+        let changed = if at < pass.end { decoded(bytes.clone(), apply).await? } else { None };
+        let Some((triples, content)) = changed else {
+            return Ok(if stored.part.is_some() {
+                Left::ToPack(stored, bytes)
+            } else {
+                Left::InFile(stored)
+            });
+        };
+        let new = Stored { file: self.files.name(), triples, part: None };
+        if triples == 0 {
+            return Ok(Left::Nothing);
+        } else if stored.part.is_some() {
+            return Ok(Left::ToPack(new, content.into()));
+        }
+        self.files.write(new.file, content.into()).await?;
+        failpoint("purge-after-chunk");
+        Ok(Left::InFile(new))
+    }
+
+    /// A sealed record as the catalog leaves an open one. The ledger adds the purge's version.
+    async fn rewritten(&self, old: &Batch, chunks: Vec<Stored>) -> Arc<Batch> {
+        let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
+        let purged = Purged { triples_sent: old.triples(), triples_left, version: old.purged_in() };
+        let mut new = Batch { chunks, purged: Some(purged), ..old.clone() };
+        if needs_keyed_hash(old, triples_left < old.triples()) {
+            new.source.traces.keyed_hash = self.keyed_hash_of(old).await;
+        }
+        Arc::new(new)
+    }
+
+    async fn write_volume(&mut self, number: usize, batches: Page, old: &Records) -> Result<(), Error> {
+        if let Some(volume) = self.volumes.get_mut(number).filter(|volume| !volume.labels.is_empty()) {
+            let records =
+                Records { batches, versions: old.versions.clone(), rule_sets: old.rule_sets.clone() };
+            *volume = self.files.write_volume(volume, records).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the graphs and imports that are no longer on record out of the sealed records. The catalog does so for the open ones,
+    /// and this returns what it has to know for that.
+    async fn erase_sources(&mut self) -> Result<BTreeSet<String>, Error> {
+        let naming =
+            Vec::from_iter((0..self.volumes.len()).filter(|number| self.volumes[*number].names_graphs));
+        let through = self.through;
+        // Only imports and their graphs can go, so there are few to keep track of.
+        let in_doubt = |(id, batch): &(String, Arc<Batch>)| {
+            let spent = batch.source.graph.iter().filter(|_| batch.graph_after_purge(id, through).is_none());
+            Vec::from_iter(spent.chain(&batch.source.imports).cloned())
+        };
+        let open = Page::from_iter(self.catalog.batches.iter().map(|(id, batch)| match self.open.get(id) {
+            Some(chunks) => (id.clone(), Arc::new(Batch { chunks: chunks.clone(), ..Batch::clone(batch) })),
+            None => (id.clone(), batch.clone()),
+        }));
+        let mut kept = BTreeSet::from_iter(open.iter().flat_map(in_doubt));
+        let mut unnamed = kept.clone();
+        for number in &naming {
+            unnamed.extend(
+                self.files.read_volume(&self.volumes[*number]).await?.batches.iter().flat_map(in_doubt),
+            );
+        }
+        let note_named = |unnamed: &mut BTreeSet<String>, page: &Page| {
+            let named = page.iter().filter_map(|(id, batch)| batch.graph_after_purge(id, through));
+            named.for_each(|graph| _ = unnamed.remove(graph));
+        };
+        note_named(&mut unnamed, &open);
+        kept.retain(|iri| unnamed.contains(iri));
+        for number in &naming {
+            if !unnamed.is_empty() {
+                note_named(&mut unnamed, &self.files.read_volume(&self.volumes[*number]).await?.batches);
+            }
+        }
+        for number in naming.into_iter().filter(|_| !unnamed.is_empty()) {
+            let sealed = self.files.read_volume(&self.volumes[number]).await?;
+            let mut batches = sealed.batches.clone();
+            batches
+                .iter_mut()
+                .for_each(|(_, it)| Arc::make_mut(it).erase_source(|iri| !unnamed.contains(iri)));
+            if batches != sealed.batches {
+                self.write_volume(number, batches, &sealed).await?;
+            }
+        }
+        Ok(&kept - &unnamed)
     }
 
     /// What an upload of this batch would have recorded. `None` if its chunks do not have the rows as they were sent, as with a
     /// replacement's blank nodes, or cannot be read: a batch may have been withdrawn for just that reason.
     async fn keyed_hash_of(&self, batch: &Batch) -> Option<KeyedHash> {
-        let (kind, config) = (batch.source.kind, &self.uploads.node.config);
+        let (kind, config) = (batch.source.kind, &self.files.uploads.node.config);
         let rows = Arc::new(SentRows::new(kind, None, &config.data));
         // A replacement is saved after a chunk that clears its graph.
         let sent = batch.chunks.iter().filter(|chunk| kind != BatchKind::Replace || chunk.triples > 0);
         let hashes = Vec::from_iter(sent.map(|&chunk| {
             let rows = rows.clone();
             let hash = move |chunk| rows.note(&chunk).map(|keyed| ContentHash::of(&chunk, kind, keyed));
-            async move { self.with_chunk(&Remaining::Kept(chunk), hash).await.flatten() }
+            async move { decoded(self.files.read_chunk(chunk).await?, hash).await.flatten() }
         }));
-        let hashes = stream::iter(hashes).buffered(config.workers.min(CHUNKS_AT_ONCE_MAX));
+        let hashes = stream::iter(hashes).buffered(self.chunks_at_once());
         let hashes: Vec<_> = hashes.try_collect().await.ok()?;
         let whole = hashes.into_iter().fold(ContentHash::new(&batch.source), ContentHash::followed_by);
         (whole.to_bytes() == batch.content_hash).then(|| rows.keyed_hash(whole))
     }
+}
 
-    async fn with_chunk<T: Send + 'static>(
-        &self,
-        stored: &Remaining,
-        work: impl FnOnce(Chunk) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let node = &self.uploads.node;
-        let bytes = match stored {
-            Remaining::Kept(chunk) => node.read_file(chunk.file).await?,
-            Remaining::New(new) => self.uploads.read_new(&new.file).await?,
-        };
-        let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
-        done.await.map_err(Error::internal)?.map_err(Error::internal)
-    }
+/// Does `work` in the background on the chunk in `bytes`.
+async fn decoded<T: Send + 'static>(
+    bytes: Bytes,
+    work: impl FnOnce(Chunk) -> T + Send + 'static,
+) -> Result<T, Error> {
+    let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
+    done.await.map_err(Error::internal)?.map_err(Error::internal)
 }

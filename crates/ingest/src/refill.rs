@@ -127,9 +127,12 @@ impl Uploads {
         state: &UploadState,
     ) -> Result<tessera_api::Batch, Error> {
         self.read_back(new.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
-        let (job, old) = (state.job.expect("a refill has a job"), saved.chunks.clone());
+        let (job, old) = (self.job_of(state).await?, saved.chunks.clone());
         self.node
-            .propose(Command::RefillBatch { job, batch: id.to_owned(), old, new, is_relabelled })
+            .propose_for_batch(
+                id,
+                Command::RefillBatch { job, batch: id.to_owned(), old, new, is_relabelled },
+            )
             .await?;
         tracing::warn!(batch = id, is_relabelled, "refilled a batch that could not be read");
         Ok(saved.acknowledgement(id))
@@ -137,18 +140,26 @@ impl Uploads {
 
     /// Refuses while the old labels may yet come back, or if a later batch may name one of them.
     async fn check_may_relabel(&self, id: &str, draft: Option<&str>) -> Result<(), Error> {
-        let catalog = self.node.catalog().await?.with_draft(draft);
+        let catalog = self.node.catalog_with_batch(id).await?.with_draft(draft);
         let saved = catalog.batch(id)?;
         if !catalog.is_batch_lost(saved) {
             return Err(self.unreadable(id, ""));
         }
-        let later = catalog.batches.iter().filter(|(_, it)| {
+        let mut pages = self.node.pages(catalog.clone(), saved.sequence);
+        while let Some(page) = pages.next().await? {
+            self.check_names_none(id, &page).await.or_else(|error| pages.again_after(error))?;
+        }
+        Ok(())
+    }
+
+    async fn check_names_none(&self, id: &str, later: &[(String, Arc<Batch>)]) -> Result<(), Error> {
+        let later = later.iter().filter(|(_, it)| {
             let may_name_nodes = it.source.kind == BatchKind::Patch || it.source.traces.request.is_some();
-            may_name_nodes && it.sequence > saved.sequence && it.withdrawn.is_none()
+            may_name_nodes && it.withdrawn.is_none()
         });
-        let chunks = later.flat_map(|(other, it)| it.chunks.iter().map(move |chunk| (other, chunk.file)));
-        let checks = Vec::from_iter(chunks.map(|(other, file)| async move {
-            let bytes = self.node.read_file(file).await.map_err(|_| self.unreadable(other, ""))?;
+        let chunks = later.flat_map(|(other, it)| it.chunks.iter().map(move |chunk| (other, *chunk)));
+        let checks = Vec::from_iter(chunks.map(|(other, chunk)| async move {
+            let bytes = self.node.read_chunk(chunk).await.map_err(|_| self.unreadable(other, ""))?;
             let scope = Scope::of_batch(other);
             let is_foreign = move |term: &[u8]| Kind::of(term) == Kind::Blank && !scope.has(term);
             let names_any = move || Chunk::decode(&bytes).map(|chunk| chunk.terms.iter().any(is_foreign));

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::ReadStructures;
 use crate::content::BlankMemory;
+use crate::group::Groups;
 use crate::turns::Turns;
 
 /// The uploads to this node.
@@ -26,6 +27,7 @@ pub struct Uploads {
     pub(crate) pieces: Arc<Semaphore>,
     /// Pieces being parsed.
     pub(crate) cores: Arc<Semaphore>,
+    pub(crate) groups: Groups,
     /// When each node last failed to take a copy in good time.
     pub(crate) slow_nodes: Mutex<HashMap<NodeId, Instant>>,
 }

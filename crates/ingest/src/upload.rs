@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind, Source, Traces};
 use tessera_catalog::{
     Catalog, Command, FileId, JobId, NewChunk, NewFile, Outcome, Purpose, Refusal, ToDraft, Upload,
@@ -17,18 +18,21 @@ use tessera_failpoints::failpoint;
 use tessera_node::files::label_of;
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece, Survivors};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::{are_enough, counted, too_few_machines};
+use crate::group::Grouped;
 use crate::labels::Labels;
 use crate::refill::Origin;
 use crate::turns::Turn;
 use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
 
+/// A batch with no more than this in its chunks is saved in a [group](crate::group).
+const GROUPED_BYTES_MAX: usize = 16 << 10;
 /// How far the pieces may run ahead of one that is held up. Finished ones take next to no memory.
 const PIECES_AHEAD_MAX: usize = 1024;
 /// A batch that took long to send is not thrown away for a short election.
@@ -44,10 +48,16 @@ const LATER_TESTS_MAX: usize = 500;
 pub(crate) struct UploadState {
     pub content: Content,
     pub sent: SentRows,
-    /// `None` if the batch has been saved before and can be read, so that its content is only compared.
-    pub job: Option<JobId>,
+    /// Whether the batch has been saved before and can be read, so that its content is only compared.
+    is_repeat: bool,
+    /// A small batch needs none of its own, unless it is saved alone.
+    job: OnceCell<OpenJob>,
+    /// The chunks that are not in files yet, since the batch may still turn out to be small.
+    unwritten: Mutex<Vec<Bytes>>,
     /// Its record, if it has been saved before and cannot be read.
     unreadable: Option<Arc<tessera_catalog::Batch>>,
+    /// No batch up to this sequence number has its id.
+    new_through: u64,
     files_made: AtomicU64,
     /// The name of the draft that it goes to.
     pub draft: Option<String>,
@@ -56,7 +66,8 @@ pub(crate) struct UploadState {
 /// A batch whose chunks have been written.
 struct Unsaved {
     id: String,
-    job: Option<JobId>,
+    state: Arc<UploadState>,
+    /// A chunk without bytes is the unwritten one with its number.
     upload: Upload,
     /// When its copies were last read back.
     read_at: Option<Instant>,
@@ -96,6 +107,19 @@ type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
 
 pub(crate) const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
 
+impl UploadState {
+    /// Keeps a chunk in memory while the batch is small, and gives what stands for its file.
+    fn keep_unwritten(&self, content: &Bytes) -> Option<NewFile> {
+        let mut unwritten = self.unwritten.lock();
+        let bytes: usize = unwritten.iter().chain([content]).map(Bytes::len).sum();
+        (bytes <= GROUPED_BYTES_MAX && !self.job.initialized()).then(|| {
+            let id = FileId { job: JobId::default(), number: unwritten.len() as u64 };
+            unwritten.push(content.clone());
+            NewFile { label: label_of(id, &[]), holders: Vec::new() }
+        })
+    }
+}
+
 impl Uploads {
     /// Saves a batch, and says whether it is new.
     pub(crate) async fn upload(
@@ -105,14 +129,14 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, job, state) = self.begin(&new.id, &new.sender, content, Some(&new)).await?;
+        let (_turn, state) = self.begin(&new.id, &new.sender, content, Some(&new)).boxed().await?;
         let (id, graph) = (new.id.clone(), new.graph.clone());
         let outcome = match state.unreadable.as_deref() {
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
                 Err(Refusal::Conflict(id).into())
             }
             Some(saved) => {
-                self.refill((&id, saved), Origin::Resend, pieces, &state).await.map(|it| (false, it))
+                self.refill((&id, saved), Origin::Resend, pieces, &state).boxed().await.map(|it| (false, it))
             }
             None => match self.receive(new, opening, pieces, state.clone()).await {
                 Ok((false, batch)) => {
@@ -122,8 +146,8 @@ impl Uploads {
             },
         };
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
-        if let Some(job) = job.filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
-            job.close().await;
+        if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
+            _ = self.node.propose(Command::Close { job: job.id() }).await;
         }
         outcome
     }
@@ -139,7 +163,7 @@ impl Uploads {
             id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
         } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
-        if state.job.is_none() {
+        if state.is_repeat {
             let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
             *state.sent.whole.lock() = Some(sent);
             return self
@@ -180,13 +204,9 @@ impl Uploads {
             traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)) },
             ..source
         };
-        record::check_room(
-            &source.imports,
-            &self.node.consensus.local(),
-            self.node.config.memory().imports(),
-        )?;
-        let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        let mut batch = Unsaved { id, job: state.job, upload, read_at: None, closing, draft, update };
+        let upload =
+            Upload { content_hash, chunks, source, new_through: state.new_through, ..Upload::default() };
+        let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
         self.write_closing(&mut batch, true).await?;
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
@@ -202,7 +222,7 @@ impl Uploads {
         if !may_keep {
             labels.keep_none();
         }
-        let (sequence, is_changed) = self.catch_up(labels, known.unwrap_or(0)).await;
+        let (sequence, is_changed) = self.catch_up(labels, known.unwrap_or(0)).boxed().await;
         if known.replace(sequence).is_none() || is_changed || !may_keep {
             let pieces = self.pieces_of(labels.clone().chunks().map(Ok));
             let (_, chunks) = self.digest_all(pieces, state, AS_IT_IS).await?;
@@ -231,7 +251,7 @@ impl Uploads {
         for _ in 0..TESTS_MAX {
             let passed = test().await;
             // An earlier try, saved meanwhile, may be just why it fails.
-            if self.node.consensus.local().batches.contains_key(&batch.id) {
+            if self.is_saved(&batch.id).await? {
                 return self.repeat(None, &batch.id, batch.upload.content_hash).await;
             }
             batch.upload.if_at = Some(passed?);
@@ -253,7 +273,7 @@ impl Uploads {
         let is_empty = batch.upload.chunks.iter().all(|chunk| chunk.triples == 0);
         for _ in 0..LATER_TESTS_MAX {
             let passed = test(sequence, is_empty).await;
-            if self.node.consensus.local().batches.contains_key(&batch.id) {
+            if self.is_saved(&batch.id).await? {
                 return self.repeat(None, &batch.id, batch.upload.content_hash).await;
             }
             sequence = passed?;
@@ -278,7 +298,7 @@ impl Uploads {
         let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
         let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
         content.survivors = survivors;
-        let (_turn, _job, state) = self.begin(&id, "a restore", content, None).await?;
+        let (_turn, state) = self.begin(&id, "a restore", content, None).await?;
         if let Some(saved) = state.unreadable.as_deref() {
             let is_opening =
                 move |chunk: &Chunk| source.kind == BatchKind::Replace && chunk.triples.is_empty();
@@ -292,72 +312,72 @@ impl Uploads {
             // It was lost, and has been given up.
             _ if withdrawn.is_some() && sent.triples() == 0 => true,
             // A repeat may have more than was saved of it.
-            Some(purged) if state.job.is_none() => sent.triples() >= purged.triples_left,
+            Some(purged) if state.is_repeat => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
             None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        self.save(
-            &mut Unsaved {
-                id,
-                job: state.job,
-                upload,
-                read_at: None,
-                closing: None,
-                draft: None,
-                update: None,
-            },
-            None,
-            false,
-        )
-        .await
+        let mut batch =
+            Unsaved { id, state, upload, read_at: None, closing: None, draft: None, update: None };
+        self.save(&mut batch, None, false).await
     }
 
-    /// Waits for a turn among the uploads, and opens a job unless the batch is saved and can be read. One that is not `new` is being restored.
+    /// Waits for a turn among the uploads, and finds out whether the batch is saved and can be read. One that is not `new` is being restored.
     async fn begin(
         &self,
         id: &str,
         sender: &str,
         content: Content,
         new: Option<&NewBatch>,
-    ) -> Result<(Turn, Option<OpenJob>, Arc<UploadState>), Error> {
+    ) -> Result<(Turn, Arc<UploadState>), Error> {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
         let turn = self.turns.take(sender).await?;
-        let catalog = self.node.catalog().await?;
+        let catalog = self.node.catalog_with_batch(id).await?;
         let draft = new.and_then(|new| Some(new.draft.as_ref()?.name.clone()));
         let saved = catalog.batch_seen_from(draft.as_deref(), id);
         let unreadable = match saved {
             Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
             _ => None,
         };
-        let job = if saved.is_some() && unreadable.is_none() {
+        let is_repeat = saved.is_some() && unreadable.is_none();
+        let job = if is_repeat {
             None
         } else if purpose == Purpose::Upload && catalog.awaits(id) {
             // The catalog would refuse it too, but only once its chunks were on the disks.
             return Err(Refusal::Restoring.into());
         } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
             return Err(too_few_machines(&catalog, None));
-        } else {
-            // A restore has room for its whole history, or has been refused.
-            if saved.is_none()
-                && new.is_some_and(|new| !(new.may_erase && record::is_erasure(id, new.kind, &catalog)))
-            {
-                self.node.check_room_for_batch()?;
-            }
+        } else if saved.is_some() || new.is_none() {
             Some(self.node.consensus.open(purpose).await?)
+        } else {
+            self.node.check_room_for_batch()?;
+            None
         };
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let state = UploadState {
             content,
             sent,
-            job: job.as_ref().map(OpenJob::id),
+            is_repeat,
+            job: OnceCell::new_with(job),
+            unwritten: Mutex::default(),
             unreadable,
+            new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
             files_made: AtomicU64::new(0),
             draft,
         };
-        Ok((turn, job, Arc::new(state)))
+        Ok((turn, Arc::new(state)))
+    }
+
+    /// The job of an upload, which is opened when it is first needed.
+    pub(crate) async fn job_of(&self, state: &UploadState) -> Result<JobId, Error> {
+        Ok(state.job.get_or_try_init(|| self.node.consensus.open(Purpose::Upload).boxed()).await?.id())
+    }
+
+    /// Whether this node's copy of the catalog has ever had a batch with this id.
+    async fn is_saved(&self, id: &str) -> Result<bool, Error> {
+        Ok(self.node.with_batch(self.node.consensus.local(), id).await?.batches.contains_key(id))
     }
 
     /// The outcome for a batch that was saved before.
@@ -367,7 +387,7 @@ impl Uploads {
         id: &str,
         content_hash: [u8; 32],
     ) -> Result<(bool, Batch), Error> {
-        let catalog = self.node.consensus.local();
+        let catalog = self.node.with_batch(self.node.consensus.local(), id).await?;
         let saved = catalog.batch_in(draft, id)?;
         if content_hash != saved.content_hash {
             return Err(Refusal::Conflict(id.to_owned()).into());
@@ -377,7 +397,7 @@ impl Uploads {
         Ok((false, saved.acknowledgement(id)))
     }
 
-    /// Parses and hashes all pieces, and saves their chunks if there is a job. Of several errors, the earliest in the
+    /// Parses and hashes all pieces, and saves their chunks unless the batch is a repeat. Of several errors, the earliest in the
     /// text wins.
     pub(crate) async fn digest_all(
         self: &Arc<Self>,
@@ -387,18 +407,17 @@ impl Uploads {
     ) -> Result<(ContentHash, Vec<NewChunk>), Error> {
         let tasks = cut(pieces).then(|piece| {
             let (uploads, state) = (self.clone(), state.clone());
-            let file = state.job.map(|job| FileId { job, number: state.files_made.fetch_add(1, Relaxed) });
             // Both are taken before the next piece is read, as text is many times the size of its chunk.
             let (place, core) = (self.pieces.clone().acquire_owned(), self.cores.clone().acquire_owned());
             let turn = async { (place.await, core.await) };
             turn.map(move |(place, core)| {
                 AbortOnDropHandle::new(tokio::spawn(async move {
-                    let _place = place;
+                    let (_place, upload) = (place, state.clone());
                     let admit = move |chunk| {
                         let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
                         Ok((hash, admit(&state.content, chunk)?))
                     };
-                    uploads.digest(piece?, core.map_err(Error::internal)?, admit, file).await
+                    uploads.digest(piece?, core.map_err(Error::internal)?, admit, &upload).await
                 }))
             })
         });
@@ -412,34 +431,43 @@ impl Uploads {
         Ok((whole, chunks))
     }
 
-    /// Parses a piece. If a `file` is named and `admit` leaves anything of the chunk, saves that under this name.
+    /// Parses a piece. If the batch is no repeat, and `admit` leaves anything of the chunk, saves that.
     async fn digest(
         &self,
         mut piece: Piece,
         core: OwnedSemaphorePermit,
         admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Error> + Send + 'static,
-        file: Option<FileId>,
+        state: &UploadState,
     ) -> Result<(ContentHash, Option<NewChunk>), Error> {
+        let is_repeat = state.is_repeat;
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
             let (chunk, encoding) = piece.parse_with_encoding()?;
             let (sent_triples, (hash, chunk)) = (chunk.triples.len(), admit(chunk)?);
-            let encoded = file.filter(|_| !chunk.is_empty()).map(|id| {
+            let encoded = (!is_repeat && !chunk.is_empty()).then(|| {
                 let unchanged = encoding.filter(|_| chunk.triples.len() == sent_triples);
-                let content = unchanged.unwrap_or_else(|| chunk.encode());
-                (label_of(id, &content), content)
+                Bytes::from(unchanged.unwrap_or_else(|| chunk.encode()))
             });
             Ok::<_, Error>((hash, chunk.triples.len() as u64, encoded, room))
         });
         let (hash, triples, encoded, mut room) = parse.await.map_err(Error::internal)??;
         self.node.counters.parsed_triples.add(triples);
-        let Some((label, content)) = encoded else { return Ok((hash, None)) };
+        let Some(content) = encoded else { return Ok((hash, None)) };
         // The chunk, and a message to each holder.
         room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
-        let mut file = NewFile { label, holders: Vec::new() };
-        self.complete_copies(&mut file, content.into()).await?;
-        failpoint("upload-after-chunk");
+        let file = match state.keep_unwritten(&content) {
+            Some(unwritten) => unwritten,
+            None => self.write_chunk(state, content).boxed().await?,
+        };
         Ok((hash, Some(NewChunk { file, triples })))
+    }
+
+    async fn write_chunk(&self, state: &UploadState, content: Bytes) -> Result<NewFile, Error> {
+        let id = FileId { job: self.job_of(state).await?, number: state.files_made.fetch_add(1, Relaxed) };
+        let mut file = NewFile { label: label_of(id, &content), holders: Vec::new() };
+        self.complete_copies(&mut file, content).await?;
+        failpoint("upload-after-chunk");
+        Ok(file)
     }
 
     /// Has the catalog record a batch, unless there is one `after` that sequence.
@@ -454,7 +482,7 @@ impl Uploads {
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
             let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
-            match self.propose(batch, after.into_iter().chain(known).min(), is_patient).await {
+            match self.propose(batch, after.into_iter().chain(known).min(), is_patient).boxed().await {
                 Err(Error::Refused(Refusal::Changed(_))) if known.is_some() && !has_condition => tries += 1,
                 outcome => return outcome,
             }
@@ -467,13 +495,41 @@ impl Uploads {
         after: Option<u64>,
         is_patient: bool,
     ) -> Result<(bool, Batch), Error> {
-        let Some(job) = batch.job else {
-            return self.repeat(None, &batch.id, batch.upload.content_hash).await;
-        };
+        let Unsaved { id, state, upload, .. } = batch;
+        if state.is_repeat {
+            return self.repeat(None, id, upload.content_hash).await;
+        }
+        let (mut first_try, mut may_be_saved, mut _group) = (None, false, None);
+        let unwritten =
+            |chunk: &NewChunk| state.unwritten.lock()[chunk.file.label.id.number as usize].clone();
+        let has_condition = after.is_some() || upload.if_match.is_some() || upload.if_at.is_some();
+        if !has_condition
+            && state.draft.is_none()
+            && !state.job.initialized()
+            && self.look_for(id, upload).await?.is_none()
+        {
+            let chunks = upload.chunks.iter().map(|chunk| (chunk.triples, unwritten(chunk))).collect();
+            match self
+                .save_in_group(id.clone(), Upload { chunks: Vec::new(), ..upload.clone() }, chunks)
+                .await?
+            {
+                Grouped::Confirmed => match self.look_for(id, upload).await? {
+                    Some(saved) if saved.source == upload.source => {
+                        return Ok((true, saved.acknowledgement(id)));
+                    }
+                    _ => {}
+                },
+                Grouped::Failed => may_be_saved = true,
+                Grouped::Alone(job, group) => (_, _group) = (state.job.set(job), group),
+            }
+        }
+        for chunk in upload.chunks.iter_mut().filter(|chunk| chunk.file.label.bytes == 0) {
+            chunk.file = self.write_chunk(state, unwritten(chunk)).await?;
+        }
+        let job = self.job_of(state).await?;
         failpoint("upload-before-save");
-        let (mut first_try, mut may_be_saved) = (None, false);
         loop {
-            let Unsaved { upload, read_at, .. } = batch;
+            let Unsaved { id, upload, read_at, .. } = batch;
             let mut files = Vec::from_iter(upload.chunks.iter_mut().map(|chunk| &mut chunk.file));
             if read_at.is_none_or(|at| at.elapsed() > READ_AGAIN_AFTER) {
                 self.read_back(files).await?;
@@ -484,12 +540,16 @@ impl Uploads {
                 self.read_back(files).await?;
             }
             let started = *first_try.get_or_insert_with(Instant::now);
+            // An earlier try may have been saved, and even sealed. Each upload hashes with a key of its own.
+            if let Some(saved) = self.look_for(id, upload).await? {
+                let (_, batch) = self.repeat(None, id, upload.content_hash).await?;
+                _ = self.node.propose(Command::Close { job }).await;
+                return Ok((may_be_saved && saved.source == upload.source, batch));
+            }
             match self.node.consensus.propose(batch.command(job, after)).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");
-                    let is_ours = |saved: &Arc<tessera_catalog::Batch>| {
-                        saved.chunks.iter().all(|it| it.file.job == job)
-                    };
+                    let is_ours = |saved: &Arc<tessera_catalog::Batch>| saved.source == batch.upload.source;
                     let created = created
                         || (may_be_saved
                             && batch.namesake(&self.node.consensus.local()).is_some_and(is_ours));
@@ -498,13 +558,30 @@ impl Uploads {
                 Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
                 Err(ConsensusError::Unavailable(_)) => may_be_saved = true,
-                Err(ConsensusError::Refused(Refusal::ShortOfCopies(_))) => {}
+                Err(ConsensusError::Refused(Refusal::ShortOfCopies(_) | Refusal::Superseded)) => {}
                 Err(ConsensusError::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging))
                     if is_patient => {}
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    /// The record of the batch `id`, if this node's copy of the catalog has had one. Otherwise the `upload` learns how far it is new.
+    async fn look_for(
+        &self,
+        id: &str,
+        upload: &mut Upload,
+    ) -> Result<Option<Arc<tessera_catalog::Batch>>, Error> {
+        let mut catalog = self.node.consensus.local();
+        if catalog.ledger.end().sequence > upload.new_through {
+            catalog = self.node.with_batch(catalog, id).await?;
+        }
+        let saved = catalog.batches.get(id).cloned();
+        if saved.is_none() {
+            upload.new_through = catalog.last_sequence;
+        }
+        Ok(saved)
     }
 
     /// The content of a file that is not on record yet.

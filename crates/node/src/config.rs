@@ -46,6 +46,8 @@ pub struct Config {
     pub gone_after: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
+    /// About how many records of batches or versions are sealed into one volume.
+    pub volume_records: usize,
     /// With fewer nodes than this, a packet for every other costs a run less than a second trip over the network.
     pub grid_from: usize,
     /// The least pause between two checks of all local files.

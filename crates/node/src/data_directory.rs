@@ -23,8 +23,6 @@ const FORMAT_OF_FIRST_RELEASE: u32 = 7;
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.
 pub const HISTORY: &str = "history";
-/// The file in which it notes how much room each member has for the catalog.
-pub(crate) const ROOMS: &str = "rooms";
 /// The folder of the catalog's files.
 pub const CATALOG: &str = "catalog";
 
@@ -92,7 +90,7 @@ fn set_aside_misplaced(directory: &Path) -> io::Result<()> {
     for path in entries.into_iter().flatten().flatten().flatten().map(|entry| entry.path()) {
         let is_any =
             |part: Option<&OsStr>, names: &[&str]| names.iter().any(|name| part == Some(name.as_ref()));
-        if is_any(path.file_name(), &[HISTORY, ROOMS, "identity", "probe"])
+        if is_any(path.file_name(), &[HISTORY, "identity", "probe"])
             || is_any(path.extension(), &["copy", "draft", "seat"])
         {
             set_aside_if(&path, Path::is_dir)?;

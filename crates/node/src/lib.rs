@@ -4,13 +4,13 @@
 //! The crates `ingest`, `run` and `read` each get the [`Node`], and know nothing of each other or of HTTP.
 
 mod allowed_service;
-mod catalog_room;
 mod clock;
 mod config;
 pub mod counters;
 pub mod data_directory;
 mod error;
 pub mod files;
+mod ledger;
 mod loan;
 mod memory;
 mod node;
@@ -20,6 +20,7 @@ pub use allowed_service::AllowedService;
 pub use clock::now_ms;
 pub use config::{Config, TlsFiles};
 pub use error::{Error, shortened};
+pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};
 pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, peak_memory_bytes};
 pub use node::Node;

@@ -75,17 +75,12 @@ impl MemoryShares {
         self.upkeep / 8
     }
 
-    /// For the long lists of imports in the catalog.
-    pub fn imports(self) -> u64 {
-        self.upkeep / 8
-    }
-
-    /// The most that the catalog may weigh.
-    pub(crate) fn catalog(self) -> u64 {
+    /// The most that the open records of batches may take.
+    pub(crate) fn open_records(self) -> u64 {
         (self.reasoning.saturating_sub(WORKER_BYTES_MIN) / 2).max(self.reasoning / 3).max(CATALOG_BYTES_MIN)
     }
 
-    /// For what the catalog gains during an attempt, which lends it no more than it did at its start.
+    /// For what they gain during an attempt, which lends them no more than it did at its start.
     pub(crate) fn catalog_growth(self) -> u64 {
         (self.upkeep / 4).max(CATALOG_BYTES_MIN)
     }
@@ -193,8 +188,8 @@ fn what_may_happen_at_once_fits() {
         let shares = MemoryShares::of(memory << 20);
         assert_eq!(shares.reasoning >> 20, reasoning);
         assert_eq!(shares.reasoning_beside(2) >> 19, reasoning);
-        let beside = shares.beside_catalog(shares.catalog()).reasoning;
-        assert!((beside + shares.catalog()) >> 20 == reasoning || memory < 1024, "{memory} MiB");
+        let beside = shares.beside_catalog(shares.open_records()).reasoning;
+        assert!((beside + shares.open_records()) >> 20 == reasoning || memory < 1024, "{memory} MiB");
         let exports = shares.export_threads() * (EXPORT_PAGE_BYTES + 2 * shares.export_names());
         let upkeep = exports + shares.merge() + shares.cliques() + shares.copies() + shares.query_bodies();
         assert!(upkeep <= shares.upkeep || memory < 1024, "{memory} MiB");

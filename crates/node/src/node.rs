@@ -1,23 +1,22 @@
 //! What every subsystem of a node shares.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Command, NodeId, Outcome};
 use tessera_consensus::Consensus;
 use tessera_peer::Network;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog_room::Weighings;
 use crate::counters::Counters;
 use crate::files::{FileError, FileStore, Files};
+use crate::ledger::Volumes;
 use crate::memory::{AUDITS_MAX, RoomForHistories};
-use crate::{Config, Error, Loans, data_directory};
+use crate::{Config, Error, Loans, MemoryShares, data_directory};
 
 /// A running node.
 pub struct Node {
@@ -37,7 +36,9 @@ pub struct Node {
     pub counters: Counters,
     /// Cancelled when it stops.
     pub stopped: CancellationToken,
-    pub(crate) weighings: Mutex<Weighings>,
+    pub(crate) volumes: Volumes,
+    /// The attempt under way, and the memory of the open records when it was first seen.
+    pub(crate) at_attempt: parking_lot::Mutex<Option<(tessera_catalog::JobId, u64)>>,
 }
 
 impl Node {
@@ -47,6 +48,12 @@ impl Node {
         let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
         store.clear_incoming(Duration::ZERO)?;
         let (disk, listed) = (store.clone(), store.clone());
+        let opened = Arc::new(SetOnce::<Weak<Self>>::new());
+        let reader = opened.clone();
+        let read_file = move |catalog: Arc<Catalog>, label| {
+            let reader = reader.clone();
+            async move { reader.wait().await.upgrade()?.read_from_anyone(&catalog, label).await }.boxed()
+        };
         let membership = tessera_consensus::Config {
             dir: config.data.join(data_directory::CATALOG),
             history: config.data.join(data_directory::HISTORY),
@@ -55,18 +62,18 @@ impl Node {
             machine: config.machine.clone(),
             zone: config.zone.clone(),
             workers: config.workers.try_into()?,
-            catalog_room_bytes: config.memory().catalog(),
-            rooms: Some(config.data.join(data_directory::ROOMS)),
+            room_bytes: Some(config.memory().open_records()),
             gone_after: config.gone_after,
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
+            read_file: Arc::new(read_file),
         };
         let room = config.memory().histories();
         network.handle(move |RoomForHistories| async move { room });
         let consensus = Consensus::start(membership, network.clone()).await?;
         let files = Files::new(store, network.clone(), consensus.watch(), config.memory().copies());
         let (audits, counters) = (Arc::new(Semaphore::new(AUDITS_MAX)), Counters::default());
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             config,
             network,
             consensus,
@@ -75,8 +82,16 @@ impl Node {
             loans: Loans::default(),
             counters,
             stopped: CancellationToken::new(),
-            weighings: Mutex::default(),
-        }))
+            volumes: Volumes::default(),
+            at_attempt: Default::default(),
+        });
+        _ = opened.set(Arc::downgrade(&node));
+        Ok(node)
+    }
+
+    /// The shares of its memory, less what the catalog has borrowed.
+    pub fn memory(&self) -> MemoryShares {
+        self.config.memory().beside_catalog(self.catalog_bytes())
     }
 
     /// The memory for reasoning, less what the catalog and the audits under way have borrowed.
@@ -102,14 +117,14 @@ impl Node {
 
     /// The catalog, with everything that was agreed anywhere before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>, Error> {
-        let catalog = self.consensus.read().await?;
+        let catalog = self.consensus.read().boxed().await?;
         catalog.check_serving()?;
         Ok(catalog)
     }
 
     /// Changes the catalog.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
-        Ok(self.consensus.propose(command).await?)
+        Ok(self.consensus.propose(command).boxed().await?)
     }
 
     /// Waits for `work` on another node, but only as long as the catalog holds that node to be up.

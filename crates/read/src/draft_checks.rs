@@ -59,7 +59,7 @@ impl Queries {
             Rows { hasher: RandomState::new(), scope: scope.clone(), hashes: Some(HashSet::new()), sum: 0 };
         let mut saved = none.clone();
         for chunk in &batch.chunks {
-            saved = with_chunk(node, chunk.file, move |chunk| saved.with(&chunk)).await?;
+            saved = with_chunk(node, *chunk, move |chunk| saved.with(&chunk)).await?;
         }
         let (catalog, before) = closure_of_draft(node, draft, Some(position)).await?;
         let reader = Arc::new(self.versions.open_in(&catalog, Some(before))?);

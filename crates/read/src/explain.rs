@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog, Rules};
+use tessera_catalog::Rules;
 use tessera_node::Error;
 use tessera_proof::{Fact, Origin, Verdict, explain};
 use tessera_query::{Closure, Error as QueryError, Holding};
@@ -14,7 +13,7 @@ use tessera_rules::RuleSet;
 use tessera_sandbox::{Parent, Task};
 use tokio::task::spawn_blocking;
 
-use crate::batches::batches_in;
+use crate::batches::Senders;
 use crate::gate::SenderId;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
 use crate::stream::{Output, output};
@@ -44,6 +43,7 @@ impl Queries {
         time_limit: Duration,
     ) -> Result<Option<Output>, Error> {
         let (version, catalog) = (reader.version, self.versions.node.consensus.local());
+        let catalog = self.versions.node.with_version(catalog, version).await?;
         let _until_answered = reader.closure.clone();
         let turn = self.versions.admission.export().await?;
         let _stop = reader.stop_on_drop();
@@ -71,7 +71,9 @@ impl Queries {
                     drop(room);
                     room = Some(admission.large_proof(proof.bytes() + graph_bytes).await?);
                 }
-                let origins = origins(&catalog, version, &leaves, graphs);
+                let held = graphs.iter().flatten().map(|it| (it.graph.clone(), it.since)).collect();
+                let senders = Senders::of(self.versions.node.clone(), (catalog, version), held).await?;
+                let origins = origins(&senders, &leaves, graphs);
                 let is_in_the_way = room.is_some().then(|| admission.is_proof_room_wanted());
                 let written = output(self.versions.node.stopped.child_token(), move |out| {
                     let _until_done = (turn, room);
@@ -134,47 +136,12 @@ async fn graphs_holding(
     versions.open_in(&versions.node.consensus.local(), Some(version))?.run(holding).await
 }
 
-/// Names for each leaf the earliest batch whose addition of it still stands. No chunk is read for that.
-fn origins(
-    catalog: &Catalog,
-    version: u64,
-    leaves: &[Fact],
-    graphs: Vec<Vec<Holding>>,
-) -> HashMap<Fact, Origin> {
-    let senders = Senders::of(catalog, version);
+/// Names for each leaf the earliest batch whose addition of it still stands.
+fn origins(senders: &Senders, leaves: &[Fact], graphs: Vec<Vec<Holding>>) -> HashMap<Fact, Origin> {
     let origin = |(fact, held): (&Fact, Vec<Holding>)| {
         let earliest = held.iter().map(|it| senders.sequence(&it.graph, it.since)).min();
         let graphs = held.into_iter().map(|it| it.graph).collect();
         (fact.clone(), Origin { batch: earliest.and_then(|it| senders.batch(it)), graphs })
     };
     leaves.iter().zip(graphs).map(origin).collect()
-}
-
-/// Tells which of a version's batches has put a triple in a graph.
-pub(crate) struct Senders<'a> {
-    batches: Vec<(&'a String, Arc<Batch>)>,
-    /// The sequence number of the last replacement of each graph.
-    replaced: HashMap<Option<String>, u64>,
-}
-
-impl<'a> Senders<'a> {
-    pub fn of(catalog: &'a Catalog, version: u64) -> Self {
-        let batches = batches_in(catalog, version);
-        let replacements = batches.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace);
-        Self {
-            replaced: replacements.map(|(_, it)| (it.source.graph.clone(), it.sequence)).collect(),
-            batches,
-        }
-    }
-
-    /// The sequence number of the batch whose addition stands, if `graph` has held the triple `since` some batch.
-    pub fn sequence(&self, graph: &Option<String>, since: u64) -> u64 {
-        // A replacement leaves no quad for a triple that it keeps, though it undoes all earlier additions to its graph.
-        since.max(self.replaced.get(graph).copied().unwrap_or(0))
-    }
-
-    pub fn batch(&self, sequence: u64) -> Option<String> {
-        let position = self.batches.binary_search_by_key(&sequence, |(_, batch)| batch.sequence).ok()?;
-        Some(self.batches[position].0.clone())
-    }
 }

@@ -92,9 +92,12 @@ impl Versions {
             ));
         }
         let catalog = self.node.catalog().await?;
+        let number = wanted.version.unwrap_or(catalog.latest().version);
+        let catalog = self.node.with_version(catalog, number).await?;
         let version = find_version(&catalog, wanted.version)?.version;
         let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
-        let since = find_version(&catalog, Some(since.unwrap_or_else(before)))?.version;
+        let since = since.unwrap_or_else(before);
+        find_version(&*self.node.with_version(catalog.clone(), since).await?, Some(since))?;
         let gone =
             || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));
         let route =

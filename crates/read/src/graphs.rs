@@ -8,7 +8,7 @@ use tessera_catalog::Command;
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, Structures};
 
-use crate::batches::{batches_in, with_chunk};
+use crate::batches::with_chunk;
 use crate::gate::SenderId;
 use crate::versions::{VersionReader, Versions, Wanted};
 
@@ -30,13 +30,20 @@ impl Versions {
         let page = reader.run(move |closure| closure.graph_page(from, limit)).await?;
 
         let catalog = self.node.consensus.local();
-        let named = batches_in(&catalog, version);
-        let last: HashMap<_, _> = named
-            .iter()
-            .filter_map(|(id, batch)| Some((batch.source.graph.as_ref()?, (id, batch))))
-            .collect();
+        let mut last = HashMap::<_, _>::from_iter(
+            page.graphs.iter().flat_map(|(graph, _)| graph.clone()).map(|it| (it, None)),
+        );
+        let mut pages =
+            self.node.pages(catalog.clone(), 0).held_by(version).only_from(|volume| volume.names_graphs);
+        while let Some(batches) = pages.next().await? {
+            for (id, batch) in batches {
+                if let Some(last) = batch.source.graph.as_ref().and_then(|graph| last.get_mut(graph)) {
+                    *last = Some((id, batch));
+                }
+            }
+        }
         let listed = |(graph, triples): (Option<String>, u64)| {
-            let last_batch = graph.as_ref().and_then(|graph| last.get(graph));
+            let last_batch = graph.as_ref().and_then(|graph| last[graph].as_ref());
             ListedGraph {
                 last_batch: last_batch.map(|(id, batch)| catalog.listed(id, batch)),
                 graph,
@@ -117,7 +124,7 @@ impl Versions {
                 }
                 graphs
             };
-            graphs = with_chunk(&self.node, chunk.file, note).await?;
+            graphs = with_chunk(&self.node, *chunk, note).await?;
         }
         Ok(graphs.into_iter().filter_map(|(graph, is_refilled)| is_refilled.then_some(graph)).collect())
     }

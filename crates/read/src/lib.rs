@@ -30,7 +30,7 @@ use tessera_sandbox::{Entry, entry};
 #[cfg(feature = "fuzzing")]
 pub use self::change_log::NetChanges;
 pub use self::{
-    batches::Batches,
+    batches::{Batches, Ranking},
     explain::ProofFormat,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,

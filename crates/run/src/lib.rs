@@ -43,9 +43,6 @@ pub fn start(node: &Arc<Node>) {
 
 /// Starts a run, or names the one in progress.
 pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
-    if rebuild {
-        node.check_room_for_rules_or_rebuild()?;
-    }
     renew_rules(node).await?;
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
         Outcome::Run(run) => Ok(run),

@@ -9,6 +9,7 @@
 mod avoided;
 mod reports;
 mod runaway;
+mod sealed_share;
 mod shares;
 mod step;
 mod tracker;
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 use self::avoided::AvoidedNodes;
 pub use self::reports::{Fault, Saved, Share};
 pub use self::runaway::DiskUse;
+pub use self::sealed_share::SealedShare;
 use self::step::LOOK_EVERY;
 pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
@@ -258,5 +260,9 @@ fn patience(catalog: &Catalog, slot: Slot, run: &Run) -> Duration {
 /// A batch that the next attempt has to load, and of which some chunk is on no node that is up. The attempt
 /// could only fail, and might discard a checkpoint whose holders will return.
 fn input_out_of_reach(catalog: &Catalog, slot: Slot) -> Option<String> {
-    catalog.input_of(slot).into_iter().find(|batch| catalog.is_out_of_reach(catalog.input(slot, batch).1))
+    let crate::Changeset { batches, sealed, .. } = catalog.input_of(slot);
+    let mut volumes = catalog.volumes_to_load(slot).iter().filter(|volume| sealed.needs(volume));
+    let of_volume = volumes.find(|volume| !catalog.is_within_reach(volume)).map(|volume| volume.sequences());
+    let open = batches.into_iter().find(|batch| catalog.is_out_of_reach(catalog.input(slot, batch).1));
+    open.or(of_volume.map(|numbers| format!("{} to {}", numbers.start(), numbers.end())))
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Catalog, Change, FileId, NodeId, Patch};
+use crate::{Bundle, Catalog, Change, Chunk, NodeId, Patch, SealedChanges};
 
 /// One member has finished a round, and all that it made is fsynced on its partitions' homes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,11 +41,15 @@ pub enum Share {
     /// There is such a changeset.
     Chunks {
         /// The chunks to load, which may be none, each with its position in the changeset.
-        chunks: Vec<(u32, FileId)>,
+        chunks: Vec<(u32, Chunk)>,
         /// For each batch of the changeset, the position of its first chunk and its sequence number.
         batches: Vec<(u32, u64)>,
+        /// How many chunks those batches have.
+        chunk_count: u32,
         /// The sequence numbers of the batches whose changes are to be forgotten first.
         forgotten: Vec<u64>,
+        /// What the member has to [add](super::SealedShare) to all that.
+        sealed: SealedChanges,
         /// For [`Saved::sharing`].
         sharing: u64,
     },

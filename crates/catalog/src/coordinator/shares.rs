@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 
 use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::policy::capacities;
-use crate::{Catalog, FileId, NodeId, Slot, planted};
+use crate::{Catalog, Chunk, NodeId, Slot, planted};
 
 /// The chunks of each member, with their positions in the changeset.
-pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, FileId)>>;
+pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, Chunk)>>;
 
 /// A share for every member. Each chunk of `batches` is in exactly one.
 pub fn share_out(catalog: &Catalog, slot: Slot, members: &[NodeId], batches: &[String]) -> ChunkShares {
@@ -19,7 +19,7 @@ pub fn share_out(catalog: &Catalog, slot: Slot, members: &[NodeId], batches: &[S
     let chunks = early.iter().chain(late).flat_map(|batch| catalog.input(slot, batch).1);
     let chunks = (0..)
         .zip(chunks)
-        .map(|(at, chunk)| ((at, chunk.file), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
+        .map(|(at, chunk)| ((at, *chunk), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
     deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect()))
 }
 
@@ -64,7 +64,7 @@ fn each_chunk_is_dealt_once_evenly_and_mostly_to_a_holder() {
     {
         let mut random = fastrand::Rng::with_seed(7);
         let holders: Vec<_> = (0..count).map(|_| random.choose_multiple((0..nodes).map(NodeId), 3)).collect();
-        let file = |number| FileId { job: crate::JobId(0), number };
+        let file = |number| crate::FileId { job: crate::JobId(0), number };
         let chunks =
             holders.iter().zip(0..).map(|(holders, number)| (file(number), 1_000, holders.as_slice()));
         let shares = deal(chunks.collect(), &(0..members).map(|member| (NodeId(member), 16)).collect());
@@ -73,7 +73,8 @@ fn each_chunk_is_dealt_once_evenly_and_mostly_to_a_holder() {
         dealt.sort();
         assert_eq!(dealt, Vec::from_iter((0..count).map(file)));
         assert!(shares.values().all(|share| share.len() as u64 <= count.div_ceil(members.into())));
-        let is_local = |(member, file): &(&NodeId, &FileId)| holders[file.number as usize].contains(member);
+        let is_local =
+            |(member, file): &(&NodeId, &crate::FileId)| holders[file.number as usize].contains(member);
         let local = shares.iter().flat_map(|(member, share)| share.iter().map(move |file| (member, file)));
         assert!(local.filter(is_local).count() as u64 * 100 >= count * local_percent, "{members} members");
     }

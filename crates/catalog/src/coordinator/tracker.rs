@@ -116,7 +116,8 @@ impl AttemptTracker {
     /// A member's share of a changeset. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
     pub fn share(&mut self, catalog: &Catalog, member: NodeId, changeset: u32) -> Option<Share> {
         let attempt = catalog.attempt(self.slot).filter(|attempt| attempt.id == self.attempt)?;
-        let Some(Changeset { batches, forgotten }) = attempt.changesets.get(changeset as usize) else {
+        let Some(Changeset { batches, forgotten, sealed }) = attempt.changesets.get(changeset as usize)
+        else {
             return attempt.sealed.then_some(Share::Finished);
         };
         if planted("shared-out-anew") {
@@ -140,8 +141,10 @@ impl AttemptTracker {
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
             batches: starts.clone(),
+            chunk_count: shares.values().map(|share| share.len() as u32).sum(),
             sharing: if planted("shared-out-anew") { 0 } else { *fingerprint },
             forgotten: forgotten.iter().map(sequence).collect(),
+            sealed: sealed.clone(),
         })
     }
 

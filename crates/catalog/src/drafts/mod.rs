@@ -190,6 +190,7 @@ impl Catalog {
         if let Some(before) = self.batch_seen_from(Some(&to.name), id).cloned() {
             return self.repeat_batch(job, id, &before, upload);
         }
+        self.check_id_is_new(upload)?;
         self.check_unlike_drafts(id, upload)?;
         let draft = self.open_draft(to)?;
         let (sequence, base) = (draft.positions.len() as u64 + 1, draft.base);

@@ -75,7 +75,7 @@ impl Catalog {
     pub fn has_heard_of(&self, number: u64) -> bool {
         match number.checked_sub(FIRST_NUMBER) {
             Some(attempt) => self.is_closed(JobId(attempt)),
-            None => self.version(number).is_some(),
+            None => self.version(number).is_some() || number <= self.ledger.end().version,
         }
     }
 

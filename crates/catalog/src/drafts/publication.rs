@@ -51,6 +51,8 @@ impl Catalog {
         let Some(draft) = draft.and_then(|name| self.drafts.get(name)) else { return self };
         let mut view = Self::clone(&self);
         view.append(&draft.contents());
+        // No later catalog can take its place.
+        view.revision = u64::MAX;
         Arc::new(view)
     }
 

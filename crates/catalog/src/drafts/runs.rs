@@ -119,6 +119,8 @@ impl Catalog {
         let is_of_base = |batch: &Batch| batch.is_held_by(draft.base);
         let withdrawn = contents.withdrawn.iter().filter_map(|id| self.batches.get(*id));
         let held = withdrawn.filter(|batch| is_of_base(batch) && closure.batches.contains(batch.sequence));
+        let live = self.ledger.live.without(&self.ledger.live.from(draft.base_sequence + 1));
+        let sealed = crate::SealedChanges::of(&live, closure, held.clone().map(Arc::as_ref));
         let first = if closure.batches.is_empty() { Some(0) } else { held.map(|batch| batch.sequence).min() };
         let of_base = first.into_iter().flat_map(|first| {
             self.batches.iter().filter(move |(_, batch)| batch.sequence >= first && is_of_base(batch))
@@ -134,6 +136,7 @@ impl Catalog {
         Changeset {
             batches: again.into_iter().chain(missing.map(|(id, ..)| id.clone())).collect(),
             forgotten,
+            sealed,
         }
     }
 

@@ -90,6 +90,8 @@ fn repair<'a>(
     for (id, file) in files {
         let reachable = file.holders.iter().any(|holder| catalog.is_up(*holder));
         let (wanted, line) = match file.content {
+            // Every node has the records of all batches, whether they are sealed or not.
+            Content::Chunk if id.is_volume() => (usable.iter().copied().collect(), Vec::new()),
             Content::Chunk => chunk_homes(catalog, &copysets, (*id, file), &usable, node),
             Content::Segment { partition, .. } => {
                 let (homes, mut line) =

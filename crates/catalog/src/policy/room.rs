@@ -81,6 +81,7 @@ fn changes_go_only_if_the_others_will_not_do_and_the_shortage_has_lasted() {
                 zone: String::new(),
                 workers: 1,
                 disk,
+                room_bytes: None,
                 incarnation: 0,
             }
         };

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::leader::{ask, share, tell};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
-use crate::coordinator::{DiskUse, Fault, Saved, Share};
-use crate::{Bundle, Catalog, Change, FileId, JobId, NodeId, Patch, Slot};
+use crate::coordinator::{DiskUse, Fault, Saved, SealedShare, Share};
+use crate::{Bundle, Catalog, Change, Chunk, FileId, JobId, NodeId, Patch, Slot};
 
 pub const DEPTH: u32 = 3;
 
@@ -83,20 +83,21 @@ impl Members {
             self.lists.iter_mut().for_each(Vec::clear);
         }
         while let Some((chunks, forgotten)) = self.next_changeset().await {
-            let catalog = world.catalog();
+            let catalog = world.whole();
             let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
             self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
             let is_first = self.changesets_taken == 0 && (is_new || facts.is_empty());
             for chunk in chunks {
-                read(chunk)?;
+                read(chunk.file)?;
                 let catalog = world.catalog();
-                let has_it = |id: &&String| catalog.chunks_to_load(id).iter().any(|it| it.file == chunk);
+                let catalog = world.state().with(&catalog, catalog.volumes_to_load(Slot::Live));
+                let has_it = |id: &&String| catalog.chunks_to_load(id).contains(&chunk);
                 // A purge has taken the chunk from an attempt that is long over.
                 let Some(batch) = catalog.batches.keys().find(has_it) else { return Ok(()) };
                 let record = &catalog.batches[batch];
                 // As if every patch deleted something, if anything was there.
-                if record.may_remove_in(chunk) && !is_first {
+                if record.may_remove_in(&chunk) && !is_first {
                     return Err(Fault::NeedsRebuild);
                 }
                 if world.has_faults() && world.one_in(100) {
@@ -137,13 +138,24 @@ impl Members {
     }
 
     /// The chunks in all the members' shares, for which each asks in its own time, and the batches to forget.
-    async fn next_changeset(&mut self) -> Option<(Vec<FileId>, Vec<u64>)> {
+    async fn next_changeset(&mut self) -> Option<(Vec<Chunk>, Vec<u64>)> {
         let (mut chunks, mut to_forget) = (Vec::new(), Vec::new());
-        for member in &self.members {
-            match share(&self.world, self.id, *member, self.changesets_taken).await? {
+        for (place, member) in self.members.iter().enumerate() {
+            let mut share = share(&self.world, self.id, *member, self.changesets_taken).await?;
+            if let Share::Chunks { sealed, .. } = share.clone() {
+                let (catalog, mut own) =
+                    (self.world.catalog(), SealedShare::new(&sealed, place, self.members.len()));
+                for volume in catalog.volumes_to_load(Slot::Live).iter().filter(|volume| sealed.needs(volume))
+                {
+                    let page = catalog.page(volume.sequences(), &self.world.state().records_in(volume));
+                    page.iter().for_each(|(_, batch)| own.offer(batch));
+                }
+                own.add_to(&mut share);
+            }
+            match share {
                 Share::Chunks { chunks: share, forgotten, sharing, .. } => {
                     self.sharings.insert(*member, sharing);
-                    chunks.extend(share.into_iter().map(|(_, file)| file));
+                    chunks.extend(share.into_iter().map(|(_, chunk)| chunk));
                     to_forget = forgotten;
                 }
                 Share::Finished => return None,

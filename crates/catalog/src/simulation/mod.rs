@@ -8,6 +8,7 @@
 
 mod attempt;
 mod leader;
+mod ledger;
 mod node;
 mod outside;
 mod planted;
@@ -60,6 +61,20 @@ fn no_order_of_events_with_kept_changes_breaks_a_promise() {
         sim.world.spawn(None, outside::keep_changes(sim.world.clone()));
         sim
     });
+}
+
+#[test]
+fn no_order_of_events_with_sealed_records_breaks_a_promise() {
+    explore(|seed| Sim::with_volumes(seed, seed % 2 == 0));
+}
+
+#[test]
+fn planted_bugs_of_sealing_are_caught() {
+    for bug in ["stale-seal", "unchecked-sealed-id"] {
+        PLANTED.set(bug);
+        let is_caught = |seed| simulate(Sim::with_volumes(seed, false)).is_err_and(|it| it.promise == "kept");
+        assert!((0..1000).any(is_caught), "{bug} went unnoticed");
+    }
 }
 
 fn explore(new: fn(u64) -> Sim) {

@@ -27,6 +27,11 @@ pub fn start(world: &World, node: NodeId) {
     process.repeat(150, Process::upload);
     process.repeat(60, Process::merge);
     process.repeat(200, Process::read);
+    if world.state().has_volumes {
+        process.repeat(10, Process::seal);
+        process.repeat(600, Process::reopen);
+        process.repeat(150, Process::upload_group);
+    }
     if world.state().has_purges {
         process.repeat(20, Process::rewrite);
         process.repeat(6, Process::erase);
@@ -146,7 +151,14 @@ impl Process {
             let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
             let content_hash = [self.world.one_in(4).into(); 32];
             let kind = if job.0.is_multiple_of(7) { BatchKind::Patch } else { BatchKind::Add };
+            let view = self.world.computer(self.me.node).view.clone();
+            if !view.batches.contains_key(&batch)
+                && self.world.state().whole(&view).batches.contains_key(&batch)
+            {
+                return None;
+            }
             let upload = Upload {
+                new_through: view.last_sequence,
                 content_hash,
                 chunks,
                 source: Source { kind, ..Source::default() },

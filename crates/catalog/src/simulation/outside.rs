@@ -16,6 +16,7 @@ pub fn add_computer(world: &World, machine: usize) -> Profile {
         zone: ["a", "b", "a", "c", "a", "b"][machine % 6].into(),
         workers: 1,
         disk: world.below(usize::MAX) as u64,
+        room_bytes: None,
         incarnation: 0,
     };
     let (files, backup, view) = Default::default();
@@ -113,7 +114,7 @@ async fn judge(world: World) {
 async fn curate(world: World) {
     loop {
         world.idle(30).await;
-        let catalog = world.catalog();
+        let catalog = world.whole();
         if let Some((run, _)) = catalog.reports.get_max().filter(|_| world.has_faults() && world.one_in(12)) {
             world.propose(Command::CancelRun { run: *run, at_ms: 0 }).await;
         }
@@ -123,6 +124,9 @@ async fn curate(world: World) {
                 if catalog.batches[&batch].purged.is_some() {
                     // As if the curator had mended it with a patch.
                     world.state().exploding.remove(&batch);
+                }
+                if let Some(reopening) = world.reopening(&batch) {
+                    world.propose(reopening).await;
                 }
                 world.propose(Command::Withdraw { batch, if_match: None }).await;
             }
@@ -154,7 +158,12 @@ pub async fn keep_changes(world: World) {
 
 async fn operate(world: World) {
     while world.has_faults() {
-        if let Some(command) = operation(&world, &world.catalog()) {
+        if let Some(command) = operation(&world, &world.whole()) {
+            if let Command::Withdraw { batch, .. } = &command
+                && let Some(reopening) = world.reopening(batch)
+            {
+                world.apply(reopening).unwrap();
+            }
             let removed = if let Command::Remove { node } = command { Some(node) } else { None };
             if let (Ok(_), Some(node)) = (world.apply(command), removed) {
                 world.computer(node).is_running = false;

@@ -16,7 +16,7 @@ pub fn check_command(
     command: &Command,
     result: &Result<Outcome, Refusal>,
 ) -> Result<(), Broken> {
-    let now = &state.catalog;
+    let now = &state.whole(&state.catalog);
     ensure(!matches!(result, Err(Refusal::Invalid(_))), "sense", || format!("{command:?}: {result:?}"))?;
     let is_superseded = command.term().is_some_and(|term| term != before.term);
     ensure(!is_superseded || result.is_err(), "superseded", || format!("{command:?} was accepted"))?;
@@ -69,7 +69,8 @@ fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: 
 
 /// A version holds exactly what follows from the batches that the records list, less the withdrawn.
 fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
-    let records = || state.catalog.main.versions.values().take(version as usize + 1);
+    let whole = state.whole(&state.catalog);
+    let records = || whole.main.versions.values().take(version as usize + 1);
     let withdrawn: BTreeSet<_> = records().flat_map(|record| &record.withdrawn).collect();
     let batches: BTreeSet<_> = records().flat_map(|record| &record.batches).collect();
     let rules = state.catalog.rules_of(state.catalog.version(version).unwrap()).len();
@@ -115,7 +116,13 @@ fn check_records(state: &State) -> Result<(), Broken> {
     let bundles = catalog.closures_in_use().flat_map(|closure| &closure.bundles).map(|it| it.label.id);
     let chunks = catalog.batches.values().flat_map(|batch| batch.chunks.iter().map(|chunk| chunk.file));
     let rewritten = catalog.batches.keys().flat_map(|id| catalog.chunks_to_load(id)).map(|chunk| chunk.file);
-    let used: BTreeSet<_> = segments.chain(bundles).chain(chunks).chain(rewritten).collect();
+    let sealed = catalog
+        .ledger
+        .volumes
+        .iter()
+        .chain(catalog.volumes_to_load(crate::Slot::Live))
+        .flat_map(|it| it.files());
+    let used: BTreeSet<_> = segments.chain(bundles).chain(chunks).chain(rewritten).chain(sealed).collect();
     ensure(catalog.files.keys().eq(&used), "records", || "the files differ from those in use".into())?;
     catalog.files.iter().try_for_each(|(id, file)| {
         let phantom = file.holders.iter().find(|node| catalog.is_up(**node) && !had(state, **node, *id));

@@ -39,13 +39,37 @@ impl Process {
             let mut batches = BTreeMap::new();
             for (number, id) in (0..).zip(view.live_batches()) {
                 let batch = &view.batches[id];
-                if batch.sequence <= purge.through && batch.may_remove_in(batch.chunks[0].file) {
+                if batch.sequence <= purge.through
+                    && (batch.may_remove_in(&batch.chunks[0]) || batch.chunks[0].part.is_some())
+                {
                     let new = self.new_chunk(FileId { job, number }).await;
                     batches.insert(id.clone(), vec![Remaining::New(new)]);
                 }
             }
-            self.propose(Command::RewriteBatches { job, run: purge.run, through: purge.through, batches })
-                .await
+            let mut volumes =
+                crate::RewrittenVolumes { revision: view.ledger.revision, ..Default::default() };
+            for (number, old) in (1 << 20..).zip(view.ledger.volumes.iter()) {
+                let mut records = crate::Records::clone(&self.world.state().records_in(old));
+                for (_, batch) in &mut records.batches {
+                    *batch = view.ledger.current(batch);
+                    let batch = std::sync::Arc::make_mut(batch);
+                    batch.chunks.retain(|_| batch.withdrawn.is_none());
+                }
+                let (new, files) = match old.labels.is_empty() {
+                    true => (old.clone(), Vec::new()),
+                    false => self.write_volume(old, records, job, number).await,
+                };
+                std::sync::Arc::make_mut(&mut volumes.volumes).push(new);
+                volumes.files.extend(files);
+            }
+            self.propose(Command::RewriteBatches {
+                job,
+                run: purge.run,
+                through: purge.through,
+                batches,
+                volumes,
+            })
+            .await
         };
         self.with_job(Purpose::Write, work).await
     }
@@ -65,7 +89,7 @@ pub fn check_command(
     command: &Command,
     was_accepted: bool,
 ) -> Result<(), Broken> {
-    let now = state.catalog.clone();
+    let now = state.whole(&state.catalog);
     match command {
         Command::Purge { .. } if was_accepted => {
             let batches = now.batches.iter().map(|(id, batch)| (id.clone(), batch.withdrawn.is_some()));
@@ -79,7 +103,7 @@ pub fn check_command(
     }
     if now.last_purge != before.last_purge {
         check_publication(state, before)?;
-    } else {
+    } else if !matches!(command, Command::Seal { .. }) {
         let is_kept =
             |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| now.batches[id].chunks == batch.chunks;
         ensure(before.batches.iter().all(is_kept), "remains", || format!("{command:?} changed a batch"))?;
@@ -88,16 +112,18 @@ pub fn check_command(
 }
 
 fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> {
-    let (now, version) = (&state.catalog, state.catalog.latest().version);
+    let (now, version) = (&state.whole(&state.catalog), state.catalog.latest().version);
     ensure(now.main.closures.keys().eq([&version]), "erased", || {
         format!("a version before {version} is kept")
     })?;
     let mut to_erase = BTreeSet::from_iter(state.contents.keys().copied());
     to_erase.retain(|id| id.job < state.purges.rewritten_by);
+    to_erase.extend(before.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
     for (id, is_withdrawn) in &state.purges.is_withdrawn {
         let (old, new) = (&before.batches[id], &now.batches[id]);
         ensure(old.acknowledgement(id) == new.acknowledgement(id), "saved", || format!("{id} has changed"))?;
-        if *is_withdrawn || (old.source.kind == BatchKind::Patch && old.purged_in().is_none()) {
+        let is_packed = old.chunks.iter().any(|chunk| chunk.part.is_some());
+        if *is_withdrawn || is_packed || (old.source.kind == BatchKind::Patch && old.purged_in().is_none()) {
             to_erase.extend(old.chunks.iter().map(|chunk| chunk.file));
         }
         let files = Vec::from_iter(new.chunks.iter().map(|chunk| chunk.file));

@@ -54,6 +54,9 @@ pub struct State {
     pub exploding: BTreeSet<String>,
     pub has_purges: bool,
     pub purges: Purges,
+    pub has_volumes: bool,
+    /// What is in every volume that was ever written.
+    pub volumes: BTreeMap<FileId, std::sync::Arc<crate::Records>>,
     pub coordinator: Option<CoordinatorHandle>,
     spawned: Vec<Task>,
 }
@@ -212,10 +215,14 @@ impl World {
         {
             return Err(Refusal::Removed);
         }
-        let before = state.catalog.clone();
+        let before = state.whole(&state.catalog);
         let result = state.catalog.apply(&command);
-        let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
-        if let Err(broken) = promises::check_command(&state, &before, &command, &result).and(purges) {
+        let checked =
+            super::ledger::check_command(&state, &before, &state.whole(&state.catalog)).and_then(|()| {
+                let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
+                promises::check_command(&state, &before, &command, &result).and(purges)
+            });
+        if let Err(broken) = checked {
             state.broken.get_or_insert(broken);
         }
         result
@@ -232,8 +239,16 @@ pub struct Sim {
 
 impl Sim {
     pub fn new(seed: u64, has_purges: bool) -> Self {
+        Self::of(seed, State { has_purges, ..State::default() })
+    }
+
+    pub fn with_volumes(seed: u64, has_purges: bool) -> Self {
+        Self::of(seed, State { has_purges, has_volumes: true, ..State::default() })
+    }
+
+    fn of(seed: u64, state: State) -> Self {
         let world = World(Rc::new(Shared {
-            state: State { has_purges, ..State::default() }.into(),
+            state: state.into(),
             random: fastrand::Rng::with_seed(seed).into(),
             now: Instant::now().into(),
             has_faults: true.into(),

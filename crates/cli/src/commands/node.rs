@@ -89,6 +89,9 @@ pub struct Args {
     /// How long a file stays after it has ceased to be needed, unless the disk is short of room
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
+    /// About how many old records of batches or versions go into one file. Tests make it small
+    #[arg(long, env = "TESSERA_VOLUME_RECORDS", value_name = "N", default_value = "4096", hide = true)]
+    volume_records: std::num::NonZeroU16,
     /// From how many nodes on a run that adds to a closure sends its messages through rows and columns. It must be the
     /// same on all nodes
     #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
@@ -208,6 +211,7 @@ impl Args {
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
             collect_after: self.collect_after,
+            volume_records: self.volume_records.get().into(),
             grid_from: self.grid_from,
             scrub_every: self.scrub_every,
             run_every: self.run_every,

@@ -25,7 +25,10 @@ fn terms_of(file: &[u8]) -> Vec<Vec<u8>> {
     let mut terms = Vec::new();
     // A node adds 16 bytes to a file, and a backup none.
     for content in [file, &file[..file.len().saturating_sub(16)]] {
-        if let Ok(chunk) = tessera_rdf::Chunk::decode(content) {
+        // A pack has many chunks, one after another.
+        let starts = (0..content.len()).filter(|at| content[*at..].starts_with(tessera_rdf::Chunk::MAGIC));
+        let ends = Vec::from_iter(starts.chain([content.len()]));
+        for chunk in ends.windows(2).flat_map(|ends| tessera_rdf::Chunk::decode(&content[ends[0]..ends[1]])) {
             terms.extend(chunk.terms.iter().map(<[u8]>::to_vec));
         }
         if let Ok(segment) = Segment::from_bytes(content, &std::env::temp_dir()) {

@@ -105,8 +105,8 @@ fn no_pipe_in_the_place_of_a_file_holds_up_a_node() {
     save_batches(&cluster, "batch", 1);
     let (disk, pipe) = (cluster.data(2), cluster.directory().join("pipe"));
     let all = [
-        "FORMAT probe checked history.end history.draft catalog/identity catalog/identity.draft rooms.draft",
-        "history checked.new catalog/identity.copy rooms",
+        "FORMAT probe checked history.end history.draft catalog/identity catalog/identity.draft",
+        "history checked.new catalog/identity.copy",
     ];
     for names in all {
         cluster.kill(2);

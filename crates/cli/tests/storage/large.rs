@@ -283,13 +283,13 @@ fn imports_cannot_fill_the_catalog() {
         for refused in ["a".to_owned(), "x:+".repeat(20_000), format!("x:{}", "a".repeat(3000))] {
             assert_eq!(save("refused", &refused), 400, "{refused:.20}");
         }
-        let saved = (0..200).take_while(|n| save(&n.to_string(), &list(1000)) == 201).count();
-        assert!((50..200).contains(&saved), "{saved}");
-        assert_eq!(
-            [save("0", &list(1000)), save("short", &list(10))],
-            [200, 201],
-            "a retry, and a short list"
-        );
+        let is_saved =
+            |n: &u32| cluster.put_batch(0, &format!("{n}?imports={}", list(1000)), "").status == 201;
+        let saved = (0..400).take_while(is_saved).count();
+        assert!((50..400).contains(&saved), "{saved}");
+        assert_eq!(save("0", &list(1000)), 200, "a retry");
+        cluster.tessera(&["run"]);
+        assert_eq!(save("after-the-run", &list(1000)), 201);
     });
 }
 

@@ -24,6 +24,7 @@ mod lost_chunks;
 mod operations;
 mod purged_imports;
 mod refills;
+mod sealed;
 mod sent_chunks;
 mod slow_clients;
 

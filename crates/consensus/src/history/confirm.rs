@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, NodeId};
+use tessera_catalog::{Catalog, FileId, NodeId, Upload};
 use tokio::time::{sleep, timeout};
 
 use crate::calls::Request;
@@ -77,7 +77,24 @@ impl Consensus {
     /// copies. The holders of `batch` are asked first: with the record,
     /// they keep its chunks even if the catalog forgets them.
     pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
-        self.confirm_on(self.local().copies.batch, batch).await
+        let catalog = self.local();
+        // Its volume has as many copies as its chunks.
+        if batch.is_some_and(|id| catalog.ledger.batches > 0 && !catalog.batches.contains_key(id)) {
+            return Ok(());
+        }
+        self.confirm_on(catalog.copies.batch, batch).await
+    }
+
+    /// The same for a group of batches, some of which have just been saved in `pack`.
+    pub(crate) async fn confirm_group(
+        &self,
+        pack: FileId,
+        batches: &[(String, Upload)],
+    ) -> Result<(), Error> {
+        let catalog = self.local();
+        let is_saved =
+            |id: &&str| catalog.batch(id).is_ok_and(|it| it.chunks.iter().any(|it| it.file == pack));
+        self.confirm_on(catalog.copies.batch, batches.iter().map(|(id, _)| id.as_str()).rfind(is_saved)).await
     }
 
     /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn

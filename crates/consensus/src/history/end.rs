@@ -134,7 +134,7 @@ mod tests {
                 assert_eq!(file.jobs_if_in_doubt().is_some(), is_in_doubt, "{fates:?}");
                 file.scrub();
             }
-            file.compare(&replica);
+            file.compare(&replica, Vec::new());
             file.scrub();
             file.record(&replica).unwrap();
             assert_eq!(load().jobs_if_in_doubt(), None, "{fates:?}");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Event, JobId, Label, LastPurge, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Catalog, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId, Version};
 
 use super::end::End;
 use crate::checked;
@@ -30,6 +30,8 @@ pub enum Item {
     RuleSet(Rules),
     /// A change of rules or a purge.
     Change(Event),
+    /// The volumes, which have the batches and versions that the file does not. It is written anew whenever they change.
+    Ledger(Arc<Ledger>),
 }
 
 /// What a history file consists of.
@@ -114,7 +116,8 @@ impl HistoryFile {
             Item::Batch(_, _, labels) => labels.as_slice(),
             _ => &[],
         });
-        labels.map(|label| label.id.job).collect()
+        let volumes = super::volumes_of(&self.earlier).into_iter().flat_map(|(_, _, volume)| &volume.labels);
+        labels.chain(volumes).map(|label| label.id.job).collect()
     }
 
     /// The purges that it tells of. Release 0.2 recorded none, so if the last of `now` is one of those, its version stands for it.
@@ -146,18 +149,19 @@ impl HistoryFile {
     }
 
     pub fn has_batches(&self) -> bool {
-        self.records().iter().any(|record| matches!(record.item, Item::Batch(..)))
+        self.records().iter().any(|record| record.item.has_batches())
     }
 
     /// The cluster whose batches it last recorded.
     pub fn cluster_of_batches(&self) -> Option<u64> {
-        let last = self.records().into_iter().rfind(|record| matches!(record.item, Item::Batch(..)));
+        let last = self.records().into_iter().rfind(|record| record.item.has_batches());
         last.map(|record| record.at.0.cluster)
     }
 
-    /// What this file tells of and `replica` does not. From here on the file follows that replica's group.
-    pub fn compare(&mut self, replica: &Replica) -> Vec<Event> {
-        let mut earlier = self.records();
+    /// What this file and its `sealed` records tell of, and `replica` does not. From here on the file follows that replica's group.
+    pub fn compare(&mut self, replica: &Replica, sealed: Vec<Record>) -> Vec<Event> {
+        let mut earlier = sealed;
+        earlier.extend(self.records());
         // Another cluster's records say nothing of this one's chunks.
         let is_foreign = |it: &Record| it.at.0.cluster != replica.epoch.cluster;
         self.is_in_doubt |= earlier.iter().any(is_foreign);
@@ -179,7 +183,13 @@ impl HistoryFile {
         self.at = changes.last().map(|record| record.at).or(self.at);
         // The records that a purge supersedes hold prefixes, which it must erase.
         // And a file that was written in doubt has to say that it no longer is.
-        if self.catalog.last_purge != replica.catalog.last_purge || self.is_in_doubt {
+        // Those that have been sealed would make the file grow for ever.
+        let is_sealed = self.catalog.ledger.volumes != replica.catalog.ledger.volumes
+            || self.catalog.ledger.final_through != replica.catalog.ledger.final_through;
+        if is_sealed {
+            self.at = Some(replica.rank());
+        }
+        if self.catalog.last_purge != replica.catalog.last_purge || self.is_in_doubt || is_sealed {
             self.file = None;
         }
         (self.catalog, self.is_in_doubt) = (replica.catalog.clone(), false);
@@ -208,7 +218,7 @@ impl HistoryFile {
 
     fn rewrite(&mut self) -> io::Result<()> {
         // Without them, that cluster's chunks could not be salvaged.
-        if self.foreign.iter().any(|record| matches!(record.item, Item::Batch(..))) {
+        if self.foreign.iter().any(|record| record.item.has_batches()) {
             let path = self.paths[0].with_file_name(format!("foreign-history-{:016x}", random()));
             RecordFile::create(&path, &self.foreign)?;
             tracing::error!(to = %path.display(), "moved the records of another cluster out of the way");
@@ -231,13 +241,19 @@ impl HistoryFile {
         Ok(())
     }
 
-    fn records(&self) -> Vec<Record> {
+    pub fn records(&self) -> Vec<Record> {
+        let ledger = self.at.filter(|_| !self.catalog.ledger.volumes.is_empty());
+        let ledger = ledger.map(|at| Record { at, item: Item::Ledger(self.catalog.ledger.clone()) });
         let current = self.at.into_iter().flat_map(|at| records(at, &Catalog::default(), &self.catalog));
-        self.earlier.iter().cloned().chain(current).collect()
+        self.earlier.iter().cloned().chain(ledger).chain(current).collect()
     }
 }
 
 impl Item {
+    fn has_batches(&self) -> bool {
+        matches!(self, Self::Batch(..) | Self::Ledger(_))
+    }
+
     fn is_in(&self, catalog: &Catalog) -> bool {
         match self {
             Self::Batch(id, batch, _) => catalog.batches.get(id) == Some(batch),
@@ -245,6 +261,7 @@ impl Item {
             Self::Rules(rules) => catalog.main.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
             Self::Change(event) => !catalog.lacks(event),
+            Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
         }
     }
 
@@ -269,7 +286,7 @@ impl Item {
                 }]
             }
             Self::Change(event) => vec![event.clone()],
-            Self::Rules(_) | Self::RuleSet(_) => Vec::new(),
+            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) => Vec::new(),
         }
     }
 }

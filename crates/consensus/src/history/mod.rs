@@ -1,5 +1,6 @@
 //! Every node, voter or not, appends to a file of its own what the catalog has committed and could not recompute:
 //! the records of batches and versions, the rules, their changes and the purges. That is all that a backup knows, apart from the triples.
+//! Once records have been sealed, the file only names their [volumes](volume).
 //!
 //! - A client is told of a change only once several machines have it in that file, so `tessera salvage` needs no catalog.
 //! - Recovery does not go on from a log that ends before what some node's file has seen committed.
@@ -13,6 +14,8 @@ mod end;
 mod file;
 mod progress;
 mod report;
+mod sealed;
+pub mod volume;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +30,7 @@ pub(crate) use self::file::HistoryFile;
 pub use self::file::{Item, Record, lacks_records, read};
 pub(crate) use self::progress::Progress;
 pub(crate) use self::report::{Forked, SendCatalog};
+pub use self::sealed::{open_batches, records_in, volumes_of};
 use crate::calls::Request;
 use crate::replica::Replica;
 use crate::system::blocking;
@@ -40,9 +44,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The events that a catalog lacks; and if records may be missing, the jobs that those events account for.
 type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
 
-fn compare(file: &mut HistoryFile, replica: &Replica) -> Comparison {
+fn compare(file: &mut HistoryFile, replica: &Replica, sealed: Vec<Record>) -> Comparison {
     tessera_failpoints::failpoint("history-before-comparing");
-    let mut events = file.compare(replica);
+    let mut events = file.compare(replica, sealed);
     let claims = file.earlier_jobs().into_iter().map(|job| Event::Claimed { job });
     events.extend(claims.filter(|claim| replica.catalog.lacks(claim)));
     (events, file.jobs_if_in_doubt())
@@ -107,10 +111,18 @@ impl Consensus {
     async fn events_lacking(
         &self,
         replica: Replica,
-        compare: fn(&mut HistoryFile, &Replica) -> Comparison,
+        compare: fn(&mut HistoryFile, &Replica, Vec<Record>) -> Comparison,
     ) -> Result<Vec<Event>, Error> {
         let catalog = replica.catalog.clone();
-        let (mut events, recorded_jobs) = self.with_history(move |file| compare(file, &replica)).await?;
+        let mut own = self.with_history(|file| file.records()).await?;
+        own.retain(|record| record.at.0.cluster == replica.epoch.cluster);
+        let sealed::Unsealed { records, unreadable, catalog: view } = self.unseal(&own, &catalog).await?;
+        drop(own);
+        let mut replica = replica;
+        replica.catalog = view;
+        let (mut events, recorded_jobs) =
+            self.with_history(move |file| compare(file, &replica, records)).await?;
+        events.extend(unreadable);
         if let Some(recorded_jobs) = recorded_jobs {
             let unknown_chunks = self.0.config.unknown_chunks.clone();
             let chunks = blocking(move || unknown_chunks(&catalog)).await??;
@@ -136,6 +148,7 @@ impl Consensus {
 
     async fn compare_history(&self, replica: Replica) -> Result<(), Error> {
         let epoch = replica.epoch;
+        let replica = self.not_behind_the_file(replica).await?;
         self.date_unknown_chunks(replica.catalog.clone()).await?;
         let events = self.events_lacking(replica, compare).await?;
         if !events.is_empty() {
@@ -151,6 +164,17 @@ impl Consensus {
             progress.compared_with = Some(epoch);
         });
         Ok(())
+    }
+
+    /// The catalog checks a report again, but not against the records that it has sealed. So a copy that is merely behind must not cause one.
+    async fn not_behind_the_file(&self, replica: Replica) -> Result<Replica, Error> {
+        let committed = self.0.history_progress.borrow().committed;
+        if committed.is_none_or(|at| at.0 != replica.epoch || at <= replica.rank()) {
+            return Ok(replica);
+        }
+        self.synchronise().await?;
+        let now = self.0.copy.borrow().replica.clone();
+        if now.epoch == replica.epoch { Ok(now) } else { Err(Error::unavailable("the voters have changed")) }
     }
 
     fn report_of(&self, events: Vec<Event>) -> Command {

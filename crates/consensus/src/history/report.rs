@@ -95,8 +95,9 @@ impl Consensus {
         }
         let limit = COPY_TIME_MAX + self.transfer_time().await;
         let replica = self.call(&leader.address, SendCatalog(leader.epoch), limit).await?;
-        let events =
-            self.events_lacking(replica, |file, replica| compare(&mut file.detached(), replica)).await?;
+        let events = self
+            .events_lacking(replica, |file, replica, sealed| compare(&mut file.detached(), replica, sealed))
+            .await?;
         if !events.is_empty() {
             if !events.iter().all(Event::is_claim) {
                 tracing::error!("this node has history that the group of {} lacks", leader.address);

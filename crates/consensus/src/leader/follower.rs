@@ -103,14 +103,7 @@ impl LeaderState {
 
     async fn send(&self, address: &str, news: CatchUp, limit: Duration) -> Answer {
         let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
-        let mut catalog_rooms = self.node.catalog_rooms();
-        for (node, reply) in self.node.0.heartbeat_replies.borrow().iter() {
-            catalog_rooms.insert(*node, reply.catalog_room_bytes);
-            if let Some((smallest, room)) = reply.least_room {
-                catalog_rooms.entry(smallest).or_insert(room);
-            }
-        }
-        let heartbeat = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow, catalog_rooms };
+        let heartbeat = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };
         self.node.deliver(address, heartbeat, limit).await
     }
 

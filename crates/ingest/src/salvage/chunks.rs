@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use tessera_catalog::{Batch, Label};
+use tessera_catalog::{Batch, Label, Part};
 use tessera_consensus::history::{Item, Record};
 use tessera_consensus::recovery::Rank;
 use tessera_node::files::{FOLDERS_WITH_COPIES, label_of};
@@ -42,9 +43,9 @@ impl Disks {
         let (mut whole, mut may_hold_purged) = (Vec::new(), false);
         let is_alone = sets.len() == 1;
         for (batch, labels, is_the_clusters) in sets.into_values() {
-            if is_alone || labels.iter().all(|label| self.good_copy(*label).is_some()) {
+            if is_alone || self.good_copies(batch, labels).all(|copy| copy.is_some()) {
                 whole.push((batch, labels));
-            } else if batch.has_lost_triples() && !self.was_refilled(id, labels) {
+            } else if batch.has_lost_triples() && !self.has_moved(id, batch, labels) {
                 may_hold_purged = true;
                 if !is_the_clusters {
                     return Ok(None);
@@ -53,12 +54,13 @@ impl Disks {
         }
         let Some((batch, labels)) = whole.pop() else { return Ok(None) };
         let purged = whole.iter().filter(|(other, _)| other.has_lost_triples());
-        let survivors =
-            purged.map(|(_, labels)| self.survivors(labels)).collect::<anyhow::Result<Vec<_>>>()?;
+        let survivors = purged
+            .map(|(other, labels)| self.survivors(other, labels))
+            .collect::<anyhow::Result<Vec<_>>>()?;
 
         let mut copied = Copied { chunks: Vec::new(), triples: 0, may_hold_purged };
-        for (label, chunk) in labels.iter().zip(&batch.chunks) {
-            let Some(mut bytes) = self.good_copy(*label) else { return Ok(None) };
+        for (copy, chunk) in self.good_copies(batch, labels).zip(&batch.chunks) {
+            let Some(mut bytes) = copy else { return Ok(None) };
             let mut triples = chunk.triples;
             if !survivors.is_empty() {
                 let left = survivors.iter().fold(Chunk::decode(&bytes)?, |chunk, it| it.among(&chunk));
@@ -70,9 +72,18 @@ impl Disks {
         Ok(Some(copied))
     }
 
-    /// Whether another record has the same rows in other chunks.
-    fn was_refilled(&self, id: &str, labels: &[Label]) -> bool {
-        self.batches[id].values().any(|(other, _)| other.replaces == labels.first().map(|label| label.id))
+    /// Whether another record has the same rows in other chunks, or the same chunks in a pack.
+    fn has_moved(&self, id: &str, batch: &Batch, labels: &[Label]) -> bool {
+        let checksums = |batch: &Batch, labels: &[Label]| {
+            Vec::from_iter(
+                batch.chunks.iter().zip(labels).map(|(chunk, label)| chunk.checksum(label.checksums)),
+            )
+        };
+        self.batches[id].values().any(|(other, its_labels)| {
+            other.replaces == labels.first().map(|label| label.id)
+                || checksums(other, its_labels) == checksums(batch, labels)
+                    && self.good_copies(other, its_labels).all(|copy| copy.is_some())
+        })
     }
 
     /// Takes note of what records say by being in the same file. Its other copy may be from before the node joined a group.
@@ -84,6 +95,7 @@ impl Disks {
         let current = || records.iter().filter(|record| record.at.0 == followed);
         let purges = current().filter_map(|record| match &record.item {
             Item::Batch(_, batch, _) => batch.purged_in(),
+            Item::Ledger(ledger) => Some(ledger.purged_in).filter(|version| *version > 0),
             _ => None,
         });
         if let Some(version) = purges.max() {
@@ -102,17 +114,29 @@ impl Disks {
         !counts(batch) && (is_in_a_gap || self.batches[id].values().any(|(other, _)| counts(other)))
     }
 
-    fn survivors(&self, labels: &[Label]) -> anyhow::Result<Survivors> {
+    fn survivors(&self, batch: &Batch, labels: &[Label]) -> anyhow::Result<Survivors> {
         let mut survivors = Survivors::new(fastrand::u64(..));
-        for label in labels {
-            survivors.note(&Chunk::decode(&self.good_copy(*label).unwrap_or_default())?);
+        for copy in self.good_copies(batch, labels) {
+            survivors.note(&Chunk::decode(&copy.unwrap_or_default())?);
         }
         Ok(survivors)
     }
 
-    fn good_copy(&self, label: Label) -> Option<Bytes> {
+    fn good_copies(&self, batch: &Batch, labels: &[Label]) -> impl Iterator<Item = Option<Bytes>> {
+        labels.iter().zip(&batch.chunks).map(|(label, chunk)| self.good_copy(*label, chunk.part))
+    }
+
+    /// A file, or a `part` of it. That may be sound although the rest of its pack is not.
+    pub(super) fn good_copy(&self, label: Label, part: Option<Part>) -> Option<Bytes> {
         let folders = self.directories.iter().flat_map(|it| FOLDERS_WITH_COPIES.map(|name| it.join(name)));
         let paths = folders.map(|folder| folder.join(label.id.to_string())).filter(|path| path.is_file());
+        if let Some(part) = part {
+            return paths.filter_map(|path| fs::File::open(path).ok()).find_map(|file| {
+                let mut bytes = vec![0; part.bytes as usize];
+                file.read_exact_at(&mut bytes, part.offset.into()).ok()?;
+                part.has(&bytes).then(|| bytes.into())
+            });
+        }
         paths.filter_map(|path| fs::read(path).ok()).find_map(|mut content| {
             content.truncate(label.bytes as usize);
             (label_of(label.id, &content) == label).then(|| content.into())

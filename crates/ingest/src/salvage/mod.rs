@@ -5,6 +5,7 @@
 
 mod chunks;
 mod gaps;
+mod volumes;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
@@ -56,11 +57,17 @@ impl Disks {
     pub fn read(directories: &[PathBuf]) -> anyhow::Result<Self> {
         let mut disks = Self { directories: directories.to_vec(), ..Self::default() };
         let (mut first, mut extents, mut empty_versions) = (None, Vec::new(), BTreeMap::new());
+        let (mut files, mut homes, mut named) = (Vec::new(), Vec::new(), BTreeSet::new());
         for directory in directories {
             ensure!(directory.is_dir(), "{} is not a directory", directory.display());
             let copies = gaps::read(directory, &mut extents, &mut disks.gaps);
             copies.iter().for_each(|records| disks.note_groups(records));
-            for history::Record { at, item } in copies.into_iter().flatten() {
+            homes.extend(copies.iter().map(|_| directory));
+            files.extend(copies);
+        }
+        let sealed = disks.sealed_records(&files)?;
+        for ((directory, open), sealed) in homes.into_iter().zip(files).zip(sealed) {
+            for history::Record { at, item } in sealed.into_iter().chain(open) {
                 let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
                 let (this, other) = (directory.display(), other.display());
                 ensure!(cluster == at.0.cluster, "{this} and {other} belong to different clusters");
@@ -86,6 +93,7 @@ impl Disks {
                         disks.rule_sets.insert(RulesId::of(&rules), rules.clone());
                         disks.rules.insert(at, rules);
                     }
+                    Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
                     Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }
@@ -97,7 +105,7 @@ impl Disks {
         disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();
         let records = disks.batches.values().flat_map(Found::values);
-        let named = records.flat_map(|(_, labels)| labels).map(|label| label.id).collect();
+        named.extend(records.flat_map(|(_, labels)| labels).map(|label| label.id));
         disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
         Ok(disks)
     }

@@ -71,6 +71,7 @@ fn a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_era
         zone: String::new(),
         workers: 1,
         disk: n,
+        room_bytes: None,
         incarnation: n,
     };
     catalog

@@ -12,6 +12,7 @@ mod error;
 mod foreign;
 mod health;
 mod in_use;
+mod packs;
 mod release;
 mod repair;
 mod scrub;
@@ -34,6 +35,7 @@ use tokio::sync::{Semaphore, watch};
 pub(crate) use self::damage::is_damage;
 pub use self::erase::Readers;
 pub use self::error::FileError;
+pub use self::packs::{chunk_in, part_of};
 pub(crate) use self::store::FOLDERS;
 pub use self::store::{FOLDERS_WITH_COPIES, FileStore};
 pub use self::stored::{label_of, may_be_chunk};
@@ -59,9 +61,9 @@ pub fn open_segments_max() -> usize {
     limit.current.map_or(usize::MAX, |files| files as usize / 4)
 }
 
-/// Each batch is at least one file. So the pause between two listings of the disk is longer after very many batches.
+/// The pause between two listings of the disk is longer if there are very many files.
 fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
-    pause * (1 + catalog.batches.len() / 30_000) as u32
+    pause * (1 + catalog.files.len() / 30_000) as u32
 }
 
 impl Files {
@@ -78,6 +80,7 @@ impl Files {
         let sending = Arc::new(Semaphore::new(copies_bytes.max(stored::PART_BYTES_MAX) as usize));
         let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);
+        files.serve_parts();
         files
     }
 

@@ -149,13 +149,18 @@ impl Node {
 
     /// The checked content of a file that is on record, from this node's disk or else from a holder's.
     pub async fn read_file(&self, id: FileId) -> Result<Bytes, FileError> {
+        let (catalog, label) = self.label_on_record(id).await?;
+        self.read_from(&catalog, label, self.sources(&catalog, id)).await
+    }
+
+    pub(super) async fn label_on_record(&self, id: FileId) -> Result<(Arc<Catalog>, Label), FileError> {
         let mut catalog = self.consensus.local();
         if !catalog.files.contains_key(&id) {
             // Whoever named the file may be ahead of this node.
             catalog = self.consensus.read().await.map_err(|error| FileError::Peer(error.to_string()))?;
         }
         let label = catalog.label(id).ok_or(FileError::Missing(id))?;
-        self.read_from(&catalog, label, self.sources(&catalog, id)).await
+        Ok((catalog, label))
     }
 
     /// A file's checked content: the local copy, or else one of the `holders`', which is not kept.
@@ -176,7 +181,7 @@ impl Node {
     }
 
     /// The file's holders that are up, in random order.
-    fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<NodeId> {
+    pub(crate) fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<NodeId> {
         let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
         holders.retain(|node| catalog.is_up(*node));
         fastrand::shuffle(&mut holders);

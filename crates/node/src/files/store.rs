@@ -358,7 +358,7 @@ impl FileStore {
         Ok(())
     }
 
-    fn open_file(&self, label: Label) -> Result<File, FileError> {
+    pub(super) fn open_file(&self, label: Label) -> Result<File, FileError> {
         let (file, found) = self.open_by_name(label.id)?;
         if found == label { Ok(file) } else { Err(self.discard_corrupt(label.id)) }
     }

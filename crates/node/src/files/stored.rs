@@ -12,6 +12,7 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Checksums, FileId, Label};
+use tessera_consensus::history::volume;
 use tessera_disk as disk;
 use tessera_rdf::Chunk;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
@@ -45,7 +46,7 @@ pub(super) struct Labelling<W> {
 
 impl<W: Write> Labelling<W> {
     pub fn new(id: FileId, out: W) -> Self {
-        let whole = Xxh3::with_seed(xxh3_64(id.to_string().as_bytes()));
+        let whole = Xxh3::with_seed(seed_of(id));
         Self { out, id, bytes: 0, whole, tail: Vec::new() }
     }
 
@@ -91,6 +92,11 @@ impl Write for Completing {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Makes a file's checksum cover its name.
+pub(super) fn seed_of(id: FileId) -> u64 {
+    xxh3_64(id.to_string().as_bytes())
 }
 
 /// The label of a file with this name and content.
@@ -140,10 +146,13 @@ fn first_word(cluster: u32, bytes: u64) -> u64 {
     xxh3_64_with_seed(&bytes.to_le_bytes(), cluster.into()) << 32 | u64::from(cluster)
 }
 
-/// Whether a file begins as a chunk does. One that cannot be read just now may.
+/// Whether a file begins as a chunk, a pack or a volume does. One that cannot be read just now may.
 pub fn may_be_chunk(path: &Path) -> bool {
     let start = disk::open(path).and_then(|file| disk::read(&file, 0, Chunk::MAGIC.len()));
-    start.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |start| start == Chunk::MAGIC)
+    start.map_or_else(
+        |error| error.kind() != io::ErrorKind::NotFound,
+        |start| start == Chunk::MAGIC || start == volume::MAGIC,
+    )
 }
 
 pub(super) fn write_trailer(file: &File, label: Label, cluster: u32) -> io::Result<()> {

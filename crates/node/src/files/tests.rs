@@ -191,6 +191,7 @@ fn a_purge_spares_lost_chunks_only_for_another_member_that_is_away() {
             zone: String::new(),
             workers: 1,
             disk: n,
+            room_bytes: None,
             incarnation: n,
         }
     };

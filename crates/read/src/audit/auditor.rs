@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::FileId;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{MemoryShares, Node};
 use tessera_peer::{Addressee, Call, Channel, PeerError};
@@ -22,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Weight;
-use crate::batches::{chunks, with_chunk};
+use crate::batches::{ChunkNumber, chunks, find_chunk, with_chunk};
 use crate::scatter::scatter;
 use crate::versions::{VersionReader, Versions};
 
@@ -44,7 +43,7 @@ pub(super) struct AuditSpec {
 pub(super) enum Check {
     Terms(usize),
     Triples(Vec<usize>),
-    Chunk(FileId),
+    Chunk(ChunkNumber),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,10 +89,8 @@ struct Auditor {
     reader: VersionReader,
     rules: RuleSet,
     tables: AuditTables,
-    /// Where each chunk of the version comes among all.
-    positions: HashMap<FileId, usize>,
-    /// The chunks that may delete or clear, with their positions.
-    removing: Vec<(usize, FileId)>,
+    /// The chunks that may delete or clear.
+    removing: Vec<ChunkNumber>,
     runtime: Handle,
     _permit: OwnedSemaphorePermit,
 }
@@ -165,18 +162,16 @@ impl Auditor {
         let (node, _permit) = (&versions.node, versions.admission.audit().await?);
         let reader = versions.open(Some(spec.version)).await?.without_hold();
         reader.replicas.weigh(Weight::Audit);
-        let catalog = node.consensus.local();
+        let catalog = node.with_version(node.consensus.local(), spec.version).await?;
         let rules = RuleSet::parse(catalog.rules_of(&catalog.main.versions[&spec.version]))
             .map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
-        let catalog = node.consensus.local();
-        let chunks = chunks(&catalog, spec.version);
-        let removing =
-            chunks.iter().enumerate().filter(|(_, (id, file))| catalog.batches[*id].may_remove_in(*file));
+        let removing = chunks(node, (catalog, spec.version), |number, batch, chunk| {
+            batch.may_remove_in(chunk).then_some(number)
+        });
         let auditor = Arc::new(Self {
-            positions: chunks.iter().map(|(_, file)| *file).zip(0..).collect(),
-            removing: removing.map(|(position, (_, file))| (position, *file)).collect(),
+            removing: if spec.sample.is_some() { removing.await? } else { Vec::new() },
             node: node.clone(),
             spec,
             reader,
@@ -192,9 +187,13 @@ impl Auditor {
     }
 
     /// In a task of its own, so that reading starts no thread at this one's [priority](tessera_node::priority).
-    fn read_chunk(&self, file: FileId) -> Result<Chunk, String> {
-        let node = self.node.clone();
-        let read = self.runtime.spawn(async move { with_chunk(&node, file, |chunk| chunk).await });
+    fn read_chunk(&self, number: ChunkNumber) -> Result<Chunk, String> {
+        let (node, version) = (self.node.clone(), self.spec.version);
+        let read = self.runtime.spawn(async move {
+            Ok::<_, tessera_node::Error>(
+                with_chunk(&node, find_chunk(&node, version, number).await?, |chunk| chunk).await?,
+            )
+        });
         self.runtime.block_on(read).map_err(|error| error.to_string())?.map_err(|error| error.to_string())
     }
 
@@ -210,11 +209,10 @@ impl Auditor {
             Ok(match check {
                 Check::Terms(partition) => audit.hash_terms(partition)?,
                 Check::Triples(partitions) => audit.check_partitions(&partitions)?,
-                Check::Chunk(file) => {
-                    let read = |file| self.read_chunk(file).map_err(Error::Unavailable);
-                    let later =
-                        self.removing.iter().filter(|(position, _)| *position > self.positions[&file]);
-                    audit.check_chunk(&read(file)?, later.map(|(_, file)| read(*file)))?
+                Check::Chunk(number) => {
+                    let read = |number: &ChunkNumber| self.read_chunk(*number).map_err(Error::Unavailable);
+                    let later = &self.removing[self.removing.partition_point(|other| *other <= number)..];
+                    audit.check_chunk(&read(&number)?, later.iter().map(read))?
                 }
             })
         };

@@ -87,7 +87,12 @@ impl AuditCoordinator {
     /// Has every copy of every file read whole. Returns the number of good ones.
     async fn check_files(&self) -> Result<u64, Error> {
         let mut files = self.closure.partitions.concat();
-        files.extend(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
+        files.extend(
+            chunks(&self.node, (self.catalog.clone(), self.version), |_, _, it| Some(it.file)).await?,
+        );
+        files.extend(self.catalog.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
+        files.sort_unstable();
+        files.dedup();
         let copies: Vec<_> = files
             .iter()
             .flat_map(|&file| holders_up(&self.catalog, file).map(move |holder| (file, holder)))
@@ -149,10 +154,14 @@ impl AuditCoordinator {
         self.step(name, checks, &mut auditors).await?;
         self.step("going through its triples", self.checks_of_triples(&owners), &mut auditors).await?;
         if sample.is_some() {
-            let files = Vec::from_iter(chunks(&self.catalog, self.version).into_iter().map(|(_, file)| file));
-            let holders = files.iter().map(|&file| holders_up(&self.catalog, file).collect());
+            let files = chunks(&self.node, (self.catalog.clone(), self.version), |number, _, it| {
+                Some((number, it.file))
+            })
+            .await?;
+            let holders = files.iter().map(|&(_, file)| holders_up(&self.catalog, file).collect());
             let readers = share_out(&auditors, holders, |load, _| load);
-            let checks = readers.into_iter().zip(files.into_iter().map(Check::Chunk)).collect();
+            let checks =
+                readers.into_iter().zip(files.into_iter().map(|(number, _)| Check::Chunk(number))).collect();
             self.step("looking for the triples of its batches", checks, &mut auditors).await?;
         }
         drop(auditors);

@@ -1,6 +1,7 @@
 //! Which batches have added to a graph, or import it. A quad or an update may name any graph, so only the chunks tell.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tessera_api::BatchKind;
 use tessera_catalog::{Batch, Catalog};
@@ -14,15 +15,16 @@ impl Batches {
     /// The ids of those batches after `sequence` that add to any of the named `graphs`.
     pub async fn adding_to(
         &self,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
         graphs: &[&str],
         sequence: u64,
     ) -> Result<Vec<String>, Error> {
         let _permit = self.versions.admission.export().await?;
-        let mut found = Vec::new();
-        for (id, batch) in later(catalog, sequence) {
-            if self.adds_to(batch, graphs).await? {
-                found.push(id.clone());
+        let (mut pages, mut found) = (self.versions.node.pages(catalog.clone(), sequence), Vec::new());
+        while let Some(page) = pages.next().await? {
+            match self.those_adding_to(&page, graphs).await {
+                Ok(ids) => found.extend(ids),
+                Err(error) => pages.again_after(error)?,
             }
         }
         Ok(found)
@@ -32,20 +34,23 @@ impl Batches {
     /// room for only so many, and 0.2 noted none but those that the request named.
     pub async fn imported_graphs(
         &self,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
     ) -> Result<BTreeMap<String, BTreeSet<String>>, Error> {
         let _permit = self.versions.admission.export().await?;
-        let mut replacements = later(catalog, 0);
-        replacements.retain(|(_, it)| it.source.kind == BatchKind::Replace);
-        replacements.sort_by_key(|(_, it)| it.sequence);
+        let mut pages =
+            self.versions.node.pages(catalog.clone(), 0).only_from(|volume| volume.has_replacements);
         let mut latest = BTreeMap::new();
-        latest.extend(replacements.into_iter().map(|(id, it)| (it.source.graph.as_deref(), (id, it))));
+        while let Some(mut page) = pages.next().await? {
+            page.retain(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
+            latest
+                .extend(page.into_iter().map(|(id, it)| (it.source.graph.clone(), (id, it.chunks.clone()))));
+        }
         let mut found = BTreeMap::<_, BTreeSet<_>>::new();
-        for &(id, batch) in latest.values() {
-            for chunk in &batch.chunks {
+        for (id, chunks) in latest.values() {
+            for chunk in chunks {
                 let read = |chunk: Chunk| Vec::from_iter(imports_in(&chunk));
-                let mut imports = with_chunk(&self.versions.node, chunk.file, read).await?;
-                imports.retain(|iri| latest.contains_key(&Some(iri.as_str())));
+                let mut imports = with_chunk(&self.versions.node, *chunk, read).await?;
+                imports.retain(|iri| latest.contains_key(&Some(iri.clone())));
                 found.entry(id.clone()).or_default().extend(imports);
             }
         }
@@ -55,13 +60,32 @@ impl Batches {
     /// Fails if a batch after `sequence` adds to `graph`, or if that is to be emptied and one has imports, which may lead to it.
     /// Otherwise gives the sequence up to which that is so.
     pub async fn check_replaceable(&self, graph: &str, sequence: u64, empties: bool) -> Result<u64, Error> {
-        let catalog = self.versions.node.catalog().await?;
-        for (id, batch) in later(&catalog, sequence) {
-            if (empties && !batch.source.imports.is_empty()) || self.adds_to(batch, &[graph]).await? {
+        let mut pages = self.versions.node.pages(self.versions.node.catalog().await?, sequence);
+        while let Some(page) = pages.next().await? {
+            let importing = page
+                .iter()
+                .find(|(_, it)| empties && it.withdrawn.is_none() && !it.source.imports.is_empty());
+            let adding = self.those_adding_to(&page, &[graph]).await;
+            let adding = adding.or_else(|error| pages.again_after(error).map(|()| Vec::new()))?;
+            if let Some(id) = importing.map(|(id, _)| id).or(adding.first()) {
                 return Err(Error::Unmet(format!("batch {id} has come meanwhile, and may need <{graph}>")));
             }
         }
-        Ok(catalog.last_sequence)
+        Ok(pages.catalog.last_sequence)
+    }
+
+    async fn those_adding_to(
+        &self,
+        page: &[(String, Arc<Batch>)],
+        graphs: &[&str],
+    ) -> Result<Vec<String>, Error> {
+        let mut found = Vec::new();
+        for (id, batch) in page {
+            if batch.withdrawn.is_none() && self.adds_to(batch, graphs).await? {
+                found.push(id.clone());
+            }
+        }
+        Ok(found)
     }
 
     async fn adds_to(&self, batch: &Batch, graphs: &[&str]) -> Result<bool, Error> {
@@ -77,15 +101,10 @@ impl Batches {
                     .filter_map(|(_, graph, _)| chunk.graph(graph))
                     .any(|it| names.iter().any(|name| name == it))
             };
-            if with_chunk(&self.versions.node, chunk.file, adds).await? {
+            if with_chunk(&self.versions.node, *chunk, adds).await? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
-}
-
-fn later(catalog: &Catalog, sequence: u64) -> Vec<(&String, &Batch)> {
-    let later = catalog.batches.iter().filter(|(_, it)| it.sequence > sequence && it.withdrawn.is_none());
-    later.map(|(id, batch)| (id, batch.as_ref())).collect()
 }

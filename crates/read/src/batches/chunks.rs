@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tessera_catalog::{Batch, Catalog, FileId, NodeId, Refusal};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored, FileId, NodeId, Refusal};
 use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_node::priority::spawn_in_background;
@@ -17,23 +18,47 @@ pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// The batches in a version or preview, in the order in which they take effect.
-pub(crate) fn batches_in(catalog: &Catalog, version: u64) -> Vec<(&String, Arc<Batch>)> {
-    if let Some(preview) = catalog.previews.get(&version) {
-        return catalog.batches_of_preview(preview, batches_in(catalog, preview.base));
-    }
-    let held = catalog.batches.iter().filter(|(_, batch)| batch.is_held_by(version));
-    let mut held = Vec::from_iter(held.map(|(id, batch)| (id, batch.clone())));
-    held.sort_by_key(|(_, batch)| batch.sequence);
-    held
+/// Names a chunk in a way that outlasts its move into a pack. They take effect in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ChunkNumber {
+    /// That of its batch.
+    sequence: u64,
+    within: usize,
 }
 
-/// Their files in that order, each with its batch.
-pub(crate) fn chunks(catalog: &Catalog, version: u64) -> Vec<(&String, FileId)> {
-    batches_in(catalog, version)
-        .into_iter()
-        .flat_map(|(id, batch)| Vec::from_iter(batch.chunks.iter().map(|chunk| (id, chunk.file))))
-        .collect()
+/// What `keep` makes of the chunks of the batches in `version`, in order.
+pub(crate) async fn chunks<T>(
+    node: &Node,
+    (catalog, version): (Arc<Catalog>, u64),
+    keep: impl Fn(ChunkNumber, &Batch, &Stored) -> Option<T>,
+) -> Result<Vec<T>, tessera_node::Error> {
+    let (mut pages, mut kept) = (node.pages(catalog, 0).held_by(version), Vec::new());
+    while let Some(page) = pages.next().await? {
+        for (_, batch) in &page {
+            let keep = |(within, chunk)| keep(ChunkNumber { sequence: batch.sequence, within }, batch, chunk);
+            kept.extend(batch.chunks.iter().enumerate().filter_map(keep));
+        }
+    }
+    Ok(kept)
+}
+
+/// Where a chunk of a version or preview is now.
+pub(crate) async fn find_chunk(
+    node: &Node,
+    version: u64,
+    number: ChunkNumber,
+) -> Result<Stored, tessera_node::Error> {
+    let (catalog, ChunkNumber { sequence, within }) = (node.consensus.local(), number);
+    let sealed = match catalog.ledger.volume_with_sequence(sequence) {
+        Some(volume) => node.read_volume(&catalog, volume).await?,
+        None => Arc::default(),
+    };
+    let of_draft =
+        catalog.previews.get(&version).into_iter().flat_map(|it| catalog.batches_of_preview(it, Vec::new()));
+    let own = of_draft.map(|(_, batch)| batch).find(|batch| batch.sequence == sequence);
+    let batch = own.or_else(|| Some(catalog.page(sequence..=sequence, &sealed).pop()?.1));
+    let found = batch.and_then(|batch| batch.chunks.get(within).copied());
+    found.ok_or_else(|| tessera_node::Error::unavailable("a batch has been rewritten meanwhile"))
 }
 
 pub(crate) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item = NodeId> {
@@ -44,10 +69,10 @@ pub(crate) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item 
 /// Does `work` in the background on a part of a batch, from this node's disk or else from another holder's.
 pub(crate) async fn with_chunk<T: Send + 'static>(
     node: &Node,
-    file: FileId,
+    chunk: Stored,
     work: impl FnOnce(Chunk) -> T + Send + 'static,
 ) -> Result<T, FileError> {
-    let bytes = node.read_file(file).await?;
+    let bytes = node.read_chunk(chunk).await?;
     let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
-    done.await.map_err(std::io::Error::from)?.map_err(|_| FileError::Corrupt(file))
+    done.await.map_err(std::io::Error::from)?.map_err(|_| FileError::Corrupt(chunk.file))
 }

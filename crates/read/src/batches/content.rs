@@ -26,7 +26,7 @@ impl Batches {
         output(node.stopped.child_token(), move |out| {
             let _until_done = permit;
             for stored in &batch.chunks {
-                let chunk = Handle::current().block_on(with_chunk(&node, stored.file, |chunk| chunk))?;
+                let chunk = Handle::current().block_on(with_chunk(&node, *stored, |chunk| chunk))?;
                 write_rows(&chunk, out).map_err(tessera_query::Error::from)?;
             }
             Ok(())

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use tessera_api::Mentions;
-use tessera_catalog::{Catalog, FileId};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored, Rules};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
@@ -33,20 +33,20 @@ const BYTES_PER_LITERAL: usize = 128;
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindTerms {
     terms: Arc<BTreeSet<String>>,
-    files: Vec<FileId>,
+    chunks: Vec<Stored>,
 }
 
 impl Call for FindTerms {
     const NAME: &'static str = "read.find_terms";
-    /// For each file, those of the terms that it has, and those that are the datatype of one of its literals.
+    /// For each chunk, those of the terms that it has, and those that are the datatype of one of its literals.
     type Reply = Result<Vec<[BTreeSet<String>; 2]>, FileError>;
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ListLiterals {
-    file: FileId,
+    chunk: Stored,
     datatypes: BTreeSet<String>,
-    /// A position among the file's terms. It is the same in all copies.
+    /// A position among the chunk's terms. It is the same in all copies.
     from: usize,
 }
 
@@ -75,8 +75,19 @@ impl Batches {
                 .run(names.clone())
                 .await?,
         );
-        let (catalog, wanted) = (node.consensus.local(), Arc::new(wanted));
-        let (in_batches, lists) = in_any_batch(node, &catalog, wanted).await?;
+        let (mut pages, wanted) = (node.pages(node.consensus.local(), 0), Arc::new(wanted));
+        let of_drafts =
+            Vec::from_iter(pages.catalog.draft_batches().map(|(id, it)| (id.clone(), it.clone())));
+        let (mut in_batches, mut lists) = in_any_batch(node, &pages.catalog, &of_drafts, &wanted).await?;
+        while let Some(page) = pages.next().await? {
+            match in_any_batch(node, &pages.catalog, &page, &wanted).await {
+                Ok((terms, more)) => {
+                    in_batches.extend(terms);
+                    lists.extend(more);
+                }
+                Err(error) => pages.again_after(error)?,
+            }
+        }
 
         let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
         let (version, node) = (reader.name.version, node.clone());
@@ -93,11 +104,15 @@ impl Batches {
             out.write_all(br#"{"quads":"#).map_err(Error::unavailable)?;
             let senders = write_quads(&node, &reader, &found, out)?;
             let catalog = node.consensus.local().with_draft(draft.as_deref());
-            let batches = senders.iter().map(|id| Ok(catalog.listed(id, catalog.batch(id)?)));
+            let batches = senders.iter().map(|id| {
+                let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
+                Ok(catalog.listed(id, catalog.batch(id)?))
+            });
             let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
             batches.sort_by_key(|listed| listed.batch.sequence);
 
-            let records = records_with(&catalog, &terms.iter().chain(&absent).cloned().collect());
+            let all = terms.iter().chain(&absent).cloned().collect();
+            let records = Handle::current().block_on(records_with(&node, &catalog, &all))?;
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
             let (quads, cluster) = (Vec::new(), catalog.cluster);
             let rest =
@@ -138,27 +153,27 @@ fn write_quads(
 async fn in_any_batch(
     node: &Node,
     catalog: &Catalog,
-    terms: Arc<BTreeSet<String>>,
+    batches: &[(String, Arc<Batch>)],
+    terms: &Arc<BTreeSet<String>>,
 ) -> Result<(BTreeSet<String>, Vec<ListLiterals>), Error> {
     let mut files = Vec::new();
-    for (id, batch) in catalog.batches.iter().chain(catalog.draft_batches()).filter(|_| !terms.is_empty()) {
+    for (id, batch) in batches.iter().filter(|_| !terms.is_empty()) {
         for chunk in &batch.chunks {
             let lost = || Error::unavailable(format!("no node that is up has all of batch {id}"));
-            files.push((finder(catalog, chunk.file).ok_or_else(lost)?, chunk.file));
+            files.push((finder(catalog, chunk.file).ok_or_else(lost)?, *chunk));
         }
     }
-    let terms = &terms;
-    let search = |holder, files| async move {
-        let request = FindTerms { terms: terms.clone(), files };
+    let search = |holder, chunks| async move {
+        let request = FindTerms { terms: terms.clone(), chunks };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
     let found: Result<_, FileError> = scatter(files.iter().copied(), search).await;
     let (mut all, mut lists) = (BTreeSet::new(), Vec::new());
-    for (&(_, file), [terms, datatypes]) in files.iter().zip(found?) {
+    for (&(_, chunk), [terms, datatypes]) in files.iter().zip(found?) {
         all.extend(terms.into_iter().chain(datatypes.iter().cloned()));
-        lists.extend((!datatypes.is_empty()).then_some(ListLiterals { file, datatypes, from: 0 }));
+        lists.extend((!datatypes.is_empty()).then_some(ListLiterals { chunk, datatypes, from: 0 }));
     }
     Ok((all, lists))
 }
@@ -172,8 +187,8 @@ fn literals(
     let (runtime, cancelled) = (Handle::current(), &reader.replicas.cancelled);
     let fetch = move |request: &ListLiterals| {
         let catalog = node.consensus.local();
-        let lost = || QueryError::Unavailable(format!("no node that is up has file {}", request.file));
-        let holder = finder(&catalog, request.file).ok_or_else(lost)?;
+        let lost = || QueryError::Unavailable(format!("no node that is up has file {}", request.chunk.file));
+        let holder = finder(&catalog, request.chunk.file).ok_or_else(lost)?;
         let to = node.consensus.latest_addressee(&catalog, holder);
         let call = async { node.while_up(holder, node.network.call(&to, request, TIME_MAX)).await?? };
         let reply = runtime.block_on(cancelled.run_until_cancelled(call)).ok_or(QueryError::Cancelled)?;
@@ -190,10 +205,10 @@ fn literals(
 
 pub(super) async fn find_terms(
     versions: Arc<Versions>,
-    FindTerms { terms, files }: FindTerms,
+    FindTerms { terms, chunks }: FindTerms,
 ) -> <FindTerms as Call>::Reply {
     let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
-    let search = |file| async move {
+    let search = |stored| async move {
         let _permit = admission.owner_permit(Weight::Wide).await;
         let wanted = terms.clone();
         let within = move |chunk: Chunk| {
@@ -204,14 +219,14 @@ pub(super) async fn find_terms(
             }
             [terms, datatypes].map(|found| found.into_iter().cloned().collect())
         };
-        with_chunk(node, file, within).await
+        with_chunk(node, stored, within).await
     };
-    stream::iter(files).map(search).buffered(node.config.workers).try_collect().await
+    stream::iter(chunks).map(search).buffered(node.config.workers).try_collect().await
 }
 
 pub(super) async fn list_literals(
     versions: Arc<Versions>,
-    ListLiterals { file, datatypes, from }: ListLiterals,
+    ListLiterals { chunk: stored, datatypes, from }: ListLiterals,
 ) -> <ListLiterals as Call>::Reply {
     let _permit = versions.admission.owner_permit(Weight::Wide).await;
     let list = move |chunk: Chunk| {
@@ -226,7 +241,7 @@ pub(super) async fn list_literals(
         }
         (portion, None)
     };
-    with_chunk(&versions.node, file, list).await
+    with_chunk(&versions.node, stored, list).await
 }
 
 /// No IRI has a quote, so the last one ends a literal's text.
@@ -235,19 +250,36 @@ fn datatype_of(term: &str) -> Option<&str> {
 }
 
 /// The records of batches, and the rules of any version, that have one of `terms`.
-fn records_with(catalog: &Catalog, terms: &BTreeSet<String>) -> Vec<String> {
+async fn records_with(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    terms: &BTreeSet<String>,
+) -> Result<Vec<String>, Error> {
     let is_wanted = |iri: &String| terms.contains(&format!("<{iri}>"));
-    let batches = catalog.batches.iter().filter(|(id, batch)| {
-        [*id].into_iter().chain(&batch.source.graph).chain(&batch.source.imports).any(is_wanted)
-    });
-    let mut records = Vec::from_iter(batches.map(|(id, _)| format!("the record of batch {id}")));
-    let of_drafts = catalog.drafts.values().filter_map(|draft| draft.contents().rules);
-    for files in catalog.rule_sets.values().chain([&catalog.main.rules]).chain(of_drafts) {
+    let (mut pages, mut records) = (node.pages(catalog.clone(), 0), Vec::new());
+    while let Some(mut page) = pages.next().await? {
+        page.retain(|(id, it)| {
+            [id].into_iter().chain(&it.source.graph).chain(&it.source.imports).any(is_wanted)
+        });
+        records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
+    }
+    records.sort();
+    let mut note = |files: &Rules| {
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
         // A file that cannot be read may have any term.
-        if files.iter().any(|file| file.has_any(terms).unwrap_or(true)) && !records.contains(&record) {
+        if !records.contains(&record) && files.iter().any(|file| file.has_any(terms).unwrap_or(true)) {
             records.push(record);
         }
+    };
+    let mut noted = Vec::new();
+    for volume in catalog.ledger.volumes.iter() {
+        let sealed = node.read_volume(catalog, volume).await?;
+        if !sealed.rule_sets.is_empty() && sealed.rule_sets != noted {
+            noted.clone_from(&sealed.rule_sets);
+            noted.iter().for_each(&mut note);
+        }
     }
-    records
+    let of_drafts = catalog.drafts.values().filter_map(|draft| draft.contents().rules);
+    catalog.rule_sets.values().chain([&catalog.main.rules]).chain(of_drafts).for_each(note);
+    Ok(records)
 }

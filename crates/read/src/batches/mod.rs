@@ -6,8 +6,11 @@ mod content;
 mod listing;
 mod mentions;
 mod origins;
+mod senders;
 mod undone;
 
-pub(crate) use self::chunks::{batches_in, check_kept, chunks, holders_up, with_chunk};
+pub(crate) use self::chunks::{ChunkNumber, check_kept, chunks, find_chunk, holders_up, with_chunk};
+pub use self::listing::Ranking;
 pub use self::origins::Batches;
 pub(crate) use self::origins::replay;
+pub(crate) use self::senders::Senders;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_catalog::{Batch, Catalog, Chunk, FileId, NodeId};
 use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_peer::Call;
@@ -21,7 +21,7 @@ use tessera_proof::sources::{ChunkSummary, Mention, Replay, WantedFacts};
 use tessera_query::Error;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::chunks::{check_kept, chunks, holders_up, with_chunk};
+use super::chunks::{check_kept, holders_up, with_chunk};
 use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::versions::{Versions, held_by};
@@ -39,8 +39,8 @@ pub struct Batches {
 #[derive(Serialize, Deserialize)]
 struct Find {
     facts: Arc<[Fact]>,
-    files: Vec<FileId>,
-    /// The graphs that matter. Without them, all that matters is whether a file adds any of the facts to any graph.
+    chunks: Vec<Chunk>,
+    /// The graphs that matter. Without them, all that matters is whether a chunk adds any of the facts to any graph.
     graphs: Option<Graphs>,
 }
 
@@ -49,7 +49,7 @@ type Graphs = Arc<[Option<String>]>;
 
 impl Call for Find {
     const NAME: &'static str = "read.find";
-    /// For each file, what it does to the facts.
+    /// For each chunk, what it does to the facts.
     type Reply = Result<Vec<Vec<Mention>>, FileError>;
 }
 
@@ -78,45 +78,64 @@ pub(crate) async fn replay(
     facts: &Arc<[Fact]>,
     graphs: Graphs,
 ) -> Result<Replay<()>, Error> {
-    let catalog = node.consensus.local();
-    let found = mentions(node, &catalog, version, facts, Some(&graphs)).await?;
+    let found = mentions(node, version, facts, Some(&graphs)).await?;
     Ok(Replay::of(found.into_iter().map(|(_, mention)| ((), mention))))
 }
 
 /// Every batch of `version` that added any of `facts`, in order.
 pub(super) async fn all_batches(node: &Node, version: u64, facts: Arc<[Fact]>) -> Result<Vec<String>, Error> {
-    let catalog = node.consensus.local();
-    let mut found = mentions(node, &catalog, version, &facts, None).await?;
-    found.dedup_by_key(|(batch, _)| *batch);
-    Ok(found.into_iter().map(|(batch, _)| batch.clone()).collect())
+    let mut found = mentions(node, version, &facts, None).await?;
+    found.dedup_by(|(one, _), (other, _)| one == other);
+    Ok(found.into_iter().map(|(batch, _)| batch).collect())
 }
 
 /// What the batches of `version` do to `facts` in `graphs`, in order, or without those the first addition of each chunk.
-async fn mentions<'c>(
+async fn mentions(
     node: &Node,
-    catalog: &'c Catalog,
     version: u64,
     facts: &Arc<[Fact]>,
     graphs: Option<&Graphs>,
-) -> Result<Vec<(&'c String, Mention)>, Error> {
+) -> Result<Vec<(String, Mention)>, Error> {
     if facts.is_empty() {
         return Ok(Vec::new());
     }
-    check_kept(catalog, version)?;
-    let chunks = chunks(catalog, version);
-    let with_finder = |&(batch, file): &(&String, FileId)| {
+    let (mut pages, mut found) = (node.pages(node.consensus.local(), 0).held_by(version), Vec::new());
+    while let Some(page) = pages.next().await.map_err(|error| Error::Unavailable(error.to_string()))? {
+        check_kept(&pages.catalog, version)?;
+        match mentions_in(node, &pages.catalog, &page, facts, graphs).await {
+            Ok(more) => found.extend(more),
+            Err(error) => pages.again_after(error)?,
+        }
+    }
+    Ok(found)
+}
+
+async fn mentions_in(
+    node: &Node,
+    catalog: &Catalog,
+    batches: &[(String, Arc<Batch>)],
+    facts: &Arc<[Fact]>,
+    graphs: Option<&Graphs>,
+) -> Result<Vec<(String, Mention)>, Error> {
+    let chunks = Vec::from_iter(batches.iter().flat_map(|(id, batch)| repeat(id).zip(&batch.chunks)));
+    let with_finder = |&(batch, chunk): &(&String, &Chunk)| {
         let lost = || Error::Unavailable(format!("no node that is up has all of batch {batch}"));
-        Ok((finder(catalog, file).ok_or_else(lost)?, file))
+        Ok((finder(catalog, chunk.file).ok_or_else(lost)?, *chunk))
     };
     let files = chunks.iter().map(with_finder).collect::<Result<Vec<_>, Error>>()?;
-    let search = |holder, files| async move {
-        let request = Find { facts: facts.clone(), files, graphs: graphs.cloned() };
+    let search = |holder, chunks| async move {
+        let request = Find { facts: facts.clone(), chunks, graphs: graphs.cloned() };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
     let found = scatter(files, search).await.map_err(|it: FileError| Error::Unavailable(it.to_string()))?;
-    Ok(chunks.iter().zip(found).flat_map(|(&(batch, _), mentions)| repeat(batch).zip(mentions)).collect())
+    Ok(chunks
+        .iter()
+        .zip(found)
+        .flat_map(|(&(batch, _), mentions)| repeat(batch).zip(mentions))
+        .map(|(batch, mention)| (batch.clone(), mention))
+        .collect())
 }
 
 /// Spread evenly, and the same for as long as that holder is up.
@@ -124,23 +143,25 @@ pub(super) fn finder(catalog: &Catalog, file: FileId) -> Option<NodeId> {
     holders_up(catalog, file).min_by_key(|&holder| xxh3_64(format!("{file} {holder}").as_bytes()))
 }
 
-async fn find(batches: Arc<Batches>, Find { facts, files, graphs }: Find) -> <Find as Call>::Reply {
+async fn find(batches: Arc<Batches>, Find { facts, chunks, graphs }: Find) -> <Find as Call>::Reply {
     let (Versions { node, admission, .. }, wanted) = (&*batches.versions, WantedFacts::new(&facts));
     let one_will_do = graphs.is_none();
     let wanted = Arc::new(if let Some(graphs) = graphs { wanted.only_in(&graphs) } else { wanted });
-    let summaries = Vec::from_iter(files.iter().map(|file| batches.summaries.lock().get(file).cloned()));
+    let summaries = Vec::from_iter(chunks.iter().map(|it| batches.summaries.lock().get(&it.file).cloned()));
     let asked = wanted.clone();
     let consult = move |summary: Option<Arc<ChunkSummary>>| asked.perhaps_within(&*summary?).ok();
     let candidates = node.files.on_disk(|_| Ok(Vec::from_iter(summaries.into_iter().map(consult)))).await?;
 
     let (wanted, summaries) = (&wanted, &batches.summaries);
-    let search = |(file, candidates): (FileId, Option<Vec<usize>>)| async move {
+    let search = |(stored, candidates): (Chunk, Option<Vec<usize>>)| async move {
         if candidates.as_ref().is_some_and(Vec::is_empty) {
             return Ok(Vec::new());
         }
         let _permit = admission.owner_permit(Weight::Wide).await;
         let has_room = || node.files.store.room_bytes().is_ok_and(|bytes| bytes >= ROOM_BYTES_MIN);
-        let scratch = (one_will_do && candidates.is_none() && has_room()).then(|| node.config.data.clone());
+        // A summary takes a file, and a packed chunk is read as quickly.
+        let is_worth_it = one_will_do && candidates.is_none() && stored.part.is_none();
+        let scratch = (is_worth_it && has_room()).then(|| node.config.data.clone());
         let wanted = wanted.clone();
         let read = move |chunk| {
             let found = match one_will_do {
@@ -149,13 +170,13 @@ async fn find(batches: Arc<Batches>, Find { facts, files, graphs }: Find) -> <Fi
             };
             (found, scratch.and_then(|scratch| ChunkSummary::of(&chunk, &scratch).ok()))
         };
-        let (found, summary) = with_chunk(node, file, read).await?;
-        if let Some(summary) = summary.and_then(|summary| node.files.store.track(file, summary).ok()) {
-            summaries.lock().insert(file, summary);
+        let (found, summary) = with_chunk(node, stored, read).await?;
+        if let Some(summary) = summary.and_then(|summary| node.files.store.track(stored.file, summary).ok()) {
+            summaries.lock().insert(stored.file, summary);
         }
         Ok(found)
     };
-    stream::iter(files.into_iter().zip(candidates))
+    stream::iter(chunks.into_iter().zip(candidates))
         .map(search)
         .buffered(node.config.workers)
         .try_collect()

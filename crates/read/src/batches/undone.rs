@@ -17,6 +17,7 @@ use crate::stream::Output;
 
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;
+const LATER_BATCHES_MAX: usize = 20_000;
 const LATER_TRIPLES_MAX: u64 = 20_000_000;
 /// Removals are compared as soon as they take this part of the node's memory.
 const MEMORY_DIVISOR: u64 = 64;
@@ -32,13 +33,18 @@ impl Batches {
         id: &str,
         limit: Option<usize>,
     ) -> Result<Output, Error> {
-        let batch = catalog.batch(id)?.clone();
-        let mut later = Vec::from_iter(catalog.batches.iter().filter(|(_, other)| may_undo(other, &batch)));
-        later.sort_by_key(|(_, other)| other.sequence);
+        let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
+        let (since, mut later) = (batch.sequence, Vec::new());
+        let mut pages = self.versions.node.pages(catalog.clone(), since);
+        while later.len() <= LATER_BATCHES_MAX
+            && let Some(page) = pages.next().await?
+        {
+            later.extend(page.into_iter().filter(|(_, other)| may_undo(other, &batch)));
+        }
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
         let mut found = None;
         // A purge that has taken rows out of it has not recorded which.
-        if !others.is_empty() && !batch.has_lost_triples() {
+        if (1..=LATER_BATCHES_MAX).contains(&others.len()) && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
             let positions = undoing(&self.versions.node, &batch, &others).await?;
             found = positions
@@ -49,8 +55,11 @@ impl Batches {
         let wanted = move |id: &str, other: &Batch| {
             found.as_ref().map_or_else(|| may_undo(other, &batch), |it| it.contains(id))
         };
-        let rank = |other: &Batch| (other.source.kind != BatchKind::Replace, other.sequence);
-        self.list(catalog, wanted, rank, limit.unwrap_or(usize::MAX), BTreeMap::new()).await
+        let ranking = super::Ranking {
+            of_batch: |other| (other.source.kind != BatchKind::Replace, other.sequence),
+            of_volume: |volume| (!volume.has_replacements, volume.after.sequence + 1),
+        };
+        self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), BTreeMap::new()).await
     }
 }
 
@@ -75,7 +84,7 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
         (0..).zip(later).flat_map(|(position, other)| other.chunks.iter().map(move |it| (position, it)));
     let theirs = Vec::from_iter(theirs);
     let removing =
-        theirs.iter().copied().filter(|(position, it)| later[*position as usize].may_remove_in(it.file));
+        theirs.iter().copied().filter(|(position, it)| later[*position as usize].may_remove_in(it));
     let removing = Vec::from_iter(removing);
     if !is_little(&removing) {
         return Ok(None);
@@ -85,7 +94,7 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
     let own = batch
         .chunks
         .iter()
-        .filter(|chunk| batch.source.kind == BatchKind::Patch && batch.may_remove_in(chunk.file));
+        .filter(|chunk| batch.source.kind == BatchKind::Patch && batch.may_remove_in(chunk));
     let (mut own, mut removals) = (own.map(|chunk| (0, chunk)), Removals::new(fastrand::u64(..)));
     if batch.source.kind == BatchKind::Replace {
         // A purge leaves this only in its record.
@@ -126,12 +135,12 @@ async fn gather(
             removals.note(position, &chunk);
             removals
         };
-        removals = with_chunk(node, chunk.file, note).await?;
+        removals = with_chunk(node, *chunk, note).await?;
     }
     Ok((removals.bytes() > 0).then(|| Arc::new(removals)))
 }
 
 async fn removers(node: &Node, removals: &Arc<Removals>, chunk: &Chunk) -> Result<BTreeSet<u32>, Error> {
     let removals = removals.clone();
-    Ok(with_chunk(node, chunk.file, move |chunk| removals.removers(&chunk)).await?)
+    Ok(with_chunk(node, *chunk, move |chunk| removals.removers(&chunk)).await?)
 }

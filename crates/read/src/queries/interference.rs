@@ -1,7 +1,6 @@
 //! Tells whether an update that has read a version would read the same after all the changes that are on record.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use tessera_catalog::{Batch, Catalog};
 use tessera_failpoints::planted;
@@ -57,7 +56,7 @@ impl Queries {
         };
         for batch in later.iter().skip_while(move |batch| batch.sequence <= noted) {
             for chunk in &batch.chunks {
-                let chunk = with_chunk(&self.versions.node, chunk.file, |chunk| chunk).await?;
+                let chunk = with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?;
                 influence =
                     open()?.run(move |closure| influence.note(closure, &chunk).map(|()| influence)).await?;
             }
@@ -74,16 +73,17 @@ impl Queries {
     }
 }
 
-/// The batches that `version` lacks, in order. `None` if they are too large, or if anything else has changed.
+/// The batches that `version` lacks, in order. `None` if they are too large or sealed, or if anything else has changed.
 fn batches_after(catalog: &Catalog, version: u64) -> Option<Vec<&Batch>> {
     let (read, records) = (catalog.version(version)?, catalog.main.versions.range(version + 1..));
+    (version >= catalog.ledger.end().version).then_some(())?;
     let mut later =
         Vec::from_iter(catalog.pending_batches().map(|(_, batch)| batch).take(LATER_BATCHES_MAX + 1));
     for (_, record) in records {
         (record.withdrawn.is_empty() && record.rules == read.rules).then_some(())?;
-        later.extend(
-            record.batches.iter().map(|id| Arc::as_ref(&catalog.batches[id])).take(LATER_BATCHES_MAX + 1),
-        );
+        for id in record.batches.iter().take(LATER_BATCHES_MAX + 1) {
+            later.push(catalog.batches.get(id)?);
+        }
         (later.len() <= LATER_BATCHES_MAX).then_some(())?;
     }
     later.sort_by_key(|batch| batch.sequence);

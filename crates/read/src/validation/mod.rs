@@ -4,7 +4,7 @@ mod suspects;
 
 use std::sync::Arc;
 
-use tessera_catalog::StandingShapes;
+use tessera_catalog::{Catalog, StandingShapes};
 use tessera_node::Error;
 use tessera_query::Error as QueryError;
 use tessera_shacl::{ReportWriter, ValidationResult};
@@ -12,7 +12,7 @@ use tessera_shacl::{ReportWriter, ValidationResult};
 pub(crate) use self::suspects::{KeptSuspects, start};
 use self::suspects::{can_follow_changes, with_workers};
 use crate::admission::QUEUE_TIME_MAX;
-use crate::explain::Senders;
+use crate::batches::Senders;
 use crate::gate::SenderId;
 use crate::queries::{ClusterWorkers, Queries};
 use crate::stream::{Output, output};
@@ -30,15 +30,13 @@ impl Queries {
         let turn = self.versions.admission.export().await?;
         let suspects = self.suspects_from_leader(reader.version, &shapes).await?;
         let (catalog, workers) = (self.versions.node.consensus.local(), self.workers(reader, &shapes));
+        let with_batches = self.naming_batches(catalog, workers.reader.version);
         let written = output(workers.reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, validation) = (turn, workers.validation());
             let suspects = suspects.map_or_else(|| validation.failing(), Ok)?;
-            let senders = Senders::of(&catalog, workers.reader.version);
             let mut report = ReportWriter::start(out).map_err(QueryError::from)?;
             validation.results(&suspects, &mut |results| {
-                Ok(results
-                    .into_iter()
-                    .try_for_each(|result| report.write(&with_batches(result, &senders)))?)
+                Ok(with_batches(results)?.iter().try_for_each(|result| report.write(result))?)
             })?;
             Ok(report.finish().map_err(QueryError::from)?)
         });
@@ -55,6 +53,7 @@ impl Queries {
             |version| self.versions.open_in(&catalog, Some(version)).map(|it| self.workers(it, shapes));
         let (before, after) = (open(base)?, open(later)?);
         let _stop = before.reader.stop_on_drop();
+        let with_batches = self.naming_batches(catalog.clone(), later);
         let compare = with_workers(after, move |validation| {
             let changed = if can_follow_changes(&catalog, base, later) {
                 validation.failing_since(base)?
@@ -62,13 +61,12 @@ impl Queries {
                 None
             };
             let suspects = changed.map_or_else(|| validation.failing(), Ok)?;
-            let (senders, mut count, mut lines) = (Senders::of(&catalog, later), 0, String::new());
+            let (mut count, mut lines) = (0, String::new());
             validation.violations_beyond(before.validation(), &suspects, &mut |results| {
                 let wanted = VIOLATIONS_LISTED.saturating_sub(count);
                 count += results.len();
-                lines.extend(
-                    results.into_iter().take(wanted).map(|it| format!("\n  {}", with_batches(it, &senders))),
-                );
+                let listed = with_batches(results.into_iter().take(wanted).collect())?;
+                lines.extend(listed.iter().map(|it| format!("\n  {it}")));
                 Ok(())
             })?;
             Ok((count > 0)
@@ -80,13 +78,28 @@ impl Queries {
     fn workers(self: &Arc<Self>, reader: VersionReader, shapes: &StandingShapes) -> ClusterWorkers {
         ClusterWorkers { queries: self.clone(), reader, shapes: shapes.clone() }
     }
-}
 
-fn with_batches(mut result: ValidationResult, senders: &Senders) -> ValidationResult {
-    for origin in &mut result.origins {
-        origin.since = senders.sequence(&origin.graph, origin.since);
-        origin.batch = senders.batch(origin.since);
+    /// Gives the origins of some results of `version` their batches. It blocks.
+    fn naming_batches(
+        &self,
+        catalog: Arc<Catalog>,
+        version: u64,
+    ) -> impl Fn(Vec<ValidationResult>) -> Result<Vec<ValidationResult>, QueryError> + use<> {
+        let (node, runtime) = (self.versions.node.clone(), tokio::runtime::Handle::current());
+        move |mut results| {
+            let held = results.iter().flat_map(|it| &it.origins).map(|it| (it.graph.clone(), it.since));
+            let senders =
+                runtime.spawn(Senders::of(node.clone(), (catalog.clone(), version), held.collect()));
+            let senders = runtime.block_on(senders).map_err(Error::internal).flatten();
+            let senders = senders.map_err(|error| QueryError::Unavailable(error.to_string()))?;
+            for result in &mut results {
+                for origin in &mut result.origins {
+                    origin.since = senders.sequence(&origin.graph, origin.since);
+                    origin.batch = senders.batch(origin.since);
+                }
+                result.origins.dedup();
+            }
+            Ok(results)
+        }
     }
-    result.origins.dedup();
-    result
 }

@@ -102,6 +102,7 @@ pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_c
         Some(restore) if number <= restore.last_seen => {
             Error::Gone(format!("version {number} is not in the backup that this cluster was restored from"))
         }
+        _ if number <= catalog.ledger.end().version => dropped(number),
         _ => Error::NotFound(format!("version {number} has not been published")),
     })
 }

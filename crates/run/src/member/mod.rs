@@ -9,6 +9,7 @@ mod links;
 mod process;
 mod reporting;
 mod saving;
+mod sealed;
 mod spec;
 mod standby;
 mod supply;

@@ -73,9 +73,9 @@ impl Member {
         mut chunks_wanted: UnboundedReceiver<()>,
     ) -> Result<(), Fault> {
         while let Some(changeset) = changesets_wanted.recv().await {
-            let Share::Chunks { chunks: ids, batches, forgotten, sharing } =
-                self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await
-            else {
+            let mut share = self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await;
+            self.add_sealed_batches(&mut share).await.map_err(|error| Fault::Lacks(error.to_string()))?;
+            let Share::Chunks { chunks: ids, batches, forgotten, sharing, .. } = share else {
                 self.order(Order::Changeset(None));
                 break;
             };
@@ -85,7 +85,7 @@ impl Member {
             let start = |(position, id)| {
                 let node = self.node.clone();
                 AbortOnDropHandle::new(tokio::spawn(async move {
-                    node.read_file(id).await.map(|it| (position, it))
+                    node.read_chunk(id).await.map(|it| (position, it))
                 }))
             };
             let mut chunks = stream::iter(ids).map(start).buffer_unordered(CHUNKS_AHEAD);

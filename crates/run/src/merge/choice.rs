@@ -235,6 +235,7 @@ fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
         zone: String::new(),
         workers: 1,
         disk: 1,
+        room_bytes: None,
         incarnation: 1,
     };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();

@@ -1,0 +1,103 @@
+//! The leader seals old records into volumes, and moves the chunks of their small batches into packs.
+//!
+//! Nothing changes until one command has recorded the new files with their copies. Until then they belong to a job, like any upload's.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use tessera_catalog::{Catalog, Command, FileId, Purpose, Records, Refusal, Seal, Volume};
+use tessera_failpoints::failpoint;
+use tessera_node::Error;
+use tessera_node::files::chunk_in;
+use tokio::time::sleep;
+
+use crate::Uploads;
+use crate::packs::NewFiles;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Volumes stay decoded for no longer than this.
+const FORGET_EVERY: Duration = Duration::from_secs(10);
+/// The chunks of a batch are packed if they have no more than this together.
+const SMALL_BATCH_BYTES: u64 = 256 << 10;
+const READS_AT_ONCE: usize = 4;
+
+/// What is due is read off the catalog, so a new leader simply starts again.
+pub(crate) async fn keep_sealing(uploads: Arc<Uploads>) {
+    let (node, mut settled_at, mut forgotten_at) = (&uploads.node, None, Instant::now());
+    loop {
+        if forgotten_at.elapsed() > FORGET_EVERY {
+            node.forget_volumes().await;
+            forgotten_at = Instant::now();
+        }
+        let catalog = node.consensus.local();
+        let is_due = node.consensus.leadership().borrow().is_some() && settled_at != Some(catalog.revision);
+        let step = if !is_due {
+            Ok(false)
+        } else if let Some(volume) = catalog.next_to_seal(node.config.volume_records) {
+            seal(&uploads, &catalog, volume).await.map(|()| true)
+        } else if let Some(volume) =
+            catalog.volume_to_reopen().filter(|_| node.check_room_for_batch().is_ok())
+        {
+            node.reopen(&catalog, volume).await.map(|()| true)
+        } else {
+            settled_at = Some(catalog.revision);
+            Ok(false)
+        };
+        drop(catalog);
+        match step {
+            Ok(true) => {}
+            Ok(false) | Err(Error::Refused(Refusal::Superseded)) => sleep(LOOK_EVERY).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot seal old records yet");
+                sleep(8 * LOOK_EVERY).await;
+            }
+        }
+    }
+}
+
+/// The job is opened after `catalog` was read, so that [its id vouches](tessera_catalog::Ledger) for the records.
+async fn seal(uploads: &Uploads, catalog: &Catalog, old: Arc<Volume>) -> Result<(), Error> {
+    if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+        return Err(Refusal::Superseded.into());
+    }
+    let job = uploads.node.consensus.open(Purpose::Merge).await?;
+    let (files, mut open) = (NewFiles::new(uploads, catalog, job.id()), catalog.sealable(&old));
+    let digest = open.digest();
+    pack(&files, &old, &mut open).await?;
+    let mut records = Arc::unwrap_or_clone(files.read_volume(&old).await?);
+    records.batches.retain(|(id, _)| !catalog.batches.contains_key(id));
+    records.overlay(&open);
+    let new = files.write_volume(&old, records).await?;
+    let mut files = Vec::from_iter(new.files().filter_map(|id| files.get(id)));
+    uploads.read_back(files.iter_mut().collect()).await?;
+    failpoint("seal-before-commit");
+    uploads.node.propose(Command::Seal { job: job.id(), seal: Seal { old, new, digest, files } }).await?;
+    failpoint("seal-after-commit");
+    Ok(())
+}
+
+/// Moves the chunks of the small batches among `records`, unless they are in a pack of the `old` volume. Each file is read once.
+async fn pack(files: &NewFiles<'_>, old: &Volume, records: &mut Records) -> Result<(), Error> {
+    let mut by_file = BTreeMap::<FileId, Vec<(usize, usize)>>::new();
+    for (place, (_, batch)) in records.batches.iter().enumerate() {
+        if batch.chunks.iter().map(|chunk| files.catalog.chunk_bytes(chunk)).sum::<u64>() <= SMALL_BATCH_BYTES
+        {
+            for (number, chunk) in batch.chunks.iter().enumerate() {
+                by_file.entry(chunk.file).or_default().push((place, number));
+            }
+        }
+    }
+    old.files().for_each(|id| drop(by_file.remove(&id)));
+    let read = |(id, places)| async move { (files.uploads.node.read_file(id).await, places) };
+    let mut contents = stream::iter(by_file).map(read).buffered(READS_AT_ONCE);
+    while let Some((content, places)) = contents.next().await {
+        let content = content?;
+        for (place, number) in places {
+            let chunk = &mut Arc::make_mut(&mut records.batches[place].1).chunks[number];
+            *chunk = files.pack(*chunk, &chunk_in(&content, chunk)).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The records of batches that wait for a run cannot be sealed, so only so many may wait.
+//!
+//! New batches are refused before they are proposed, so those under way may pass the limit a little.
+
+use crate::{Error, Node};
+
+/// Measured. A voter has the catalog twice, and encodes it for its disk and for other nodes. The history file is read in memory too.
+const RECORD_COPIES: u64 = 6;
+/// That of a small update. Long records are sealed as soon as they are published.
+const RECORD_BYTES: u64 = 600;
+
+impl Node {
+    /// Roughly the memory that the open records take. It is borrowed from reasoning.
+    pub fn catalog_bytes(&self) -> u64 {
+        let catalog = self.consensus.local();
+        let in_drafts: usize = catalog.drafts.values().map(|draft| draft.changes.len()).sum();
+        let live = catalog.pending_bytes().max(catalog.batches.len() as u64 * RECORD_BYTES);
+        RECORD_COPIES * (live + in_drafts as u64 * RECORD_BYTES)
+    }
+
+    /// The least that any member has for them. One that is down counts until it is removed.
+    pub fn catalog_room_bytes(&self) -> u64 {
+        let (catalog, own) = (self.consensus.local(), self.config.memory().open_records());
+        catalog.nodes.values().filter_map(|node| node.profile.room_bytes).fold(own, u64::min)
+    }
+
+    /// Fails if there is no memory for another open record.
+    pub fn check_room_for_batch(&self) -> Result<(), Error> {
+        let (bytes, attempt) =
+            (self.catalog_bytes(), self.consensus.local().attempts().map(|it| it.id).min());
+        let mut at_attempt = self.at_attempt.lock();
+        *at_attempt = attempt.map(|id| at_attempt.filter(|(seen, _)| *seen == id).unwrap_or((id, bytes)));
+        if bytes >= self.catalog_room_bytes() {
+            Err(Error::unavailable("too many batches wait for a run: publish them, with `tessera run`"))
+        } else if at_attempt
+            .is_some_and(|(_, before)| bytes >= before + self.config.memory().catalog_growth())
+        {
+            Err(Error::unavailable("too many batches have come during the run: wait until it has published"))
+        } else {
+            Ok(())
+        }
+    }
+}

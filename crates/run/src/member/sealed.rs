@@ -1,0 +1,24 @@
+//! Reads from the volumes what a changeset does to old batches.
+
+use tessera_catalog::coordinator::{SealedShare, Share};
+use tessera_node::Error;
+
+use super::Member;
+
+impl Member {
+    /// The coordinator shares out only the batches whose records are open.
+    pub(super) async fn add_sealed_batches(&self, share: &mut Share) -> Result<(), Error> {
+        let changes = match share {
+            Share::Chunks { sealed, .. } if !sealed.is_empty() => sealed.clone(),
+            _ => return Ok(()),
+        };
+        let (catalog, members) = (self.node.consensus.read().await?, self.placement.nodes());
+        let mut own = SealedShare::new(&changes, members.range(..self.id).count(), members.len());
+        for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| changes.needs(volume)) {
+            let sealed = self.node.read_volume(&catalog, volume).await?;
+            catalog.page(volume.sequences(), &sealed).iter().for_each(|(_, batch)| own.offer(batch));
+        }
+        own.add_to(share);
+        Ok(())
+    }
+}
