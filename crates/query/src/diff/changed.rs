@@ -60,6 +60,11 @@ impl<'a> ChangedTriples<'a> {
         Self { here: from.1, other: to.0, form: Form::Expanded, renamed: Some(renamed) }
     }
 
+    /// Every triple.
+    pub fn all(VersionPair { from, to, .. }: VersionPair<'a>, form: Form) -> Self {
+        Self { here: from.1, other: to.0, form, renamed: None }
+    }
+
     pub fn are_all(&self) -> bool {
         self.renamed.is_none()
     }

@@ -4,6 +4,7 @@ mod changed;
 pub(crate) mod moves;
 mod patch;
 pub(crate) mod removed;
+mod sampled;
 
 use crate::Closure;
 

@@ -71,6 +71,16 @@ impl<'a> MissingLines<'a> {
         Self { here, there, form, cache: Mutex::default() }
     }
 
+    /// How many [lines](Self::lines) of `triples` are missing.
+    pub fn count(&self, triples: &[[Id; 3]]) -> Result<usize> {
+        let mut lines = 0;
+        self.lines(triples, &mut |_| {
+            lines += 1;
+            Ok(())
+        })?;
+        Ok(lines)
+    }
+
     /// Hands `take` the missing lines of `triples`, which may be the records of cliques in the canonical form.
     pub fn lines(&self, triples: &[[Id; 3]], take: TakeLine) -> Result<()> {
         let keys = |range| {

@@ -1,7 +1,8 @@
 //! Counts the lines that the canonical form has lost.
 //!
 //! Given the [`Moves`], that takes ids alone. The engine has marked the triples that it retired, and the moves tell which cliques
-//! have lost their canonical member, and with it all their lines. Otherwise the lines are [looked up by their text](MissingLines).
+//! have lost their canonical member, and with it all their lines. If the moves are too many, a [sample](super::sampled) decides.
+//! After a rebuild the lines are [looked up by their text](MissingLines).
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,16 +27,12 @@ impl VersionPair<'_> {
     /// How many lines the canonical form has lost, and whether that number is only an estimate.
     pub(crate) fn removed(self, moves: Option<&Moves>) -> Result<(u64, bool)> {
         let Some(moves) = moves else {
-            let candidates = ChangedTriples::find(self, Form::Canonical, COUNTING_THREADS)?;
-            let missing = MissingLines::new(self, Form::Canonical);
-            return self.count(&candidates, EXAMINED_BY_TEXT_MAX, |triples| {
-                let mut lines = 0;
-                missing.lines(triples, &mut |_| {
-                    lines += 1;
-                    Ok(())
-                })?;
-                Ok(lines)
-            });
+            if self.same_ids {
+                return self.removed_in_sample();
+            }
+            let (all, missing) =
+                (ChangedTriples::all(self, Form::Canonical), MissingLines::new(self, Form::Canonical));
+            return self.count(&all, EXAMINED_BY_TEXT_MAX, |triples| missing.count(triples));
         };
         let fates = Fates::of(moves, self.from.1, self.to.1)?;
         // The triples of a representative that has moved are all retired.

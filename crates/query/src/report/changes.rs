@@ -3,6 +3,7 @@
 //! Each owner counts its predicates, which takes time independent of the counts. Between versions with the same ids, the rest follows
 //! from the [`Moves`] and from the earlier version's report, and so costs what has changed. After a rebuild, which numbers terms
 //! anew, each owner goes once through its aliases for its largest cliques, and those are compared by the text of their terms.
+//! If the moves are too many, the largest cliques are compared too, but by their ids.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -44,6 +45,14 @@ impl LargestCliques {
         cliques.sort_by_key(|clique| Reverse(clique.members));
         cliques
     }
+}
+
+/// The version in which the cliques of one are measured.
+#[derive(Clone, Copy)]
+struct OtherVersion<'a> {
+    closure: &'a Closure,
+    counts: &'a LargestCliques,
+    same_ids: bool,
 }
 
 /// A clique of one version, with the size of the largest clique that one of its members is in in the other.
@@ -160,7 +169,9 @@ impl VersionPair<'_> {
         let (now, before) = (later.largest_cliques(watched)?, earlier.largest_cliques(watched)?);
         let mut cliques = now.cliques();
         let largest = &cliques[..cliques.len().min(CLIQUES_NAMED)];
-        let largest = later.measure_in((earlier, &before), largest, MEMBERS_SAMPLED)?;
+        let [in_earlier, in_later] = [(earlier, &before), (later, &now)]
+            .map(|(closure, counts)| OtherVersion { closure, counts, same_ids: self.same_ids });
+        let largest = later.measure_in(in_earlier, largest, MEMBERS_SAMPLED)?;
         if !had_triples {
             cliques.clear();
         }
@@ -173,8 +184,8 @@ impl VersionPair<'_> {
                 }
             }
         }
-        let grown = later.most_larger_than_in((earlier, &before), cliques, CliqueChange::is_sudden)?;
-        let split = earlier.most_larger_than_in((later, &now), cliques_before, CliqueChange::is_larger)?;
+        let grown = later.most_larger_than_in(in_earlier, cliques, CliqueChange::is_sudden)?;
+        let split = earlier.most_larger_than_in(in_later, cliques_before, CliqueChange::is_larger)?;
         Ok(NamedCliques { largest, grown, split })
     }
 }
@@ -183,7 +194,7 @@ impl Closure {
     /// Those of `cliques` that are `notable` for being larger than in the `other` version, the most so first.
     fn most_larger_than_in(
         &self,
-        other: (&Self, &LargestCliques),
+        other: OtherVersion,
         mut cliques: Vec<CliqueChange>,
         notable: fn(&CliqueChange) -> bool,
     ) -> Result<Vec<CliqueChange>> {
@@ -219,7 +230,7 @@ impl Closure {
     /// `cliques`, each with the largest size that its representative or `sampled` other members have in `other`.
     fn measure_in(
         &self,
-        (other, counts): (&Self, &LargestCliques),
+        OtherVersion { closure: other, counts, same_ids }: OtherVersion,
         cliques: &[CliqueChange],
         sampled: usize,
     ) -> Result<Vec<CliqueChange>> {
@@ -234,10 +245,14 @@ impl Closure {
             }
         }
         let (ids, mut keys) = (Vec::from_iter(members.iter().map(|&(id, _)| id)), Vec::new());
-        self.for_each_texts(View::Stored, &ids, |_, texts| {
-            keys.extend(other.keys(View::Expanded, texts)?);
-            Ok(())
-        })?;
+        if same_ids {
+            keys.extend(other.representatives(&ids)?.into_iter().map(Some));
+        } else {
+            self.for_each_texts(View::Stored, &ids, |_, texts| {
+                keys.extend(other.keys(View::Expanded, texts)?);
+                Ok(())
+            })?;
+        }
         // Asking for the size of a hub's clique would fetch all its members. The counts have every one.
         let plain = keys.iter().flatten().copied().filter(|&key| !other.layout().is_hub(key));
         let sizes = other.sizes(View::Expanded, plain)?;

@@ -203,3 +203,17 @@ fn what_a_large_rebuild_removed_is_estimated() {
     let found = VersionPair { from: (1, &earlier), to: (2, &later), same_ids: false }.changes(None).unwrap();
     assert!(found.removed_is_estimate && (95_000..105_000).contains(&found.removed), "{found:?}");
 }
+
+#[test]
+fn a_run_with_too_many_moves_is_estimated_from_few_texts() {
+    let base = (0..60_000).map(|n| format!(":k{n} :p :o1, :o2, :o3, :o4 . ")).collect();
+    // One in three of the things that gain a name gets a lesser one, and so loses its four lines.
+    let name = |n: u64| if fastrand::Rng::with_seed(n).u8(..3) == 0 { "a" } else { "z" };
+    let night = (0..30_000).map(|n| format!(":k{n} owl:sameAs :{}{n} . ", name(n))).collect();
+    let work = Arc::default();
+    let versions = versions(&[base, night], usize::MAX, false, &work);
+    let [earlier, later] = [0, 1].map(|number| versions[number].holding_at_most(1 << 20));
+    let found = VersionPair { from: (0, &earlier), to: (1, &later), same_ids: true }.changes(None).unwrap();
+    assert!(found.removed_is_estimate && (36_000..44_000).contains(&found.removed), "{found:?}");
+    assert!(work.load(Relaxed) < 500_000, "{work:?}");
+}
