@@ -233,15 +233,15 @@ impl Dictionary {
         }
     }
 
-    /// The blocks that have the sorted `wanted`.
-    fn blocks_of(&self, mut wanted: &[WantedTerm]) -> impl Iterator<Item = usize> {
+    /// The blocks that have the sorted `wanted`, each with its sequence numbers.
+    fn blocks_of(&self, mut wanted: &[WantedTerm]) -> impl Iterator<Item = (usize, Range<u32>)> {
         let mut finger = Finger::default();
         std::iter::from_fn(move || {
             let sequence = wanted.first()?.0;
             let next = self.firsts.partition_point_with(&mut finger, 0, |first| first <= sequence);
             let end = self.firsts.get_with(&mut finger, next).unwrap_or(u32::MAX);
             wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it].0 < end)..];
-            Some(next - 1)
+            Some((next - 1, self.firsts.at_with(&mut finger, next - 1)..end))
         })
     }
 
@@ -251,19 +251,18 @@ impl Dictionary {
         bytes_max: usize,
         take: &mut impl FnMut(WantedTerm, &[u8]),
     ) -> Option<()> {
-        let block_of = |wanted: &WantedTerm| self.firsts.partition_point(|first| first <= wanted.0) - 1;
+        let mut blocks = self.blocks_of(wanted).peekable();
         let (mut ahead, mut text) = (ReadAhead::default(), Vec::new());
-        while let Some(next) = wanted.first() {
-            let first_block = block_of(next);
+        while let Some(&(first_block, _)) = blocks.peek() {
             let later = self.tables.partition_point(|table| table <= first_block);
             let table = self.text.get(self.tables.at(later - 1));
             let unpacker = Unpacker::new(&table)?;
-            let has_this_table = |&block: &usize| self.tables.get(later).is_none_or(|table| block < table);
-            while let Some(block) = wanted.first().map(block_of).filter(has_this_table) {
-                let (bytes, end) = (self.text.get_next(block, &mut ahead), self.firsts.get(block + 1));
-                self.text.announce(self.blocks_of(wanted), &mut ahead);
-                let (mut rest, mut stored, mut next) = (&bytes[..], None, self.firsts.at(block));
-                while let Some(&term) = wanted.first().filter(|it| end.is_none_or(|end| it.0 < end)) {
+            let next_table = self.tables.get(later).unwrap_or(usize::MAX);
+            while let Some((block, sequences)) = blocks.next_if(|(block, _)| *block < next_table) {
+                let bytes = self.text.get_next(block, &mut ahead);
+                self.text.announce(self.blocks_of(wanted).map(|(block, _)| block), &mut ahead);
+                let (mut rest, mut stored, mut next) = (&bytes[..], None, sequences.start);
+                while let Some(&term) = wanted.first().filter(|it| it.0 < sequences.end) {
                     if let Some(skipped) = term.0.checked_sub(next) {
                         (stored, next) = (unpacker.take(&mut rest, skipped), term.0 + 1);
                     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Change, Quad, QuadRun, block::QuadUnpacker, format_9, graph_bit};
-use crate::{Entry, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop};
+use crate::{Entry, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop, table::Finger};
 
 /// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
 /// Any sequence of look-ups is right; a rising one reads each block at most once.
@@ -28,6 +28,7 @@ struct QuadCursor<'a> {
     /// The times that are wanted, unless all are.
     times: Option<&'a [u64]>,
     next_block: usize,
+    firsts: Finger<Entry>,
     ahead: ReadAhead,
     unpacker: QuadUnpacker,
     /// Those of the block before `next_block`, and how many of them have been passed.
@@ -54,6 +55,7 @@ impl<'a> QuadReader<'a> {
             wanted: None,
             times: None,
             next_block: 0,
+            firsts: Finger::default(),
             ahead: ReadAhead::default(),
             unpacker: QuadUnpacker::default(),
             quads: Vec::new(),
@@ -107,7 +109,7 @@ impl<'a> QuadReader<'a> {
         self.go_to(start);
         let first = |cursor: &mut QuadCursor| {
             cursor.head(start, start.successor());
-            let unread = cursor.run.firsts.get(cursor.next_block);
+            let unread = cursor.run.firsts.get_with(&mut cursor.firsts, cursor.next_block);
             cursor.quads.get(cursor.passed).map(|quad| quad.triple).or(unread)
         };
         self.cursors.iter_mut().filter_map(first).min().unwrap_or(Entry::END)
@@ -194,12 +196,15 @@ impl QuadCursor<'_> {
         let firsts = &self.run.firsts;
         loop {
             self.passed += self.quads[self.passed..].partition_point(|quad| quad.triple < start);
-            if self.passed < self.quads.len() || firsts.get(self.next_block).is_none_or(|first| first >= end)
+            if self.passed < self.quads.len()
+                || firsts.get_with(&mut self.firsts, self.next_block).is_none_or(|first| first >= end)
             {
                 return;
             }
             // The quads of one triple may begin in the block before the first that starts with it.
-            self.read(firsts.partition_point_from(self.next_block + 1, |first| first < start) - 1);
+            let begun =
+                firsts.partition_point_with(&mut self.firsts, self.next_block + 1, |first| first < start);
+            self.read(begun - 1);
         }
     }
 
