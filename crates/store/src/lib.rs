@@ -23,6 +23,7 @@ mod layout;
 mod partition;
 mod quads;
 mod reader;
+mod sampling;
 mod scratch;
 mod segment;
 mod sorted_run;

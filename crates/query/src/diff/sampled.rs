@@ -3,18 +3,20 @@
 //! Its cost does not grow with the change. It draws a sample of the earlier version's triples, and lets the moves stream past.
 //! Ids settle the triples whose cliques have not changed. Only a few of the others are looked up by their text.
 
+use std::num::NonZero;
+
 use hashbrown::HashSet;
 use parking_lot::Mutex;
-use tessera_store::{Entry, Id, Span};
+use tessera_store::{Entry, Id, Order, Span};
 
-use super::changed::ChangedTriples;
 use super::patch::MissingLines;
 use super::removed::COUNTING_THREADS;
 use crate::closure::export::in_parallel;
 use crate::error::Result;
-use crate::{Form, VersionPair};
+use crate::request::expect_reply;
+use crate::{Form, Reply, Request, VersionPair};
 
-const SAMPLED_TRIPLES: usize = 200_000;
+const SAMPLED_TRIPLES: u64 = 200_000;
 /// So many of the sample's retired triples of changed cliques, and as many of the live ones. Each takes several disk reads.
 const EXAMINED_BY_TEXT_MAX: usize = 1_000;
 
@@ -23,8 +25,9 @@ type Triple = [Id; 3];
 impl VersionPair<'_> {
     /// As [`VersionPair::removed`].
     pub(super) fn removed_in_sample(self) -> Result<(u64, bool)> {
-        let total = self.from.1.count(Form::Canonical)? as usize;
-        let (sample, mut is_estimate) = self.sample(total)?;
+        let total = self.from.1.count(Form::Canonical)?;
+        let stride = NonZero::<u64>::MIN.saturating_add(total / SAMPLED_TRIPLES);
+        let (sample, mut is_estimate) = (self.sample(stride)?, stride.get() > 1);
         let changed = self.with_changed_cliques(sample.as_flattened())?;
         let entry = |&[subject, predicate, object]: &Triple| Entry::new(predicate, subject, object);
         let retired = HashSet::<Entry>::from_iter(self.to.1.lacking(sample.iter().map(entry))?);
@@ -44,22 +47,12 @@ impl VersionPair<'_> {
         Ok(((weight * lost).round() as u64, is_estimate))
     }
 
-    /// Some of the `total` triples of the earlier version, from a few partitions, and whether any were left out.
-    fn sample(self, total: usize) -> Result<(Vec<Triple>, bool)> {
-        let (all, partitions) = (ChangedTriples::all(self, Form::Canonical), self.from.1.all_partitions());
-        let read =
-            (partitions.len() * SAMPLED_TRIPLES / total.max(1)).max(COUNTING_THREADS).min(partitions.len());
-        let stride = (total * read / partitions.len()).div_ceil(SAMPLED_TRIPLES).max(1);
-        let samples = in_parallel(&partitions[..read], COUNTING_THREADS, |partition| {
-            let (mut sample, mut skipped) = (Vec::new(), 0);
-            all.for_each(partition, &mut |triples| {
-                sample.extend(triples.iter().skip(skipped).step_by(stride));
-                skipped = (skipped + stride - triples.len() % stride) % stride;
-                Ok(())
-            })?;
-            Ok(sample)
-        })?;
-        Ok((samples.concat(), stride > 1 || read < partitions.len()))
+    /// About one in `stride` of the earlier version's triples.
+    fn sample(self, stride: NonZero<u64>) -> Result<Vec<Triple>> {
+        let replies =
+            self.from.1.ask_each(self.from.1.all_partitions(), &Request::Sample(stride))?.into_iter();
+        let entries = replies.flat_map(|reply| expect_reply!(reply, Reply::Sample(entries) => entries));
+        Ok(entries.map(|entry| entry.triple(Order::BySubject)).collect())
     }
 
     /// Those of the earlier version's `terms` that have moved, or represent a term that has, in either version.

@@ -17,7 +17,7 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, gu
 
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
-use crate::request::pattern::{route, span};
+use crate::request::pattern::{route, span, visible};
 use crate::{Pattern, Reply, Request, View};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
@@ -90,6 +90,10 @@ pub fn answer(
             partition.reader(Order::BySubject).predicates(span).take(SCAN_ENTRIES_MAX).collect(),
         ),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
+        Request::Sample(stride) => {
+            let has_lines = |predicate| predicate < visible().end.predicate() || predicate == Id::ALIAS_OF;
+            Reply::Sample(partition.sample(stride.get(), has_lines))
+        }
         Request::Lacking(packed) => {
             let mut lacking = Entry::unpack(packed).expect("a reader's entries");
             let mut found = partition.find(&lacking).into_iter();

@@ -87,6 +87,8 @@ pub enum Request {
     HeldSince(Vec<(Entry, Id)>),
     /// As `Compare`, but the entries that a view shows in just one of the two versions, whichever that is.
     Differing(u64, View, Span),
+    /// About one in so many of the triples that give the canonical form a line.
+    Sample(std::num::NonZero<u64>),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -119,7 +121,7 @@ impl Request {
 
     /// Whether it may go through millions of entries or terms, for a short reply.
     pub fn is_long(&self) -> bool {
-        matches!(self, Self::Labels(_))
+        matches!(self, Self::Labels(_) | Self::Sample(_))
             || matches!(self, Self::Totals(request) if request.reads_cliques() || request.is_reduced())
     }
 }
@@ -184,6 +186,8 @@ pub enum Reply {
     TermCount(u32),
     /// One for each triple and graph.
     HeldSince(Vec<u64>),
+    /// The entries by subject.
+    Sample(Vec<Entry>),
 }
 
 impl Reply {
@@ -203,7 +207,7 @@ impl Reply {
             Self::Sizes(items) | Self::HeldSince(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
-            Self::Scan(items, _) | Self::Lacking(items) => items.len(),
+            Self::Scan(items, _) | Self::Lacking(items) | Self::Sample(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),

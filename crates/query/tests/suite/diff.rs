@@ -215,5 +215,5 @@ fn a_run_with_too_many_moves_is_estimated_from_few_texts() {
     let [earlier, later] = [0, 1].map(|number| versions[number].holding_at_most(1 << 20));
     let found = VersionPair { from: (0, &earlier), to: (1, &later), same_ids: true }.changes(None).unwrap();
     assert!(found.removed_is_estimate && (36_000..44_000).contains(&found.removed), "{found:?}");
-    assert!(work.load(Relaxed) < 500_000, "{work:?}");
+    assert!(work.load(Relaxed) < 300_000, "{work:?}");
 }
