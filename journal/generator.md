@@ -56,6 +56,20 @@ The last two shares divide the late facts known by construction. The oracle agre
 on 50,000 triples with two hard nights, just before aa4a7b1. One core wrote a hundredth of 3 billion triples to
 `/dev/null` in 2.0 to 2.2 s, 14 million triples a second or more, on a busy 32-core machine.
 
+## Real nights
+
+An ordinary night is about new things. Only some of its objects are old, and those follow Zipf's law, so it touches little of the store.
+`--real-nights` halves it, and fills the other half with *remarks*: eight triples, of which six have an old subject that is drawn evenly.
+
+- The base stays byte for byte the same, so one stored base serves both kinds of night and every release.
+- Remarks use the base's vocabulary, or predicates without axioms. New axioms in night 1 would have made that night a hard one.
+- A night deletes one of 800 lots, and `--delete random` takes four of the same lots, which are exactly its former one of 200.
+- Lines are shuffled in slices of 260,000 that each have all kinds of record. Shuffling a whole part would take its size in memory.
+- `query-load` passes over the records from which the first 60 real nights delete. Its answers would otherwise be wrong for 4% of triples after 30.
+
+One core writes a night of 750,000 triples in 0.8 s, and its patch in 0.65 s, since that draws a lot for each of the base's 60 million.
+So each of 48 machines would need about 6 s for its share of a night of 12 billion. To time nights, write their files beforehand.
+
 ## What is kinder than real data
 
 There are about 50 predicates. Most triples arrive grouped by subject, and none is repeated. All cascades of a night

@@ -60,9 +60,5 @@ fails, and now asserts that both a scan and `verify` fail, before and after reop
   merges reads only the catalog, which does not know a file's format. A merge of one segment would convert it.
 - **Pages are plain `postcard`**, about 50 bytes a block. First entries and ends rise, so deltas should halve that. It would be a third
   variant of `Top`, under a new coding of each part.
-- **One cache that evicts.** There are still three ways to keep what was read: kept pages, the cache of pages beyond those, and
-  `store/cache.rs` for a run's blocks. The first and the last never evict, which suits a process that ends with its run, and segments
-  that are closed when they are merged. A resident engine needs eviction. What stands in its way is that `Blocks::get` lends its bytes,
-  and `Table::at` takes no handle. So first let a cursor hold an `Arc` of its present page and extent. Then it asks the cache once for
-  each 128 blocks, and all three can be one `quick_cache`, keyed by file and offset and weighed in bytes. Without that step, a cache with
-  locks is on the path of every block.
+- **One cache that evicts.** The plan was a `quick_cache`, keyed by file and offset, with cursors that hold their present page.
+  [What was built](one-cache.md) has such cursors, and another cache.
