@@ -92,13 +92,13 @@ class Cluster:
         environment = os.environ | {"TESSERA_URL": urls}
         return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE).stdout
 
-    def get(self, port, path):
+    def get(self, port, path, pause=1):
         while True:
             assert all(process.poll() is None for process in self.processes), f"a node has ended: see {self.folder}"
             try:
                 return urllib.request.urlopen(f"http://127.0.0.1:{port}{path}").read()
             except OSError:
-                time.sleep(1)
+                time.sleep(pause)
 
     def status(self):
         """Once every node is ready."""

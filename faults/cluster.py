@@ -61,6 +61,7 @@ class Node:
     def start(self, failpoints=None, **settings):
         cluster = self.cluster
         failpoints = ",".join(filter(None, [failpoints, cluster.failpoints]))
+        settings = cluster.settings | settings
         environment = os.environ | SETTINGS | settings | ({"TESSERA_FAILPOINTS": failpoints} if failpoints else {})
         if cluster.zones:
             environment["TESSERA_ZONE"] = self.zone()
@@ -223,7 +224,7 @@ class Cluster:
         self.nodes, self.addresses, self._made = [], [], 0
         self.replaced = False
         # Every node that is started has these too.
-        self.failpoints = None
+        self.failpoints, self.settings = None, {}
         for _ in range(size):
             self.add()
 

@@ -17,6 +17,7 @@ from .kinds import (
     processes,
     purges,
     runaways,
+    sealing,
     shares,
     stages,
     upper,
@@ -143,6 +144,23 @@ SUITE = {
         * 2,
     ),
     **{f"failpoints-{part + 1}": Scenario(5, at_failpoints(part, 5)) for part in range(5)},
+    "sealing": Scenario(5, sealing.AT_EACH_MOMENT + sealing.IN_GROUPS, beginning=sealing.begin),
+    "sealed-disks": Scenario(
+        5, [*DISKS, *OUTAGES, disks.flipped_bits], inquiries=True, beginning=sealing.begin
+    ),
+    "sealed-updates": Scenario(
+        5,
+        [processes.kill, processes.storm, partitions.partition, disks.old_disk],
+        load=False,
+        updates=True,
+        beginning=sealing.begin,
+        ending=Trial.conclude_updates,
+    ),
+    "sealed-purges": Scenario(5, [purges.away_and_old, processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3)),
+    "sealed-salvage": Scenario(
+        5, [processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3, catalogs.salvage_without_catalog)
+    ),
+    "sealed-lost-history": Scenario(5, [processes.kill], beginning=sealing.begin, ending=catalogs.lose_history_and_take_it_back),
     "inquiries": Scenario(
         5,
         [

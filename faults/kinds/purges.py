@@ -46,7 +46,9 @@ def files_with(folder, words):
         yield stored
         yield from expand_symbols(stored)
         yield b"\n".join(packed_terms.of_dictionaries(stored))
-        yield b"\n".join(packed_terms.of_chunk(stored, decompress))
+        # A pack has many chunks, one after another.
+        for chunk in re.split(b"(?=TSCH)", stored):
+            yield b"\n".join(packed_terms.of_chunk(chunk, decompress))
         for frame in (stored[magic.start() :] for magic in ZSTD_MAGIC.finditer(stored)):
             size = zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame)))
             if size > 0:
