@@ -9,7 +9,7 @@ use tessera_node::{Error, Node};
 
 use crate::backup::{RECORDS_PER_PART, describe_batch, describe_changes, describe_history, describe_version};
 
-/// The JSON of the [`api::History`] of `catalog`, in parts. Its batches are in the order in which they take effect.
+/// The JSON of the [`api::History`] of `catalog`, in parts. The batches of each volume come together, by their ids.
 /// `complete` fills in what this crate does not know of.
 pub fn history_in_json(
     node: Arc<Node>,
@@ -37,8 +37,9 @@ pub fn history_in_json(
     });
     let (read, mut next) = (catalog.clone(), 0);
     let batches = volumes(node, catalog).map_ok(move |((last, _), sealed)| {
-        let (page, read) =
+        let (mut page, read) =
             (read.page(std::mem::replace(&mut next, last.saturating_add(1))..=last, &sealed), read.clone());
+        page.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         page.into_iter().map(move |(id, batch)| serde_json::to_string(&with_checksums(&read, &id, &batch)))
     });
     let text = |text: &str| stream::iter([Ok(text.to_owned())]);
