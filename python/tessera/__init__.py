@@ -6,8 +6,9 @@
 
 from ._closure import Closure, Data
 from ._cluster import Cluster, connect
-from ._local import reason
+from ._local import reason, validate
 from ._native import Error, InputError
 from ._proof import Proof
+from ._report import Report
 
-__all__ = ["Closure", "Cluster", "Data", "Error", "InputError", "Proof", "connect", "reason"]
+__all__ = ["Closure", "Cluster", "Data", "Error", "InputError", "Proof", "Report", "connect", "reason", "validate"]

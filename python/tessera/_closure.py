@@ -14,6 +14,7 @@ import rdflib
 from ._answers import spelling_of, to_frame, to_rdflib_term
 from ._native import InputError
 from ._proof import Proof
+from ._report import Report
 
 Path: TypeAlias = str | os.PathLike[str]
 Data: TypeAlias = Path | rdflib.Graph | Iterable[Path | rdflib.Graph]
@@ -60,6 +61,14 @@ class Closure(ABC):
                 raise
         return Proof.from_json(self._explain([*terms[:2], stored]))
 
+    def validate(self, shapes: Data = (), *, infer: bool = False) -> Report:
+        """Checks what is asserted against SHACL `shapes`, by default a cluster's standing ones.
+
+        With `infer`, the canonical form of the closure is checked instead.
+        """
+        with as_files(shapes) as files:
+            return Report(self._validate(files, infer))
+
     def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True) -> None:
         """Adds `data`, and derives only what is new.
 
@@ -104,6 +113,10 @@ class Closure(ABC):
     @abstractmethod
     def _explain(self, terms: list[str]) -> str:
         """The proof as JSON."""
+
+    @abstractmethod
+    def _validate(self, shapes: list[str], infer: bool) -> str:
+        """The report as Turtle."""
 
     @abstractmethod
     def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None: ...

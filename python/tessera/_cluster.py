@@ -7,13 +7,14 @@ import subprocess
 import warnings
 from collections.abc import Iterable
 from functools import cache
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import pandas
 import rdflib
 
 from ._answers import to_frame
-from ._closure import Closure, Path, as_files, to_text
+from ._closure import Closure, Data, Path, as_files, to_text
 from ._native import Error, InputError
 
 
@@ -95,6 +96,11 @@ class Cluster(Closure):
         """
         self._change(["erase", "--yes", "--", *map(to_text, terms)])
 
+    def set_shapes(self, shapes: Data, *, infer: bool = False) -> None:
+        """Makes these the standing SHACL shapes. With `infer` they are for the closure, and not just for what is asserted."""
+        with as_files(shapes) as files:
+            self._change(["admin", "shapes", *_options(infer=infer), *files])
+
     def batches(self) -> pandas.DataFrame:
         """The record of each batch, in the order in which they take effect."""
         return pandas.DataFrame(map(json.loads, self._lines("batches", "--json")))
@@ -127,6 +133,19 @@ class Cluster(Closure):
 
     def _explain(self, terms: list[str]) -> str:
         return self.command("explain", "--json", *self._version, "--", *terms)
+
+    def _validate(self, shapes: list[str], infer: bool) -> str:
+        with TemporaryDirectory() as folder:
+            path = os.path.join(folder, "report.ttl")
+            options = self._version + _options(infer=infer, output=path)
+            try:
+                self.command("validate", *options, *(f"--shapes={file}" for file in shapes))
+            except Error:
+                # The command also fails if the data does not conform. The file appears only once it is whole.
+                if not os.path.exists(path):
+                    raise
+            with open(path, encoding="utf-8", newline="\n") as report:
+                return report.read()
 
     def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
         self._ingest(files, imports, _options(graph=graph))

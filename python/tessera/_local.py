@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from . import _native
 from ._closure import Closure, Data, Path
 from ._cluster import _executable
+from ._report import Report
 
 
 def reason(
@@ -31,6 +32,11 @@ def reason(
     return closure
 
 
+def validate(data: Data, shapes: Data, *, imports: bool | Path = True, workers: int | None = None) -> Report:
+    """Checks `data` against SHACL `shapes`, in this process and without any rules."""
+    return reason(data, (), imports=imports, workers=workers).validate(shapes)
+
+
 class _Local(Closure):
     def __init__(self, native: _native.Closure) -> None:
         self._native = native
@@ -45,6 +51,9 @@ class _Local(Closure):
 
     def _explain(self, terms: list[str]) -> str:
         return self._native.explain(terms)
+
+    def _validate(self, shapes: list[str], infer: bool) -> str:
+        return self._native.validate(shapes, infer)
 
     def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
         trusted = [] if isinstance(imports, bool) else [os.fspath(imports)]

@@ -24,6 +24,7 @@ use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
 use tessera_query::{Form, View};
 use tessera_rdf::{BadLines, Imports, Opening, Source};
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_shacl::{ReportWriter, Shapes, Threads};
 
 use crate::interrupt::{Stop, interruptible};
 
@@ -145,6 +146,21 @@ impl PyClosure {
                 .into_iter()
                 .map(|held| Origin { batch: None, graphs: held.into_iter().map(|it| it.graph).collect() });
             Ok(proof.to_json(&HashMap::<Fact, _>::from_iter(proof.leaves().cloned().zip(origins))))
+        })
+    }
+
+    /// The report as Turtle.
+    fn validate(&self, py: Python, shapes: Vec<PathBuf>, infer: bool) -> PyResult<String> {
+        self.with(py, move |this, stop| {
+            if shapes.is_empty() {
+                return Err(bad_input("give some shapes: only a cluster has standing ones"));
+            }
+            let shapes = &Shapes::parse(&tessera_cli::shapes::read(&shapes, &[])?).map_err(bad_input)?;
+            let (closure, memory_bytes) = (&this.reader(stop), host::memory_budget_bytes() as usize);
+            let (view, mut report) = (if infer { View::Canonical } else { View::Asserted }, Vec::new());
+            let threads = Threads { shapes, closure, view, threads: this.workers(), memory_bytes };
+            threads.report(ReportWriter::start(&mut report)?)?;
+            Ok(String::from_utf8(report)?)
         })
     }
 
