@@ -15,6 +15,8 @@ pub(crate) type Result<T> = std::result::Result<T, Error>;
 
 /// What one item of a list may come to, with the copies that nested shapes and sorting hold.
 const BYTES_PER_ITEM: usize = 256;
+/// The more there are, the more of their values share a block of entries or of text.
+const NODES_AT_ONCE_MAX: usize = 1 << 15;
 
 /// A term's key, or else a constant that the version lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +51,11 @@ pub(crate) struct Reached {
 }
 
 impl Reached {
+    /// The value of an `entry` in some order.
+    pub fn by(from: usize, entry: Entry, order: Order) -> Self {
+        Self { from, node: entry.value().into(), by: Some(entry.triple(order)) }
+    }
+
     /// Each of `nodes`, from itself.
     pub fn starts(nodes: &[Node]) -> Vec<Self> {
         nodes.iter().enumerate().map(|(from, &node)| Self { from, node, by: None }).collect()
@@ -114,7 +121,12 @@ impl<'a> Data<'a> {
         (self.limits.proceed)()
     }
 
-    /// The same for bare ids or entries, which are smaller.
+    /// How many nodes to validate together, which leaves room for a few values of each.
+    pub fn nodes_at_once(&self) -> usize {
+        (self.limits.memory_bytes / BYTES_PER_ITEM / 8).clamp(1, NODES_AT_ONCE_MAX)
+    }
+
+    /// [`Data::hold`] for bare ids or entries, which are smaller.
     pub fn hold_ids(&self, ids: usize) -> Result<()> {
         self.hold(ids / 4)
     }
@@ -133,12 +145,22 @@ impl<'a> Data<'a> {
 
     /// The entries by which `link` leads on from any of `nodes`, sorted by those.
     pub fn entries(&self, link: Link, nodes: impl IntoIterator<Item = Node>) -> Result<Vec<Entry>> {
+        self.entries_where(link, nodes, |_| true)
+    }
+
+    /// The same, but only those that are wanted.
+    pub fn entries_where(
+        &self,
+        link: Link,
+        nodes: impl IntoIterator<Item = Node>,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Entry>> {
         let predicate = link.predicate.map(|it| self.constants[it].key());
         let (mut found, keys) = (Vec::new(), nodes.into_iter().filter_map(Node::key));
         if predicate != Some(None) {
             let keys = distinct(keys.filter(|key| link.order == Order::ByObject || key.is_resource()));
             self.closure.entries_of(self.view, link.order, predicate.flatten(), &keys, &mut |page| {
-                found.extend(page);
+                found.extend(page.into_iter().filter(&is_wanted));
                 self.hold(found.len())
             })?;
         }
@@ -178,15 +200,16 @@ impl<'a> Data<'a> {
 
     fn step(&self, link: Link, starts: &[Reached]) -> Result<Vec<Reached>> {
         let entries = self.entries(link, starts.iter().map(|it| it.node))?;
-        let mut ends = Vec::with_capacity(entries.len());
+        let (mut ends, mut rest, mut last) = (Vec::with_capacity(entries.len()), &entries[..], None);
         for &Reached { from, node, .. } in starts {
-            let own = entries[entries.partition_point(|it| Node::from(it.key()) < node)..].iter();
-            let own = own.take_while(|it| Node::from(it.key()) == node);
-            ends.extend(own.map(|it| Reached {
-                from,
-                node: it.value().into(),
-                by: Some(it.triple(link.order)),
-            }));
+            // Focus nodes come in order, and then each one's entries follow those of the one before.
+            if last.replace(node) >= Some(node) || rest.first().is_some_and(|it| Node::from(it.key()) < node)
+            {
+                rest = &entries[entries.partition_point(|it| Node::from(it.key()) < node)..];
+            }
+            let own;
+            (own, rest) = rest.split_at(rest.iter().take_while(|it| Node::from(it.key()) == node).count());
+            ends.extend(own.iter().map(|&it| Reached::by(from, it, link.order)));
             self.hold(ends.len())?;
         }
         Ok(ends)

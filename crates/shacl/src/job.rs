@@ -12,8 +12,6 @@ use crate::report::{ValidationResult, describe};
 use crate::shapes::Shapes;
 use crate::targets::{Focus, Targets};
 
-/// Enough to make round trips cheap, and few enough for their values to stay in the core's cache.
-const NODES_AT_ONCE: usize = 1 << 13;
 /// A node holds the outputs of several jobs at once.
 const RESULT_BYTES_MAX: usize = 2 << 20;
 
@@ -32,6 +30,7 @@ pub(crate) enum Scope {
     /// Those that `sh:targetNode` names, if the version has their terms or else if it lacks them.
     Named { are_stored: bool },
     /// Those that the changes of some partitions since an earlier version can reach, unless those are more than `changes_max`.
+    /// They are only listed, since other jobs reach many of the same.
     Changes { since: u64, partitions: Vec<usize>, changes_max: usize },
     /// Those among some keys.
     Keys(Vec<Id>),
@@ -42,7 +41,8 @@ pub(crate) enum Scope {
 /// What a [`Job`] has found.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Output {
-    pub(crate) failing: Vec<Id>,
+    /// The nodes that have results or, for [`Scope::Changes`], that may have.
+    pub(crate) keys: Vec<Id>,
     pub(crate) results: Vec<ValidationResult>,
     /// It has given up, since the changes, or the results, are too many for one job.
     pub(crate) is_too_large: bool,
@@ -66,7 +66,7 @@ impl Job {
         let can_be_cut = matches!(&self.scope, Scope::Keys(keys) if keys.len() > 1);
         let mut note = |nodes: &[Node], findings: Vec<Finding>| {
             if !self.wants_results {
-                output.failing.extend(distinct(findings.iter().filter_map(|it| nodes[it.from].key())));
+                output.keys.extend(distinct(findings.iter().filter_map(|it| nodes[it.from].key())));
             } else if !output.is_too_large {
                 let results = describe(data, nodes, &findings)?;
                 bytes += results.iter().map(ValidationResult::bytes).sum::<usize>();
@@ -91,7 +91,12 @@ impl Job {
                     Err(Error::OverLimit(_)) => {
                         return Ok(Output { is_too_large: true, ..Output::default() });
                     }
-                    nodes => nodes?,
+                    nodes => {
+                        return Ok(Output {
+                            keys: nodes?.into_iter().filter_map(Node::key).collect(),
+                            ..Output::default()
+                        });
+                    }
                 }
             }
             Scope::Keys(keys) => distinct(keys.iter().map(|&key| key.into())),
@@ -103,13 +108,13 @@ impl Job {
                 distinct(keys.into_iter().flatten().map(Node::from).chain(named))
             }
         };
-        for nodes in nodes.chunks(NODES_AT_ONCE) {
+        for nodes in nodes.chunks(data.nodes_at_once()) {
             let mut found = Vec::new();
             in_halves(nodes, &mut |nodes| targets.among(nodes).map(|focus| found.push(focus)))?;
             found.into_iter().try_for_each(|focus| validate(data, focus, &mut note))?;
         }
         output.results.sort_unstable();
-        Ok(Output { failing: distinct(output.failing), ..output })
+        Ok(Output { keys: distinct(output.keys), ..output })
     }
 }
 
@@ -132,7 +137,7 @@ fn validate(
         own.sort_unstable();
         own.dedup_by_key(|(node, _)| *node);
         let reason = |node| own[own.partition_point(|(other, _)| *other < node)].1;
-        for nodes in Vec::from_iter(own.iter().map(|(node, _)| *node)).chunks(NODES_AT_ONCE) {
+        for nodes in Vec::from_iter(own.iter().map(|(node, _)| *node)).chunks(data.nodes_at_once()) {
             in_halves(nodes, &mut |nodes| {
                 let findings = check(data, shape, nodes)?.into_iter();
                 let blame = |finding: Finding| {

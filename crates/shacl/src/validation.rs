@@ -11,9 +11,14 @@ use crate::job::{Job, Output, Scope};
 use crate::report::{ReportWriter, ValidationResult};
 use crate::shapes::Shapes;
 
-/// So many changes are followed by one job. More are worth a job for each partition.
-const FEW_CHANGES_MAX: usize = 20_000;
+/// One job follows up to so many changes, unless they are all of one partition. Every job asks every partition for each step of each
+/// path, so small jobs cost far more in sum.
+const CHANGES_PER_JOB: usize = 1 << 18;
+const KEYS_PER_JOB: usize = 1 << 14;
+/// Fewer if their results are wanted, which take room.
 const SUSPECTS_PER_JOB: usize = 1024;
+/// A job that is too large is cut into so many.
+const PARTS: usize = 8;
 
 /// Whatever does the jobs for some shapes and one version.
 pub trait Workers {
@@ -78,54 +83,69 @@ pub struct Validation<'a> {
 impl Validation<'_> {
     /// The keys of all focus nodes that have results.
     pub fn failing(self) -> Result<Vec<Id>> {
-        let scopes = (0..self.partitions).map(Scope::Partition);
-        Ok(self.failing_in(scopes)?.expect("only changes can be too many"))
+        self.failing_in((0..self.partitions).map(Scope::Partition).collect())
     }
 
-    /// The same among the `suspects`.
-    pub fn failing_among(self, suspects: &[Id]) -> Result<Vec<Id>> {
-        Ok(self.failing_in(scopes_of(suspects).into_iter())?.expect("only changes can be too many"))
+    /// The same among some distinct `keys`, and among the nodes that the shapes name.
+    pub fn failing_among(self, keys: &[Id]) -> Result<Vec<Id>> {
+        self.failing_in(scopes_of(keys, KEYS_PER_JOB))
     }
 
     /// The keys of some focus nodes that have results. Among them is each that has a result which it lacks in version `since`, which
     /// this one must extend with the same ids. `None` if that takes validating everything.
     pub fn failing_since(self, since: u64) -> Result<Option<Vec<Id>>> {
-        let all = Scope::Changes {
-            since,
-            partitions: (0..self.partitions).collect(),
-            changes_max: FEW_CHANGES_MAX,
+        let (mut groups, mut reached, mut failing) =
+            (vec![Vec::from_iter(0..self.partitions)], Vec::new(), Vec::new());
+        let job = |partitions: &Vec<usize>| {
+            let changes_max = if partitions.len() > 1 { CHANGES_PER_JOB } else { usize::MAX };
+            Job {
+                scope: Scope::Changes { since, partitions: partitions.clone(), changes_max },
+                wants_results: false,
+            }
         };
-        let each = (0..self.partitions).map(|it| Scope::Changes {
-            since,
-            partitions: vec![it],
-            changes_max: usize::MAX,
-        });
-        match self.failing_in([all].into_iter())? {
-            None => self.failing_in(each),
-            found => Ok(found),
+        while !groups.is_empty() {
+            let (tried, mut is_everything) = (std::mem::take(&mut groups), false);
+            let ended = self.workers.run(&Vec::from_iter(tried.iter().map(job)), &mut |position, output| {
+                let group = &tried[position];
+                if output.is_too_large {
+                    groups.extend(group.chunks(group.len().div_ceil(PARTS)).map(<[usize]>::to_vec));
+                }
+                reached.extend(output.keys);
+                if reached.len() > self.suspects_max {
+                    self.add(&mut failing, self.failing_among(&distinct(reached.drain(..)))?)?;
+                }
+                is_everything = output.is_too_large && group.len() == 1;
+                if is_everything { Err(Error::Cancelled) } else { Ok(()) }
+            });
+            if is_everything {
+                return Ok(None);
+            }
+            ended?;
         }
+        failing.extend(self.failing_among(&distinct(reached))?);
+        Ok(Some(distinct(failing)))
     }
 
-    fn failing_in(self, scopes: impl Iterator<Item = Scope>) -> Result<Option<Vec<Id>>> {
-        let scopes = scopes.chain([Scope::Named { are_stored: true }]);
-        let (mut failing, mut is_too_large) = (Vec::new(), false);
+    fn failing_in(self, scopes: Vec<Scope>) -> Result<Vec<Id>> {
+        let (scopes, mut failing) =
+            (scopes.into_iter().chain([Scope::Named { are_stored: true }]), Vec::new());
         let jobs = Vec::from_iter(scopes.map(|scope| Job { scope, wants_results: false }));
-        let ended = self.workers.run(&jobs, &mut |_, output| {
-            failing.extend(output.failing);
-            is_too_large = output.is_too_large;
-            if failing.len() > self.suspects_max {
-                failing = distinct(std::mem::take(&mut failing));
-            }
-            match failing.len() > self.suspects_max {
-                _ if is_too_large => Err(Error::Cancelled),
-                true => Err(Error::OverLimit(format!(
-                    "over {} focus nodes have results: mend the shapes, or give the nodes more --memory",
-                    self.suspects_max
-                ))),
-                false => Ok(()),
-            }
-        });
-        if is_too_large { Ok(None) } else { ended.map(|()| Some(distinct(failing))) }
+        self.workers.run(&jobs, &mut |_, output| self.add(&mut failing, output.keys))?;
+        Ok(distinct(failing))
+    }
+
+    fn add(self, failing: &mut Vec<Id>, more: Vec<Id>) -> Result<()> {
+        failing.extend(more);
+        if failing.len() > self.suspects_max {
+            *failing = distinct(failing.drain(..));
+        }
+        if failing.len() > self.suspects_max {
+            return Err(Error::OverLimit(format!(
+                "over {} focus nodes have results: mend the shapes, or give the nodes more --memory",
+                self.suspects_max
+            )));
+        }
+        Ok(())
     }
 
     /// Hands `take` the results of the distinct `suspects`, and of the named focus nodes that the version lacks, some at a time.
@@ -134,7 +154,10 @@ impl Validation<'_> {
         suspects: &[Id],
         take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
     ) -> Result<()> {
-        self.results_in([vec![Scope::Named { are_stored: false }], scopes_of(suspects)].concat(), take)
+        self.results_in(
+            [vec![Scope::Named { are_stored: false }], scopes_of(suspects, SUSPECTS_PER_JOB)].concat(),
+            take,
+        )
     }
 
     fn results_in(
@@ -152,7 +175,7 @@ impl Validation<'_> {
             for (job, output) in jobs.iter().zip(outputs) {
                 match &job.scope {
                     Scope::Keys(keys) if output.is_too_large => self.results_in(
-                        keys.chunks(keys.len().div_ceil(8)).map(|it| Scope::Keys(it.to_vec())).collect(),
+                        keys.chunks(keys.len().div_ceil(PARTS)).map(|it| Scope::Keys(it.to_vec())).collect(),
                         take,
                     )?,
                     _ => take(output.results)?,
@@ -184,8 +207,8 @@ impl Validation<'_> {
 }
 
 /// Portions of `keys`, each from few partitions.
-fn scopes_of(keys: &[Id]) -> Vec<Scope> {
+fn scopes_of(keys: &[Id], length: usize) -> Vec<Scope> {
     let mut keys = keys.to_vec();
     keys.sort_unstable_by_key(|&key| (key.partition(), key));
-    keys.chunks(SUSPECTS_PER_JOB).map(|it| Scope::Keys(it.to_vec())).collect()
+    keys.chunks(length).map(|it| Scope::Keys(it.to_vec())).collect()
 }

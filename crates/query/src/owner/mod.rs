@@ -22,8 +22,8 @@ use crate::{Pattern, Reply, Request, View};
 
 /// Large, so that an export unpacks each block of text for many terms at once.
 const SCAN_ENTRIES_MAX: usize = 1 << 17;
-/// Small, since many partitions are asked at once.
-const DIFFERING_ENTRIES_MAX: usize = 1 << 13;
+/// For requests that go to many partitions at once.
+const SMALL_PAGE_ENTRIES_MAX: usize = 1 << 13;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
 /// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
@@ -156,7 +156,7 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: u
 /// The answer to [`Request::ScanKeys`]. It goes through one predicate after another, and so reads no block twice.
 fn scan_keys(mut reader: Reader, view: View, mut rest: Span, keys: &[Id]) -> Reply {
     let (mut page, mut entries) = (Vec::new(), Vec::new());
-    while page.len() < SCAN_ENTRIES_MAX {
+    while page.len() < SMALL_PAGE_ENTRIES_MAX {
         let Some(next) = reader.first_from(rest.start).filter(|&next| next < rest.end) else {
             return Reply::Scan(page, Span { start: rest.end, ..rest });
         };
@@ -166,10 +166,10 @@ fn scan_keys(mut reader: Reader, view: View, mut rest: Span, keys: &[Id]) -> Rep
         };
         let mut of_key = Span::key(next.predicate(), key);
         of_key.start = of_key.start.max(rest.start);
-        while page.len() < SCAN_ENTRIES_MAX && reader.read(&mut of_key, &mut entries) {
+        while page.len() < SMALL_PAGE_ENTRIES_MAX && reader.read(&mut of_key, &mut entries) {
             page.extend(entries.iter().filter(|&&entry| view.shows(entry)));
         }
-        rest.start = if page.len() < SCAN_ENTRIES_MAX { of_key.end } else { of_key.start };
+        rest.start = if page.len() < SMALL_PAGE_ENTRIES_MAX { of_key.end } else { of_key.start };
     }
     Reply::Scan(page, rest)
 }
@@ -191,7 +191,7 @@ fn differing(here: &Partition, there: Option<&Partition>, view: View, mut span: 
     let ([mut unshared, mut ours, mut theirs], _) = readers_to_compare(here, there);
     let shows = |reader: &mut Reader, entry| reader.get(entry).is_some_and(|it| view.shows(it));
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
-    while examined < DIFFERING_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
+    while examined < SMALL_PAGE_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
         examined += entries.len();
         page.extend(entries.iter().filter(|&&entry| shows(&mut ours, entry) != shows(&mut theirs, entry)));
     }

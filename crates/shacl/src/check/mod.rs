@@ -1,7 +1,9 @@
 //! Applies a shape to many focus nodes at once. Each look-up and each test is made once for all of them, and for each distinct value.
 
+mod paged;
 mod sparql;
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,8 +11,9 @@ use std::rc::Rc;
 
 use hashbrown::HashSet;
 use tessera_expression::Value;
+use tessera_query::Error;
 use tessera_query::sparql::Solution;
-use tessera_store::{Id, Order};
+use tessera_store::{Entry, Id, Order};
 
 pub(crate) use self::sparql::bound;
 use crate::data::{Data, Node, Reached, Result, Texts, distinct};
@@ -44,13 +47,24 @@ pub(crate) fn check(data: &Data, shape: ShapeId, focus: &[Node]) -> Result<Vec<F
         return Ok(Vec::new());
     }
     let starts = Reached::starts(focus);
-    let values = match &own.path {
-        Some((path, _)) => data.walk(path, &starts)?,
+    let values = match own.path.as_ref().map(|(path, _)| data.walk(path, &starts)) {
         None => starts,
+        Some(Err(too_many @ Error::OverLimit(_))) if focus.len() == 1 => {
+            return paged::check(data, shape, focus[0], too_many);
+        }
+        Some(Err(Error::OverLimit(_))) => {
+            let (first, second) = focus.split_at(focus.len() / 2);
+            let mut findings = check(data, shape, first)?;
+            findings.extend(
+                check(data, shape, second)?
+                    .into_iter()
+                    .map(|it| Finding { from: first.len() + it.from, ..it }),
+            );
+            return data.hold(findings.len()).map(|()| findings);
+        }
+        Some(values) => values?,
     };
-    let (nodes, texts) = Default::default();
-    let (mut batch, mut findings) =
-        (Batch { data, shape, constraint: 0, focus, values, nodes, texts }, Vec::new());
+    let (mut batch, mut findings) = (Batch::new(data, shape, focus, values), Vec::new());
     for (position, (_, constraint)) in own.constraints.iter().enumerate() {
         batch.constraint = position;
         findings.extend(batch.apply(constraint)?);
@@ -73,6 +87,10 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
+    fn new(data: &'a Data<'a>, shape: ShapeId, focus: &'a [Node], values: Vec<Reached>) -> Self {
+        Self { data, shape, constraint: 0, focus, values, nodes: OnceCell::new(), texts: OnceCell::new() }
+    }
+
     fn apply(&self, constraint: &Constraint) -> Result<Vec<Finding>> {
         let data = self.data;
         Ok(match constraint {
@@ -90,15 +108,10 @@ impl<'a> Batch<'a> {
             Constraint::Conforms(shapes, count) => {
                 self.each_node(&Vec::from_iter(self.conforming(shapes)?.iter().map(|it| count.contains(it))))
             }
-            Constraint::Count(count) => self.counted(&self.values, count),
-            Constraint::Qualified { shape, siblings, count } => {
-                let (own, others) = (self.conforming(&[*shape])?, self.conforming(siblings)?);
-                let counts = |at: usize| own[at] == 1 && others[at] == 0;
-                self.counted(&self.values_where(|it| counts(self.position(it.node))), count)
+            Constraint::Count(count) | Constraint::Qualified { count, .. } => {
+                self.counted(&self.counted_by(constraint)?, count)
             }
-            Constraint::HasValue(value) => {
-                self.counted(&self.values_where(|it| it.node == data.constants[*value]), &(1..=1))
-            }
+            Constraint::HasValue(_) => self.counted(&self.counted_by(constraint)?, &(1..=1)),
             Constraint::UniqueLang => self.repeated_languages()?,
             Constraint::Pair(pairing, predicate) => {
                 self.paired(*pairing, &data.objects(*predicate, self.focus)?)?
@@ -106,6 +119,21 @@ impl<'a> Batch<'a> {
             Constraint::Closed(allowed) => self.closed(&self.set_of(allowed))?,
             Constraint::Property(shape) => self.nested(*shape)?,
             Constraint::Sparql(sparql) => self.query(sparql)?,
+        })
+    }
+
+    /// The values that count for a constraint that [counts](Constraint::count).
+    fn counted_by(&self, constraint: &Constraint) -> Result<Cow<'_, [Reached]>> {
+        Ok(match constraint {
+            Constraint::Qualified { shape, siblings, .. } => {
+                let (own, others) = (self.conforming(&[*shape])?, self.conforming(siblings)?);
+                let counts = |at: usize| own[at] == 1 && others[at] == 0;
+                self.values_where(|it| counts(self.position(it.node))).into()
+            }
+            Constraint::HasValue(value) => {
+                self.values_where(|it| it.node == self.data.constants[*value]).into()
+            }
+            _ => Cow::Borrowed(&self.values),
         })
     }
 
@@ -243,16 +271,13 @@ impl<'a> Batch<'a> {
 
     fn closed(&self, allowed: &HashSet<Node>) -> Result<Vec<Finding>> {
         let any = Link { predicate: None, order: Order::BySubject };
-        let (mut entries, mut findings) = (self.data.entries(any, self.nodes().iter().copied())?, Vec::new());
-        entries.retain(|entry| !allowed.contains(&Node::from(entry.predicate())));
+        let is_forbidden = |entry: &Entry| !allowed.contains(&Node::from(entry.predicate()));
+        let (entries, mut findings) =
+            (self.data.entries_where(any, self.nodes().iter().copied(), is_forbidden)?, Vec::new());
         for value in &self.values {
             let later = entries[entries.partition_point(|it| Node::from(it.key()) < value.node)..].iter();
             findings.extend(later.take_while(|it| Node::from(it.key()) == value.node).map(|entry| {
-                let object = Reached {
-                    from: value.from,
-                    node: entry.value().into(),
-                    by: Some(entry.triple(any.order)),
-                };
+                let object = Reached::by(value.from, *entry, any.order);
                 Finding { predicate: Some(entry.predicate().into()), ..self.about_value(&object) }
             }));
             self.data.hold(findings.len())?;

@@ -3,11 +3,11 @@
 use hashbrown::{HashMap, HashSet};
 use oxrdf::Term;
 use tessera_query::sparql::Solution;
-use tessera_store::{Id, Order};
+use tessera_store::Id;
 
 use super::{BLAMED_MAX, Batch, Finding};
 use crate::data::{Node, Result};
-use crate::shapes::{Link, SparqlConstraint};
+use crate::shapes::SparqlConstraint;
 
 /// The value that `solution` gives to the variable of this name.
 pub(crate) fn bound<'a>(solution: &'a Solution, name: &str) -> Option<&'a Term> {
@@ -56,20 +56,20 @@ impl Batch<'_> {
     }
 
     /// A query does not say which triples it has used. Those that link the focus node to the `?value` are taken to be at fault.
-    fn blame_values(&self, findings: &mut [Finding]) -> Result<()> {
+    fn blame_values<'f>(&self, findings: &'f mut [Finding]) -> Result<()> {
         let value = |it: &Finding| Some(tessera_rdf::to_text(bound(it.solution.as_ref()?, "value")?));
         let (findings, values): (Vec<_>, Vec<_>) =
             findings.iter_mut().filter_map(|it| value(it).map(|value| (it, value))).unzip();
         let keys =
             self.data.closure.keys(self.data.view, &Vec::from_iter(values.iter().map(Vec::as_slice)))?;
-        let any = Link { predicate: None, order: Order::BySubject };
-        let mut links = HashMap::<(Node, Option<Id>), Vec<[Id; 3]>>::new();
-        for entry in self.data.entries(any, findings.iter().map(|it| it.focus))? {
-            links.entry((entry.key().into(), Some(entry.value()))).or_default().push(entry.triple(any.order));
-        }
-        for (finding, key) in findings.into_iter().zip(keys) {
-            finding.blamed.extend(links.get(&(finding.focus, key)).into_iter().flatten().take(BLAMED_MAX));
-        }
+        let pattern = |(finding, key): (&'f mut Finding, Option<Id>)| {
+            let pattern = [Some(finding.focus.key()?), None, Some(key?)];
+            Some((finding, pattern))
+        };
+        let (findings, patterns): (Vec<_>, Vec<_>) =
+            findings.into_iter().zip(keys).filter_map(pattern).unzip();
+        let links = self.data.closure.triples(self.data.view, &patterns, Some(BLAMED_MAX))?;
+        findings.into_iter().zip(links).for_each(|(finding, links)| finding.blamed = links);
         Ok(())
     }
 }

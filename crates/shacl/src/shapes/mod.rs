@@ -93,6 +93,15 @@ pub(crate) enum Constraint {
 }
 
 impl Constraint {
+    /// If it counts some of the values, how many there must be.
+    pub fn count(&self) -> Option<RangeInclusive<usize>> {
+        match self {
+            Self::Count(count) | Self::Qualified { count, .. } => Some(count.clone()),
+            Self::HasValue(_) => Some(1..=1),
+            _ => None,
+        }
+    }
+
     /// The shapes against which it validates the values.
     pub fn shapes(&self) -> Vec<ShapeId> {
         match self {

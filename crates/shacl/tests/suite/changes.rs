@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessera_query::View;
-use tessera_shacl::ValidationResult;
+use tessera_shacl::{Threads, Validation, ValidationResult};
 
 use crate::fixture::{Versions, results, shapes, threads};
 use crate::random::Generator;
@@ -95,4 +95,19 @@ fn a_change_costs_the_same_however_large_the_version() {
         versions.work.load(Relaxed)
     });
     assert!(work[1] < 2 * work[0] && work[1] < 500, "{work:?}");
+}
+
+#[test]
+fn changes_that_one_job_cannot_hold_are_shared_out_or_else_given_up() {
+    let (shapes, mut versions) = (
+        shapes(":S sh:targetSubjectsOf :p ; sh:path :p ; sh:minInclusive 7 .").unwrap(),
+        Versions::new("rdfs", 1000),
+    );
+    versions.change("", ":a :p 8 .");
+    let later = versions.change("", &String::from_iter((0..900).map(|it| format!(":n{it} :p {it} ."))));
+    for (memory_bytes, expected) in [(32 << 10, Some(7)), (8 << 10, None)] {
+        let threads = Threads { memory_bytes, ..threads(&shapes, &later, View::Asserted) };
+        let failing = Validation { suspects_max: 100, ..threads.validation() }.failing_since(1).unwrap();
+        assert_eq!(failing.map(|it| it.len()), expected);
+    }
 }

@@ -75,3 +75,18 @@ fn an_inverted_sequence_is_followed_from_its_end() {
     let found = results(&threads(&shapes, &data, View::Asserted), None);
     assert_eq!(Vec::from_iter(found.iter().flat_map(|it| &it.value)), ["<http://e/a>"]);
 }
+
+#[test]
+fn a_node_may_have_more_values_than_fit_the_memory() {
+    let shapes = shapes(
+        ":S sh:targetNode :site ; sh:path [ sh:inversePath :at ] ; sh:minCount 3000 ; sh:maxCount 2999 ; sh:hasValue :p7, :other ; \
+         sh:nodeKind sh:IRI ; sh:qualifiedValueShape [ sh:pattern '0$' ] ; sh:qualifiedMinCount 301 ; sh:qualifiedMaxCount 300 ; \
+         sh:sparql [ sh:select 'SELECT $this {}' ] .",
+    )
+    .unwrap();
+    let data =
+        version(&(String::from_iter((0..2999).map(|it| format!(":p{it} :at :site . "))) + "[] :at :site ."));
+    let ample = threads(&shapes, &data, View::Asserted);
+    let found = results(&Threads { memory_bytes: 128 << 10, ..ample }, None);
+    assert_eq!((found.len(), &found), (5, &results(&ample, None)));
+}
