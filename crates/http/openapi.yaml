@@ -431,6 +431,7 @@ paths:
 
   /validation:
     parameters:
+      - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
       - { name: infer, in: query, schema: { type: boolean }, description: "Whether to validate the closure's canonical form, and not what is asserted. By default as the standing shapes were set, and false for a POST." }
     get:

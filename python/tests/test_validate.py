@@ -1,8 +1,7 @@
 import pytest
 import rdflib
-from conftest import EXAMPLES
-
 import tessera
+from conftest import EXAMPLES
 
 EX = "http://example.org/"
 SHAPES, SAMPLES = EXAMPLES / "samples-shapes.ttl", EXAMPLES / "samples.ttl"

@@ -112,3 +112,40 @@ fn a_node_that_fails_while_it_validates_changes_no_report() {
         });
     }
 }
+
+#[test]
+fn a_draft_is_validated_by_its_changes_and_only_a_new_violation_holds_it_back() {
+    let cluster = Cluster::start(BINARY, 1);
+    let warning =
+        "<e:W> sh:targetClass <e:Patient> ; sh:path <e:born> ; sh:minCount 1 ; sh:severity sh:Warning .";
+    publish(&cluster, "old", &[SOUND, "<e:old> a <e:Sample> ."].concat());
+    cluster.tessera(&["admin", "shapes", &file(&cluster, "shapes.ttl", &[SHAPES, warning].concat())]);
+    // The two drafts may give the same new ids to their terms.
+    for (draft, triples) in
+        [("bad", "<e:new> a <e:Sample>"), ("fine", "<e:bob> a <e:Patient> . <e:old> a <e:Kept>")]
+    {
+        cluster.tessera(&[
+            "update",
+            "--draft",
+            draft,
+            "--id",
+            draft,
+            &format!("INSERT DATA {{ {triples} }}"),
+        ]);
+    }
+    let report = |more: &[&str]| printed(cluster.command(&[&["validate"], more].concat()), 1);
+    assert_has(
+        &report(&["--draft", "bad"]),
+        &["Results: 3. Violations among them: 2.", r#"tessera:batch "bad""#],
+    );
+    assert_has(&report(&["--draft", "fine"]), &["Results: 3. Violations among them: 1."]);
+    assert_has(&report(&[]), &["Results: 2."]);
+    assert_eq!(metric(&cluster, 0, "whole_validations_total"), 1);
+
+    let refusal = retried(|| cluster.send(0, "POST", "/drafts/bad/publish", "", ""));
+    assert_eq!(refusal.status, 409, "{refusal:?}");
+    assert_has(&refusal.text, &["<e:new> fails sh:MinCountConstraintComponent", "batch bad"]);
+    assert!(!refusal.text.contains("<e:old>"), "{refusal:?}");
+    cluster.tessera(&["draft", "publish", "fine"]);
+    assert_has(&report(&[]), &["Results: 3. Violations among them: 1."]);
+}

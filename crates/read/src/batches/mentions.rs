@@ -249,7 +249,7 @@ fn datatype_of(term: &str) -> Option<&str> {
     term.strip_prefix('"')?.rsplit_once('"')?.1.strip_prefix("^^")
 }
 
-/// The records of batches, and the rules of any version, that have one of `terms`.
+/// The records of batches, the rules of any version, and the shapes, that have one of `terms`.
 async fn records_with(
     node: &Node,
     catalog: &Arc<Catalog>,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, StandingShapes};
+use tessera_catalog::{Catalog, StandingShapes, is_preview};
 use tessera_node::Error;
 use tessera_query::Error as QueryError;
 use tessera_shacl::Validation;
@@ -93,7 +93,12 @@ async fn keep_up(queries: Arc<Queries>) {
 }
 
 async fn answer(queries: Arc<Queries>, wanted: WantSuspects) -> Result<Option<Vec<Id>>, QueryError> {
-    match queries.suspects(wanted).await {
+    let suspects = if is_preview(wanted.version) {
+        queries.suspects_of_draft(wanted).await
+    } else {
+        queries.suspects(wanted).await
+    };
+    match suspects {
         Ok(suspects) => Ok(Some(suspects.keys.to_vec())),
         Err(Error::Query(error @ (QueryError::BadQuery(_) | QueryError::OverLimit(_)))) => Err(error),
         Err(error) => {
@@ -157,6 +162,32 @@ impl Queries {
         if let Some((_, own)) = before.as_ref().filter(|(since, _)| *since == version) {
             return Ok(own.clone());
         }
+        let suspects = self.suspects_after(before, WantSuspects { shapes: number, version }).await?;
+        let mut known = known.lock();
+        known.insert(key, suspects.clone());
+        if known.len() > VERSIONS_KEPT {
+            known.pop_first();
+        }
+        Ok(suspects)
+    }
+
+    /// Those of a draft's closure follow from those of its base. They are not kept, since no later version builds on them.
+    async fn suspects_of_draft(self: &Arc<Self>, wanted: WantSuspects) -> Result<Suspects, Error> {
+        let catalog = self.versions.node.consensus.local();
+        let base = catalog.base_of(wanted.version);
+        let before = match can_follow_changes(&catalog, base, wanted.version) {
+            true => Some((base, self.suspects(WantSuspects { version: base, ..wanted }).await?)),
+            false => None,
+        };
+        self.suspects_after(before, wanted).await
+    }
+
+    /// Validates the changes since the version `before` if it can, and otherwise everything.
+    async fn suspects_after(
+        self: &Arc<Self>,
+        before: Option<(u64, Suspects)>,
+        WantSuspects { shapes: number, version }: WantSuspects,
+    ) -> Result<Suspects, Error> {
         let catalog = self.versions.node.consensus.local();
         let shapes = catalog.standing_shapes().filter(|it| it.number == number);
         let shapes = shapes.ok_or_else(|| Error::unavailable("the shapes have changed"))?;
@@ -166,11 +197,6 @@ impl Queries {
         tracing::debug!(version, since, suspects = suspects.keys.len(), "validated a version");
         let counters = &self.versions.node.counters;
         if since.is_some() { &counters.validations_of_changes } else { &counters.whole_validations }.add(1);
-        let mut known = known.lock();
-        known.insert(key, suspects.clone());
-        if known.len() > VERSIONS_KEPT {
-            known.pop_first();
-        }
         Ok(suspects)
     }
 }
