@@ -56,7 +56,7 @@ def _row(block: str) -> dict[str, str]:
     for line in block.split("\n"):
         name, _, term = line.strip(" ;").partition(" ")
         if name == "tessera:origin":
-            row.update(part.split(" ", 1) for part in term[2:-2].split(" ; ", 1))
+            row.update(part.partition(" ")[::2] for part in term[2:-2].split(" ; ", 1))
         elif term.startswith("sh:"):
             row[name] = f"<{rdflib.SH}{term[3:]}>"
         else:

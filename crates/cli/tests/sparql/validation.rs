@@ -82,6 +82,9 @@ fn a_report_follows_the_changes_and_outlasts_a_leader_a_purge_and_a_restore() {
 
     cluster.tessera(&["update", "DELETE WHERE { GRAPH ?g { <e:secret> ?p ?o } }"]);
     cluster.tessera(&["admin", "purge"]);
+    let mentions =
+        retried(|| cluster.send(0, "POST", "/admin/mentions", "application/json", r#"["<e:Patient>"]"#));
+    assert_has(&mentions.text, &["the shapes"]);
     let report = printed(cluster.command(&["validate"]), 1);
     assert!(report.contains("Results: 1.") && !report.contains("secret"), "{report}");
 

@@ -264,6 +264,10 @@ async fn records_with(
         records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
     }
     records.sort();
+    let shapes = crate::unpack_shapes(&catalog.shapes);
+    records.extend(
+        terms.iter().any(|term| shapes.contains(&format!("{term} "))).then(|| "the shapes".to_owned()),
+    );
     let mut note = |files: &Rules| {
         let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
         // A file that cannot be read may have any term.
