@@ -1097,6 +1097,13 @@ components:
         closure_bytes: { type: integer, description: One copy of the closure's segments. }
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
         unfinished_purge: { type: boolean, description: "Present once the run has ended, for as long as the status says the same." }
+        loading:
+          type: object
+          description: Present while it loads batches. A large load goes in up to eight portions.
+          required: [loaded_triples, triples]
+          properties:
+            loaded_triples: { type: integer, description: The triples of the portions that are done. }
+            triples: { type: integer, description: The triples of all those batches. }
         waiting_for: { type: string, description: "What it waits for, if that may need an operator: a lost batch, or a node that has not erased." }
     Round:
       type: object

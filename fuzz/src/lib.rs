@@ -108,6 +108,7 @@ pub fn lone_node(data: &Path) -> Config {
         collect_after: never,
         volume_records: 4096,
         grid_from: 32,
+        portion_triples: u64::MAX,
         allowed_hosts: Vec::new(),
         allowed_services: Vec::new(),
         cors_origins: Vec::new(),

@@ -22,7 +22,7 @@ pub use changes::{
 pub use drafts::{Draft, DraftChange, PublishedDraft};
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
-pub use run::{Attempt, Derivations, Load, Phase, Restarts, Round, Run, RunStarted, RunState};
+pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use source::{KeyedHash, Source, Traces};
 pub use status::{LostBatches, NodeStatus, Status};

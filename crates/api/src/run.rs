@@ -37,6 +37,9 @@ pub struct Run {
     pub seconds: f64,
     /// The latest round.
     pub round: u64,
+    /// Present while it loads batches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loading: Option<Loading>,
     /// The finished rounds.
     pub rounds: Vec<Round>,
     /// The attempts: one, unless something failed.
@@ -73,6 +76,15 @@ pub struct Run {
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+}
+
+/// How far a run has got with loading its batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loading {
+    /// The triples of the portions that are done.
+    pub loaded_triples: u64,
+    /// The triples of all those batches.
+    pub triples: u64,
 }
 
 /// Two or more attempts in a row have ended, and the run has kept none of their work.

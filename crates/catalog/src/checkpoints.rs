@@ -5,7 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Catalog, ClosureFiles, Content, FileId, JobId, Label, NodeId, Refusal, Round, RuleCounts};
+use crate::{
+    Catalog, ClosureFiles, Content, FileId, JobId, Label, Loaded, Loading, NodeId, Refusal, Round, RuleCounts,
+};
 
 /// The state after a round, as a change to the run's closure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,9 @@ pub struct Checkpoint {
     pub round: u32,
     /// How many of the attempt's changesets it includes.
     pub changesets_taken: u32,
+    /// How much it has of the changeset after those, if any.
+    #[serde(default)]
+    pub loaded: Option<Loaded>,
     /// Whether nothing is left to derive from those changesets.
     pub fixpoint: bool,
     /// What the engine needs beside the segments.
@@ -88,6 +93,11 @@ impl Catalog {
         let taken =
             attempt.changesets.get(attempt.changesets_taken as usize..checkpoint.changesets_taken as usize);
         require(taken.is_some(), "only changesets that were given")?;
+        let next =
+            attempt.changesets.get(checkpoint.changesets_taken as usize).filter(|_| !checkpoint.fixpoint);
+        require(checkpoint.loaded.is_none() || next.is_some(), "a part only of a changeset that was given")?;
+        let loading =
+            checkpoint.loaded.zip(next).map(|(loaded, next)| Loading { changeset: next.clone(), loaded });
 
         let mut closure = self.checkpointed(slot).clone();
         taken.into_iter().flatten().for_each(|changeset| self.apply_changeset(slot, changeset, &mut closure));
@@ -105,6 +115,7 @@ impl Catalog {
         let layout = closure.layout;
         self.run_mut(slot).closure = Some(Arc::new(closure));
         self.run_mut(slot).round = Some(checkpoint.round);
+        self.run_mut(slot).loading = loading.map(Arc::new);
         self.attempt_mut(slot).checkpoints += 1;
         self.attempt_mut(slot).changesets_taken = checkpoint.changesets_taken;
         replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::Slot::{Live, Side};
 use crate::refusal::require;
 use crate::{
-    AttemptReport, Catalog, Changeset, ClosureFiles, JobId, LayoutId, NodeId, Placement, Refusal, Report,
-    RunState, Slot, planted,
+    AttemptReport, Catalog, Changeset, ClosureFiles, JobId, LayoutId, Loaded, Loading, NodeId, Placement,
+    Refusal, Report, RunState, Slot, planted,
 };
 
 /// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
@@ -27,6 +27,9 @@ pub struct Run {
     pub closure: Option<Arc<ClosureFiles>>,
     /// The last round that `closure` includes; `None` before the run's first checkpoint.
     pub round: Option<u32>,
+    /// The changeset that `closure` has in part.
+    #[serde(default)]
+    pub loading: Option<Arc<Loading>>,
     /// How often a deletion, a withdrawal or a change of rules has made it throw work away.
     pub setbacks: u32,
     /// Whether changes that would undo its work have to wait, because one has set it back already.
@@ -44,6 +47,9 @@ pub struct Attempt {
     pub participants: Vec<NodeId>,
     /// What it has been given. The first changeset is known from the start, and may be empty.
     pub changesets: Vec<Changeset>,
+    /// How much of the first changeset it found loaded.
+    #[serde(default)]
+    pub begun: Option<Loaded>,
     /// Whether it has been given its last changeset.
     pub sealed: bool,
     /// How many checkpoints it has recorded.
@@ -57,7 +63,7 @@ pub struct Attempt {
 
 impl Run {
     pub(crate) fn new(id: u64) -> Self {
-        Self { id, closure: None, round: None, setbacks: 0, guarded: false, attempt: None }
+        Self { id, closure: None, round: None, loading: None, setbacks: 0, guarded: false, attempt: None }
     }
 }
 
@@ -121,10 +127,14 @@ impl Catalog {
         let report =
             AttemptReport { id, started_ms: at_ms, from_round, last_round: from_round, ended_by: None };
         self.report_mut(slot).add_attempt(report);
+        let begun = self.run_mut(slot).loading.clone();
         let attempt = Attempt {
             id,
             participants,
-            changesets: vec![self.pending_changes(slot)],
+            changesets: vec![
+                begun.as_ref().map_or_else(|| self.pending_changes(slot), |it| it.changeset.clone()),
+            ],
+            begun: begun.map(|it| it.loaded),
             // The changes of a draft's run are settled when it begins.
             sealed: slot == Side,
             checkpoints: 0,
@@ -264,6 +274,7 @@ impl Catalog {
             (start.as_ref().is_none_or(|it| !it.fixpoint), start.is_none());
         let closure = std::mem::replace(&mut self.run_mut(slot).closure, start);
         self.run_mut(slot).round = None;
+        self.run_mut(slot).loading = None;
         self.drop_closure(closure);
     }
 

@@ -32,7 +32,9 @@ impl Catalog {
             run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
         let mut changesets = run.attempt.iter().flat_map(|attempt| &attempt.changesets);
         let is_loaded = changesets.any(|changeset| changeset.may_load(id, self.batches[id].sequence));
-        let is_lost = is_held && run.round.is_some();
+        let is_begun =
+            run.loading.as_ref().is_some_and(|it| it.changeset.may_load(id, self.batches[id].sequence));
+        let is_lost = (is_held && run.round.is_some()) || is_begun;
         if is_lost || (is_held && run.attempt.is_some()) || is_loaded {
             self.set_back("a batch was withdrawn")?;
         }

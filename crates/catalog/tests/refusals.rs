@@ -451,6 +451,7 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
                 member: NodeId(member),
                 round: 0,
                 changesets_taken: 1,
+                loaded: None,
                 sharing: Some(sharing),
                 fixpoint: true,
                 header: Default::default(),

@@ -23,8 +23,8 @@ use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
 use tessera_conformance::{Case, check_cases, turtle};
-use tessera_engine::Header;
-use tessera_rdf::{Action, ChunkBuilder};
+use tessera_engine::{Changeset, Header};
+use tessera_rdf::{Action, Chunk, ChunkBuilder};
 use tessera_rules::RuleSet;
 use tessera_store::{Flags, Id, Order, Segment, Span};
 
@@ -90,7 +90,7 @@ fn check_nights_under(
         }
         let earlier = Some(closure.clone()).filter(|it| it.header.generation > 0);
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
-        let mut changesets = vec![history.changeset()];
+        let mut changesets = in_portions(history.changeset(), case.seed + night as u64);
         let setting = loop {
             let setting = draw(case, &mut rng);
             let mut checkpoints = setting.run_changesets(&rules, &closure, &changesets)?;
@@ -112,6 +112,17 @@ fn check_nights_under(
         }
     }
     Ok(())
+}
+
+/// Half of all changesets come whole, and the others in up to four portions, some of them empty.
+fn in_portions((changeset, mut chunks): (Changeset, Vec<Chunk>), seed: u64) -> Vec<(Changeset, Vec<Chunk>)> {
+    let (mut rng, mut portions) = (Rng::with_seed(seed), Vec::new());
+    for _ in 2..rng.usize(..6) {
+        let some = chunks.extract_if(.., |_| rng.bool()).collect();
+        portions.push((Changeset { is_partial: true, ..changeset.clone() }, some));
+    }
+    portions.push((changeset, chunks));
+    portions
 }
 
 fn check_history(case: &Case) -> Result<(), String> {

@@ -18,6 +18,7 @@ export async function runPage(status, number) {
     heading(run, status.last_run),
     run.error && failure({ message: run.error }),
     run.restarts && failure({ message: `It keeps starting again from round ${run.restarts.from_round}. The last attempt ended because ${run.restarts.last_cause}` }),
+    run.loading && note(`It has loaded ${count(run.loading.loaded_triples)} of ${count(run.loading.triples)} triples.`),
     figures(run),
     ...contradictions(run.changes),
     columns(

@@ -50,6 +50,8 @@ pub struct Config {
     pub volume_records: usize,
     /// With fewer nodes than this, a packet for every other costs a run less than a second trip over the network.
     pub grid_from: usize,
+    /// The fewest triples for each worker that a run loads between two checkpoints.
+    pub portion_triples: u64,
     /// The least pause between two checks of all local files.
     pub scrub_every: Duration,
     /// Starts a run this long after the last one, if there is anything to do.

@@ -83,12 +83,12 @@ impl Call for SavedRound {
     type Reply = Option<()>;
 }
 
-/// A member has come to a fixpoint and asks for its share of the next changeset.
+/// A member has come to a fixpoint or loaded a portion, and asks for its share of the next.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NextShare {
     pub attempt: JobId,
     pub member: NodeId,
-    pub changeset: u32,
+    pub portion: tessera_catalog::coordinator::Portion,
 }
 
 impl Call for NextShare {

@@ -31,6 +31,8 @@ const RANGES: &str = "ranges";
 const PREDICATE_SIZES: &str = "predicate sizes";
 /// It has no fields, and says that release 0.2 made the index of values.
 const LONG_NUMBERS_UNLISTED: &str = "long numbers unlisted";
+/// It has no fields either.
+const PENDING: &str = "pending";
 
 /// With more blocks than this, a run's predicates are counted once, and not by everyone who opens it.
 const UNCOUNTED_BLOCKS_MAX: usize = 16;
@@ -53,6 +55,8 @@ pub struct Segment {
     pub generation: u64,
     /// Whether it may take [`Flags::ASSERTED`] away from a triple.
     pub retracts: bool,
+    /// Whether its quads and ranges are the engine's notes on changes that have not taken effect. No version has such a segment.
+    pub is_pending: bool,
 }
 
 impl Segment {
@@ -81,6 +85,7 @@ impl Segment {
     }
 
     fn merged(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path, pause: &dyn Fn()) -> Self {
+        assert!(segments.iter().all(|segment| !segment.is_pending), "pending changes are not merged");
         let pause_after = |items: usize| items.is_multiple_of(ITEMS_BETWEEN_PAUSES).then(pause);
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
@@ -116,6 +121,7 @@ impl Segment {
             ranges,
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,
+            is_pending: false,
         }
     }
 
@@ -176,6 +182,9 @@ impl Segment {
         if self.quads.bytes() > 0 {
             self.quads.list_in(out.required(QUADS))?;
         }
+        if self.is_pending {
+            out.required(PENDING);
+        }
         out.finish()
     }
 
@@ -220,6 +229,7 @@ impl Segment {
             ranges: directory.take(RANGES, |it| SortedRun::listed_in(it))?.unwrap_or_default(),
             generation,
             retracts,
+            is_pending: directory.take(PENDING, |_| Some(()))?.is_some(),
         };
         segment.by_subject.predicate_sizes = directory.take(PREDICATE_SIZES, |it| {
             it.coding(0)?;

@@ -7,6 +7,7 @@
 //! It loses what the last one had learnt about troubled nodes, and how long a run has been guarded.
 
 mod avoided;
+mod pace;
 mod reports;
 mod runaway;
 mod sealed_share;
@@ -20,7 +21,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use self::avoided::AvoidedNodes;
-pub use self::reports::{Fault, Saved, Share};
+pub use self::reports::{Fault, Portion, Saved, Share};
 pub use self::runaway::DiskUse;
 pub use self::sealed_share::SealedShare;
 use self::step::LOOK_EVERY;
@@ -60,6 +61,7 @@ pub struct Coordinator {
     slot: Slot,
     term: u64,
     run_every: Option<Duration>,
+    portion_triples: u64,
     avoided: AvoidedNodes,
     answering: Option<BTreeSet<NodeId>>,
     idle_since: Instant,
@@ -92,6 +94,7 @@ impl Coordinator {
             slot,
             term,
             run_every,
+            portion_triples: u64::MAX,
             avoided: AvoidedNodes::default(),
             answering: None,
             idle_since: now,
@@ -108,6 +111,12 @@ impl Coordinator {
     #[must_use]
     pub fn after(self, wait: WaitForHolders) -> Self {
         Self { wait, ..self }
+    }
+
+    /// Has a large changeset loaded in portions, of at least so many `triples` for each worker.
+    #[must_use]
+    pub fn with_portions_of(self, triples: u64) -> Self {
+        Self { portion_triples: triples, ..self }
     }
 
     /// The term in which it leads.
@@ -170,7 +179,7 @@ impl Coordinator {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
         if catalog.term == self.term && catalog.attempt(self.slot).is_some() {
-            self.tracker = Some(AttemptTracker::new(catalog, self.slot, now, at_ms));
+            self.tracker = Some(AttemptTracker::new(catalog, self.slot, self.portion_triples, now, at_ms));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Catalog, Change, Chunk, NodeId, Patch, SealedChanges};
+use crate::{Bundle, Catalog, Change, Chunk, Loaded, NodeId, Patch, SealedChanges};
 
 /// One member has finished a round, and all that it made is fsynced on its partitions' homes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,7 +13,9 @@ pub struct Saved {
     pub round: u32,
     /// How many of the attempt's changesets it includes.
     pub changesets_taken: u32,
-    /// Tells apart the ways to share out the last of those. Two leaders may each have given some members their shares, and
+    /// How much it has of the changeset after those, if any.
+    pub loaded: Option<Loaded>,
+    /// Tells apart the ways to share out what it loaded last. Two leaders may each have given some members their shares, and
     /// done it differently, so that a chunk was loaded twice or never.
     pub sharing: Option<u64>,
     /// Whether nothing is left to derive from those changesets.
@@ -30,12 +32,29 @@ pub struct Saved {
 
 impl Saved {
     pub(super) fn agrees_with(&self, other: &Self) -> bool {
-        (self.changesets_taken, self.fixpoint, &self.header)
-            == (other.changesets_taken, other.fixpoint, &other.header)
+        (self.changesets_taken, self.loaded, self.fixpoint, &self.header)
+            == (other.changesets_taken, other.loaded, other.fixpoint, &other.header)
     }
 }
 
-/// What a member gets of a changeset.
+/// Names a changeset of an attempt, or one portion of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Portion {
+    /// Its number in the attempt.
+    pub changeset: u32,
+    /// What the attempt's last portion said, if that was of this changeset.
+    pub after: Option<Loaded>,
+}
+
+impl Portion {
+    /// The one after it, given what its [`Share`] says is `loaded` then.
+    #[must_use]
+    pub fn next(self, loaded: Option<Loaded>) -> Self {
+        Self { changeset: self.changeset + u32::from(loaded.is_none()), after: loaded }
+    }
+}
+
+/// What a member gets of a portion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Share {
     /// There is such a changeset.
@@ -52,6 +71,8 @@ pub enum Share {
         sealed: SealedChanges,
         /// For [`Saved::sharing`].
         sharing: u64,
+        /// If these are of a portion that is not the last: how much of the changeset is loaded after it.
+        loaded: Option<Loaded>,
     },
     /// The attempt has had its last changeset.
     Finished,

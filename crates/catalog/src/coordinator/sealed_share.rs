@@ -115,6 +115,7 @@ fn the_members_together_get_what_they_would_if_no_record_were_sealed() {
                 forgotten: Vec::new(),
                 sealed: sealed.clone(),
                 sharing: 0,
+                loaded: None,
             };
             let mut own = SealedShare::new(&sealed, member, 3);
             all.iter().for_each(|batch| own.offer(batch));

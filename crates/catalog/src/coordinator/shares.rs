@@ -13,13 +13,17 @@ use crate::{Catalog, Chunk, NodeId, Slot, planted};
 /// The chunks of each member, with their positions in the changeset.
 pub type ChunkShares = BTreeMap<NodeId, Vec<(u32, Chunk)>>;
 
-/// A share for every member. Each chunk of `batches` is in exactly one.
-pub fn share_out(catalog: &Catalog, slot: Slot, members: &[NodeId], batches: &[String]) -> ChunkShares {
+/// The chunks of `batches`, in the order of their positions.
+pub fn chunks_of<'c>(catalog: &'c Catalog, slot: Slot, batches: &[String]) -> Vec<&'c Chunk> {
     let (late, early) = batches.split_at(usize::from(planted("swapped-batches") && batches.len() == 2));
-    let chunks = early.iter().chain(late).flat_map(|batch| catalog.input(slot, batch).1);
-    let chunks = (0..)
+    early.iter().chain(late).flat_map(|batch| catalog.input(slot, batch).1).collect()
+}
+
+/// A share for every member. Each of the `chunks`, whose positions begin at `first`, is in exactly one.
+pub fn share_out(catalog: &Catalog, members: &[NodeId], first: u32, chunks: &[&Chunk]) -> ChunkShares {
+    let chunks = (first..)
         .zip(chunks)
-        .map(|(at, chunk)| ((at, *chunk), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
+        .map(|(at, chunk)| ((at, **chunk), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
     deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect()))
 }
 

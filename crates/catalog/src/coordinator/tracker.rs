@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 
 use super::avoided::AvoidedNodes;
 use super::runaway::DiskUse;
-use super::shares::{ChunkShares, fingerprint, share_out};
+use super::shares::{ChunkShares, chunks_of, fingerprint, share_out};
 use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room};
-use super::{Fault, Observation, Saved, Share, Step, runaway};
-use crate::{Attempt, Catalog, Changeset, Checkpoint, Command, JobId, NodeId, Refusal, Slot, planted};
+use super::{Fault, Observation, Portion, Saved, Share, Step, pace, runaway};
+use crate::{
+    Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, Slot, planted,
+};
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
 const CAUSE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -35,7 +37,10 @@ pub struct AttemptTracker {
     members: Vec<NodeId>,
     /// The reports on the round of the last checkpoint that the catalog has been seen to record, and on those after it.
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
-    changesets: BTreeMap<u32, SharedOut>,
+    /// By the number of the changeset, and how many of its chunks came before in this attempt.
+    portions: BTreeMap<(u32, Option<u32>), SharedOut>,
+    /// The least that a portion has, for all workers together.
+    portion_triples: u64,
     unsaved: UnsavedWork,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
@@ -47,12 +52,16 @@ pub struct AttemptTracker {
     ending: Option<Ending>,
 }
 
-/// A leader shares a changeset out once, so every chunk goes to exactly one member.
+/// A leader shares a portion out once, so every chunk goes to exactly one member.
 struct SharedOut {
     shares: ChunkShares,
     fingerprint: u64,
     /// Where each batch starts, and its sequence number.
     starts: Vec<(u32, u64)>,
+    chunk_count: u32,
+    /// How much of the changeset is loaded before it, and after it unless that is all.
+    before: Loaded,
+    after: Option<Loaded>,
 }
 
 struct Ending {
@@ -62,8 +71,10 @@ struct Ending {
 }
 
 impl AttemptTracker {
-    pub(super) fn new(catalog: &Catalog, slot: Slot, now: Instant, at_ms: u64) -> Self {
+    pub(super) fn new(catalog: &Catalog, slot: Slot, portion_triples: u64, now: Instant, at_ms: u64) -> Self {
         let attempt = catalog.attempt(slot).expect("an attempt is open");
+        let workers =
+            attempt.participants.iter().map(|it| u64::from(catalog.nodes[it].profile.workers)).sum();
         Self {
             slot,
             term: catalog.term,
@@ -71,7 +82,8 @@ impl AttemptTracker {
             members: attempt.participants.clone(),
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
-            changesets: BTreeMap::new(),
+            portions: BTreeMap::new(),
+            portion_triples: portion_triples.saturating_mul(workers),
             faults: Vec::new(),
             disks: BTreeMap::new(),
             had_old_steps: catalog.has_old_large_steps(),
@@ -113,39 +125,65 @@ impl AttemptTracker {
             .get_or_insert(Ending { reason: refusal.to_string(), is_explained: refusal.retry_may_help() });
     }
 
-    /// A member's share of a changeset. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
-    pub fn share(&mut self, catalog: &Catalog, member: NodeId, changeset: u32) -> Option<Share> {
+    /// A member's share of a portion. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
+    pub fn share(&mut self, catalog: &Catalog, member: NodeId, portion: Portion) -> Option<Share> {
         let attempt = catalog.attempt(self.slot).filter(|attempt| attempt.id == self.attempt)?;
-        let Some(Changeset { batches, forgotten, sealed }) = attempt.changesets.get(changeset as usize)
+        let Some(Changeset { batches, forgotten, sealed }) =
+            attempt.changesets.get(portion.changeset as usize)
         else {
             return attempt.sealed.then_some(Share::Finished);
         };
         if planted("shared-out-anew") {
-            self.changesets.clear();
+            self.portions.clear();
         }
         let (sequence, mut next) = (|id: &String| catalog.input(self.slot, id).0, 0);
         let start = |id: &String| {
             let end = next + catalog.input(self.slot, id).1.len() as u32;
             (std::mem::replace(&mut next, end), sequence(id))
         };
-        let share = || {
-            let shares = share_out(catalog, self.slot, &self.members, batches);
-            SharedOut {
-                fingerprint: fingerprint(&shares),
-                shares,
-                starts: batches.iter().map(start).collect(),
+        let key = (portion.changeset, portion.after.map(|loaded| loaded.chunks));
+        if !self.portions.contains_key(&key) {
+            let chunks = chunks_of(catalog, self.slot, batches);
+            let (nothing, begun) =
+                (Loaded::none_of(&chunks), attempt.begun.filter(|_| portion.changeset == 0));
+            let before = portion.after.or(begun).unwrap_or(nothing);
+            if before.chunks_hash != nothing.chunks_hash {
+                self.failed(member, Fault::NeedsRebuild);
+                return None;
             }
-        };
-        let SharedOut { shares, fingerprint, starts } =
-            self.changesets.entry(changeset).or_insert_with(share);
+            // Only the members know the chunks of sealed batches.
+            let after = before.and_a_portion(&chunks, self.portion_triples).filter(|_| sealed.is_empty());
+            let chunks = &chunks[before.chunks as usize..after.map_or(chunks.len(), |it| it.chunks as usize)];
+            let shares = share_out(catalog, &self.members, before.chunks, chunks);
+            let (fingerprint, starts) = (fingerprint(&shares), batches.iter().map(start).collect());
+            self.portions
+                .insert(key, SharedOut { shares, fingerprint, starts, chunk_count: next, before, after });
+        }
+        let SharedOut { shares, fingerprint, starts, chunk_count, after, .. } = &self.portions[&key];
         Some(Share::Chunks {
             chunks: shares[&member].clone(),
             batches: starts.clone(),
-            chunk_count: shares.values().map(|share| share.len() as u32).sum(),
+            chunk_count: *chunk_count,
             sharing: if planted("shared-out-anew") { 0 } else { *fingerprint },
             forgotten: forgotten.iter().map(sequence).collect(),
             sealed: sealed.clone(),
+            loaded: *after,
         })
+    }
+
+    /// How much the members have loaded of a changeset, until a checkpoint has all of it.
+    pub fn loaded(&self, catalog: &Catalog) -> Option<Loaded> {
+        let ((changeset, _), latest) = self.portions.last_key_value()?;
+        (catalog.attempt(self.slot)?.changesets_taken <= *changeset).then_some(latest.before)
+    }
+
+    /// The catalog has just been told how quick the members have been in loading.
+    pub fn speeds_noted(&mut self, catalog: &Catalog) {
+        if let Some(slow) = pace::overloaded_member(catalog, self.slot) {
+            let reason =
+                format!("{} is slower than the others, and gets less of the work", catalog.name(slow));
+            self.ending.get_or_insert(Ending { reason, is_explained: true });
+        }
     }
 
     pub(super) fn unexplained(self) -> Option<String> {
@@ -243,6 +281,7 @@ impl AttemptTracker {
             number: open.checkpoints,
             round,
             changesets_taken: first.changesets_taken,
+            loaded: first.loaded,
             fixpoint: first.fixpoint,
             header: first.header.clone(),
             changes: reports.values().flat_map(|report| report.changes.clone()).collect(),

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Bounds, Records, Volume};
 use crate::refusal::require;
-use crate::{Batch, Catalog, Content, JobId, NewFile, Refusal, Version, planted};
+use crate::{Batch, Catalog, Content, JobId, NewFile, Refusal, Slot, Version, planted};
 
 /// A record counts once more for each so many bytes of its texts.
 const BYTES_PER_RECORD: usize = 1024;
@@ -109,7 +109,9 @@ impl Catalog {
 
     /// Not while a purge or a restore works on the records, or an attempt on the chunks of published batches.
     fn may_seal(&self) -> bool {
-        let mut changesets = self.attempts().flat_map(|attempt| &attempt.changesets);
+        let begun =
+            Slot::ALL.into_iter().filter_map(|slot| Some(&self.run(slot)?.loading.as_ref()?.changeset));
+        let mut changesets = self.attempts().flat_map(|attempt| &attempt.changesets).chain(begun);
         let loads_old_batches = changesets.any(|changeset| {
             let mut ids = changeset.batches.iter().chain(&changeset.forgotten);
             !changeset.sealed.is_empty()

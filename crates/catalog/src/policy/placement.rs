@@ -17,10 +17,10 @@ use crate::{Catalog, ClosureFiles, Command, NodeId, Placement, Slot};
 pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
     let run = catalog.run(slot)?;
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
-    let mut placement = place(catalog, closure, nodes)?;
-    if let Some(closure) = closure {
-        placement = stay_with_the_files(catalog, closure, nodes, &placement);
-    }
+    let mut placement = match closure {
+        Some(closure) => place_with_the_files(catalog, closure, nodes)?,
+        None => place(catalog, None, nodes)?,
+    };
     // Any other placement would end the attempt beside this one, and only the live run may do that.
     if let Some(shared) = closure.map(|it| it.layout).filter(|layout| catalog.is_in_use(*layout)) {
         let current = &catalog.layouts[&shared];
@@ -38,12 +38,12 @@ pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_
 
 /// Moving a partition takes longer than an incremental run's work on it. So an attempt uses the nodes that hold a
 /// partition whole before any that would have to fetch it, and leaves balance to [`rebalance`].
-fn stay_with_the_files(
+pub(crate) fn place_with_the_files(
     catalog: &Catalog,
     closure: &ClosureFiles,
     nodes: &BTreeSet<NodeId>,
-    placement: &Placement,
-) -> Placement {
+) -> Option<Placement> {
+    let placement = place(catalog, Some(closure), nodes)?;
     let mut shares = PartitionShares::of_work(catalog, nodes, placement.homes.len());
     placement.homes.iter().for_each(|homes| shares.add(homes[0], 1.0));
     let holders = |(homes, mut holders): (&Vec<NodeId>, Vec<NodeId>)| {
@@ -60,7 +60,7 @@ fn stay_with_the_files(
         holders
     };
     let holders = Vec::from_iter(placement.homes.iter().zip(catalog.all_servers(closure)).map(holders));
-    Backups::new(catalog, nodes, &Partners::new(catalog, nodes), &holders, &placement.homes).finish()
+    Some(Backups::new(catalog, nodes, &Partners::new(catalog, nodes), &holders, &placement.homes).finish())
 }
 
 /// A command that gives a layout better homes after nodes have joined, gone or begun to drain.

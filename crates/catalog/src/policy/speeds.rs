@@ -28,10 +28,24 @@ pub struct Effort {
 
 /// The command that takes a run's `efforts` into the nodes' speeds, unless the run was too short to tell.
 pub fn note_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
+    weighted_speeds(catalog, efforts, |seconds| seconds / (seconds + TELLING_SECONDS))
+}
+
+/// The same in the middle of a run, for which the earlier ones no longer count.
+pub fn note_present_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
+    weighted_speeds(catalog, efforts, |_| 1.0)
+}
+
+/// `weight` says how much the `efforts` count, given for how many seconds their typical worker was busy.
+fn weighted_speeds(
+    catalog: &Catalog,
+    efforts: &BTreeMap<NodeId, Effort>,
+    weight: fn(f64) -> f64,
+) -> Option<Command> {
     let working = || efforts.iter().filter(|(_, effort)| effort.work > 0.0 && effort.busy_seconds > 0.0);
     let seconds = median(working().map(|(_, effort)| effort.busy_seconds));
     let typical = median(working().map(|(_, effort)| effort.work / effort.busy_seconds));
-    let weight = seconds / (seconds + TELLING_SECONDS);
+    let weight = weight(seconds);
     let speed = |(node, effort): (&NodeId, &Effort)| {
         let measured = 100.0 * effort.work / effort.busy_seconds / typical;
         let known = f64::from(catalog.nodes.get(node)?.speed_percent);

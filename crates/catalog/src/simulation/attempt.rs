@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::leader::{ask, share, tell};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
-use crate::coordinator::{DiskUse, Fault, Saved, SealedShare, Share};
+use crate::coordinator::{DiskUse, Fault, Portion, Saved, SealedShare, Share};
 use crate::{Bundle, Catalog, Change, Chunk, FileId, JobId, NodeId, Patch, Slot};
 
 pub const DEPTH: u32 = 3;
@@ -26,7 +26,7 @@ pub async fn take_part(world: World) {
                 lists: start.checkpointed(Slot::Live).partitions.clone(),
                 bundled: Vec::new(),
                 round: start.next_round(Slot::Live),
-                changesets_taken: 0,
+                next: Portion::default(),
                 sharings: BTreeMap::new(),
                 files_made: 0,
                 forgotten: Vec::new(),
@@ -46,7 +46,7 @@ struct Members {
     /// The facts that are in no partition's list of files yet.
     bundled: Vec<Fact>,
     round: u32,
-    changesets_taken: u32,
+    next: Portion,
     sharings: BTreeMap<NodeId, u64>,
     files_made: u64,
     /// The batches whose facts the next round takes out.
@@ -82,12 +82,14 @@ impl Members {
             delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
             self.lists.iter_mut().for_each(Vec::clear);
         }
-        while let Some((chunks, forgotten)) = self.next_changeset().await {
+        while let (is_first_changeset, Some((chunks, forgotten))) =
+            (self.next.changeset == 0, self.next_portion().await)
+        {
             let catalog = world.whole();
             let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
             self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
-            let is_first = self.changesets_taken == 0 && (is_new || facts.is_empty());
+            let is_first = is_first_changeset && (is_new || facts.is_empty());
             for chunk in chunks {
                 read(chunk.file)?;
                 let catalog = world.catalog();
@@ -116,7 +118,11 @@ impl Members {
                     depth: 0,
                 }));
             }
-            self.changesets_taken += 1;
+            if self.next.after.is_some() {
+                self.round(&delta).await;
+                delta = delta.iter().filter_map(deeper).collect();
+                continue;
+            }
             while !self.round(&delta).await {
                 delta = delta.iter().filter_map(deeper).collect();
             }
@@ -138,10 +144,10 @@ impl Members {
     }
 
     /// The chunks in all the members' shares, for which each asks in its own time, and the batches to forget.
-    async fn next_changeset(&mut self) -> Option<(Vec<Chunk>, Vec<u64>)> {
-        let (mut chunks, mut to_forget) = (Vec::new(), Vec::new());
+    async fn next_portion(&mut self) -> Option<(Vec<Chunk>, Vec<u64>)> {
+        let (mut chunks, mut to_forget, portion) = (Vec::new(), Vec::new(), self.next);
         for (place, member) in self.members.iter().enumerate() {
-            let mut share = share(&self.world, self.id, *member, self.changesets_taken).await?;
+            let mut share = share(&self.world, self.id, *member, portion).await?;
             if let Share::Chunks { sealed, .. } = share.clone() {
                 let (catalog, mut own) =
                     (self.world.catalog(), SealedShare::new(&sealed, place, self.members.len()));
@@ -153,7 +159,8 @@ impl Members {
                 own.add_to(&mut share);
             }
             match share {
-                Share::Chunks { chunks: share, forgotten, sharing, .. } => {
+                Share::Chunks { chunks: share, forgotten, sharing, loaded, .. } => {
+                    self.next = portion.next(loaded);
                     self.sharings.insert(*member, sharing);
                     chunks.extend(share.into_iter().map(|(_, chunk)| chunk));
                     to_forget = forgotten;
@@ -164,6 +171,9 @@ impl Members {
                 give_way().await;
             }
         }
+        // Here each portion takes effect at once, so only the first may forget.
+        let begun = self.start.attempt(Slot::Live)?.begun.filter(|_| portion.changeset == 0);
+        to_forget.retain(|_| portion.after.or(begun).is_none());
         Some((chunks, to_forget))
     }
 
@@ -182,9 +192,10 @@ impl Members {
             let saved = Saved {
                 member,
                 round: self.round,
-                changesets_taken: self.changesets_taken,
+                changesets_taken: self.next.changeset,
+                loaded: self.next.after,
                 sharing: self.sharings.get(&member).copied(),
-                fixpoint: new.is_empty(),
+                fixpoint: new.is_empty() && self.next.after.is_none(),
                 header: Patch::between(&[], b"header"),
                 changes: changes.iter().filter(|change| change.holders[0] == member).cloned().collect(),
                 bundle,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::world::{World, give_way};
-use crate::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
+use crate::coordinator::{AttemptTracker, Coordinator, Observation, Portion, Share, Step};
 use crate::{Catalog, Command, JobId, NodeId, Slot};
 
 /// The coordinator of the latest term, with its copy of the catalog.
@@ -15,6 +15,7 @@ pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 pub async fn coordinate(world: World, term: u64) {
     world.apply(Command::Elected { term }).unwrap();
     let coordinator = Coordinator::new(Slot::Live, term, Some(Duration::ZERO), world.now());
+    let coordinator = coordinator.with_portions_of(if term.is_multiple_of(2) { 0 } else { u64::MAX });
     let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
     if world.catalog().term == term {
         world.state().coordinator = Some(handle.clone());
@@ -102,9 +103,10 @@ pub async fn tell(
     }
 }
 
-pub async fn share(world: &World, attempt: JobId, member: NodeId, changeset: u32) -> Option<Share> {
+pub async fn share(world: &World, attempt: JobId, member: NodeId, portion: Portion) -> Option<Share> {
+    let changeset = portion.changeset;
     loop {
-        match ask(world, attempt, |tracker, view| (tracker.term(), tracker.share(view, member, changeset)))
+        match ask(world, attempt, |tracker, view| (tracker.term(), tracker.share(view, member, portion)))
             .await?
         {
             (_, Some(share)) => return Some(share),

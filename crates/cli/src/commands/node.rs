@@ -96,6 +96,9 @@ pub struct Args {
     /// same on all nodes
     #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
     grid_from: usize,
+    /// The fewest triples for each worker that a run loads between two checkpoints. The leader's setting counts
+    #[arg(long, env = "TESSERA_PORTION_TRIPLES", value_name = "N", default_value_t = 8_000_000)]
+    portion_triples: u64,
     /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
     scrub_every: Duration,
@@ -213,6 +216,7 @@ impl Args {
             collect_after: self.collect_after,
             volume_records: self.volume_records.get().into(),
             grid_from: self.grid_from,
+            portion_triples: self.portion_triples,
             scrub_every: self.scrub_every,
             run_every: self.run_every,
         })

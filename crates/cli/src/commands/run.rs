@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tessera_api::{Round, Run, RunState};
+use tessera_api::{Loading, Round, Run, RunState};
 use tessera_client::Client;
 
 use crate::connection::DraftConnection;
@@ -91,7 +91,13 @@ pub fn follow(
             progress.line(format!("run {run} waits for {what}"));
         }
         waiting_for.clone_from(&report.waiting_for);
-        progress.show(format!("run {run}: round {}", report.round), None);
+        match report.loading {
+            Some(Loading { loaded_triples, triples }) => progress.show(
+                format!("run {run}: loading {} triples", count(triples)),
+                Some(loaded_triples as f64 / triples.max(1) as f64),
+            ),
+            None => progress.show(format!("run {run}: round {}", report.round), None),
+        }
     })?;
     if report.unfinished_purge {
         progress.line(super::status::UNFINISHED_PURGE);

@@ -16,12 +16,15 @@ pub struct Changeset {
     pub batches: Vec<(u32, u64)>,
     /// The batches whose changes the closure is to forget first, in order.
     pub forgotten: Vec<u64>,
+    /// Whether only a *portion* of its chunks comes now. Those take a round that adds no triple, and whose header is that of a fixpoint.
+    /// The next changeset must then be this one again with further chunks, also for an execution that starts from that round.
+    pub is_partial: bool,
 }
 
 impl Changeset {
     /// All chunks are of the batch with this number.
     pub fn of_one_batch(sequence: u64) -> Self {
-        Self { batches: vec![(0, sequence)], forgotten: Vec::new() }
+        Self { batches: vec![(0, sequence)], ..Self::default() }
     }
 
     /// The place in the changeset of the first operation of the chunk at `position`.

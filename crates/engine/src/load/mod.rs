@@ -17,7 +17,7 @@ use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, S
 
 use self::{
     gains::send_gains,
-    graphs::{ChangeOutbox, Netted, move_quads},
+    graphs::{ChangeOutbox, Netted, Pending, move_quads},
     numbering::NumberedChunk,
 };
 #[cfg(feature = "fuzzing")]
@@ -41,6 +41,8 @@ pub(crate) enum Loaded {
     Gained(Candidates),
     /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads.
     Lost { triples: Vec<SortedRun>, on_all_workers: u64 },
+    /// Nothing yet, since further portions are to come.
+    Partly,
 }
 
 /// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
@@ -51,7 +53,6 @@ pub(crate) fn load(
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Result<Loaded, Error> {
-    let earlier_hubs = store.layout.input_hubs.clone();
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
     let (mut loaded, layout, is_new) = (0, store.layout.clone(), store.generation == 0);
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
@@ -59,12 +60,23 @@ pub(crate) fn load(
     if store.execution.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
-        move_quads(layout.input_hubs.difference(&earlier_hubs), store, exchange);
+        if changeset.is_partial {
+            let mut received = changes.finish(exchange);
+            (0..store.partitions.len()).for_each(|place| received.put_aside(place, store));
+            (statistics.derived, statistics.shipped) = (loaded, loaded);
+            return Ok(Loaded::Partly);
+        }
+        let mut earlier =
+            Vec::from_iter((0..store.partitions.len()).map(|place| Pending::take(place, store)));
+        earlier.iter_mut().for_each(|earlier| changes.resume(earlier, exchange));
+        move_quads(store, exchange);
         let mut received = changes.finish(exchange);
-        for place in 0..store.partitions.len() {
+        for (place, mut earlier) in earlier.into_iter().enumerate() {
             received.store_moved(place, store);
             let stored = &store.partitions[place].stored;
-            let aliases = take_aliases(&mut received.aliases, stored.index, store.execution);
+            let mut aliases = take_aliases(&mut received.aliases, stored.index, store.execution);
+            aliases.segments.append(&mut earlier.aliases.segments);
+            let changeset = (changeset, earlier);
             let takes_over = is_new && stored.quads().within(Span::ALL).next().is_some();
             let Netted { mut quads, lost } = match takes_over {
                 true => received.net(changeset, stored, &mut |_| {}),

@@ -45,6 +45,18 @@ impl Store<'_> {
         quads
     }
 
+    /// Leaves the partition at `place` with nothing that could not be saved, in the middle of loading.
+    pub fn file_loaded(&mut self, place: usize) {
+        let mut segment = Segment { dictionary: self.take_new_terms(place), ..Segment::default() };
+        if self.generation == 0 && !self.partitions[place].stored.segments.iter().any(|it| it.is_pending) {
+            self.renew_quads(place);
+            segment.quads = self.take_new_quads(place, &SortedRun::default(), true);
+        }
+        if !segment.dictionary.sequences().is_empty() || segment.quads.bytes() > 0 {
+            self.push_loaded(place, segment);
+        }
+    }
+
     /// Makes new quads of all that the partition at `place` has, since it has no entries yet.
     pub fn renew_quads(&mut self, place: usize) {
         let owned = &mut self.partitions[place];
@@ -52,6 +64,6 @@ impl Store<'_> {
             let Segment { quads, .. } = Arc::make_mut(segment);
             owned.new_quads.runs.push(mem::take(quads));
         }
-        owned.drop_empty_segments();
+        owned.remove_segments(|segment| segment.bytes() == 0);
     }
 }

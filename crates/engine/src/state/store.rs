@@ -92,11 +92,13 @@ impl OwnedPartition {
         }
     }
 
-    pub(super) fn drop_empty_segments(&mut self) {
-        for count in [&mut self.at_start, &mut self.inherited] {
-            *count = self.stored.segments[..*count].iter().filter(|segment| segment.bytes() > 0).count();
+    /// Takes out some segments, which must have no entries.
+    pub fn remove_segments(&mut self, goes: impl Fn(&Segment) -> bool) -> Vec<Arc<Segment>> {
+        let filtered = self.filter.as_mut().map(|(first, _)| first);
+        for count in [&mut self.at_start, &mut self.inherited].into_iter().chain(filtered) {
+            *count = self.stored.segments[..*count].iter().filter(|segment| !goes(segment)).count();
         }
-        self.stored.segments.retain(|segment| segment.bytes() > 0);
+        self.stored.segments.extract_if(.., |segment| goes(segment)).collect()
     }
 
     fn terms(&self) -> &Partition {
@@ -170,7 +172,7 @@ impl<'a> Store<'a> {
         let mut partitions = Vec::new();
         for index in execution.partitions_of(worker) {
             let mut segments = host.segments(index).map_err(Error::Host)?;
-            if execution.start.generation == 0 {
+            if execution.start.generation == 0 && !segments.iter().any(|segment| segment.is_pending) {
                 segments =
                     segments.iter().filter_map(|segment| segment.terms_and_quads()).map(Arc::new).collect();
             }
@@ -308,7 +310,7 @@ impl<'a> Store<'a> {
     }
 
     /// Frees the room of something that was [fitted](Self::fit).
-    pub(super) fn give_back(&mut self, bytes: u64) {
+    pub fn give_back(&mut self, bytes: u64) {
         self.room_bytes = (self.room_bytes + bytes).min(self.execution.budget().segment_bytes);
     }
 

@@ -169,6 +169,10 @@ impl<'a> Worker<'a> {
             self.started = Instant::now();
             let candidates = match self.timed(LOAD, |worker| worker.load(changeset))? {
                 Loaded::Gained(candidates) => candidates,
+                Loaded::Partly => {
+                    self.end_round(false)?;
+                    continue;
+                }
                 Loaded::Lost { triples, on_all_workers } => {
                     let deletion =
                         self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
@@ -286,7 +290,8 @@ impl<'a> Worker<'a> {
 
     fn header(&mut self, changed: bool) -> Header {
         let mut unsettled = self.program.unsettled();
-        let fixpoint = !changed && unsettled.is_empty() && !self.upper.is_under_way();
+        let fixpoint =
+            !changed && (unsettled.is_empty() || self.store.generation == 0) && !self.upper.is_under_way();
         let triples = self.replicated.cardinalities.total.all();
         if fixpoint && triples > 2 * self.first_triples {
             let all = self.exchange.complete(Sum(self.earlier_work + self.statistics.work));

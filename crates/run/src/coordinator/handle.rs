@@ -89,7 +89,10 @@ impl CoordinatorHandle {
             node,
             |it: &Progress| it.0,
             async |handle, node, Progress(attempt)| {
-                handle.with(attempt, |_, statistics| statistics.details(&node.consensus.local()))
+                handle.with(attempt, |tracker, statistics| {
+                    let catalog = node.consensus.local();
+                    statistics.details(&catalog, tracker.loaded(&catalog))
+                })
             },
         );
         handles
@@ -130,7 +133,7 @@ impl CoordinatorHandle {
                 statistics.fill_in(checkpoint)
             }
             (Step::Propose(Command::Publish { details, .. }), Some(statistics)) => {
-                *details = statistics.details(catalog)
+                *details = statistics.details(catalog, None)
             }
             _ => {}
         }
@@ -162,6 +165,16 @@ impl CoordinatorHandle {
         policy::note_speeds(catalog, &self.current.lock().as_ref()?.1.as_ref()?.efforts)
     }
 
+    /// After the checkpoint of a portion, records how quick the members have been. That may end the attempt.
+    pub async fn note_speeds_of_loading(&self, node: &Node) -> Option<()> {
+        let (catalog, attempt) = (node.consensus.local(), (*self.tracked.borrow())?);
+        catalog.run(self.slot)?.loading.as_ref()?;
+        let speeds =
+            self.with(attempt, |_, statistics| policy::note_present_speeds(&catalog, &statistics.efforts))??;
+        node.consensus.propose(speeds).await.ok()?;
+        self.with(attempt, |tracker, _| tracker.speeds_noted(&node.consensus.local()))
+    }
+
     pub fn answering(&self, nodes: BTreeSet<NodeId>) {
         self.current.lock().as_mut().expect("this node leads").0.answering(nodes);
     }
@@ -172,15 +185,15 @@ impl CoordinatorHandle {
         }
     }
 
-    async fn share(&self, node: &Node, NextShare { attempt, member, changeset }: NextShare) -> Option<Share> {
+    async fn share(&self, node: &Node, NextShare { attempt, member, portion }: NextShare) -> Option<Share> {
         let share =
-            || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, changeset));
+            || self.with(attempt, |tracker, _| tracker.share(&node.consensus.local(), member, portion));
         if let Some(share) = share()? {
             return Some(share);
         }
         let _turn = self.asking.lock().await;
         if share()?.is_none() {
-            let term = self.term()?;
+            let (term, changeset) = (self.term()?, portion.changeset);
             node.consensus.propose(Command::NextChangeset { term, attempt, changeset }).await.ok()?;
         }
         share()?

@@ -45,7 +45,8 @@ async fn coordinate_in_each_term(node: Arc<Node>, handle: Arc<CoordinatorHandle>
         let Some(term) = term else { return };
         // The lead may have lapsed and come back within one term. The members do not repeat their reports then.
         if handle.term() != Some(term) {
-            handle.set(Some(Coordinator::new(slot, term, node.config.run_every, Instant::now()).after(wait)));
+            let coordinator = Coordinator::new(slot, term, node.config.run_every, Instant::now());
+            handle.set(Some(coordinator.with_portions_of(node.config.portion_triples).after(wait)));
         }
         tokio::select! {
             () = coordinate(&node, &handle) => {}
@@ -132,7 +133,10 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
                 _ = node.consensus.propose(speeds).await;
             }
         }
-        Ok(_) if is_checkpoint => failpoint("checkpoint-after-commit"),
+        Ok(_) if is_checkpoint => {
+            failpoint("checkpoint-after-commit");
+            handle.note_speeds_of_loading(node).await;
+        }
         Ok(_) => {}
         Err(error) => {
             tracing::warn!(%error, "the coordinator is held up");

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tessera_api::{Load, Phase};
+use tessera_api::{Load, Loading, Phase};
 use tessera_catalog::policy::{Effort, median};
-use tessera_catalog::{Catalog, Checkpoint, NodeId, Round, RuleCounts, Slot};
+use tessera_catalog::{Catalog, Checkpoint, Loaded, NodeId, Round, RuleCounts, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
@@ -113,7 +113,7 @@ impl AttemptStatistics {
     }
 
     /// The parts of the run's report that the catalog does not keep, as JSON.
-    pub fn details(&self, catalog: &Catalog) -> String {
+    pub fn details(&self, catalog: &Catalog, loaded: Option<Loaded>) -> String {
         let rest = (self.started.elapsed().as_secs_f64() - self.spent_seconds()).max(0.0);
         let phases = self.phase_seconds.iter().copied().chain([("finish", rest)]);
         let load =
@@ -123,6 +123,7 @@ impl AttemptStatistics {
         let details = tessera_api::Run {
             work_max_over_mean: Load::max_over_mean(&load),
             load,
+            loading: loaded.map(|it| Loading { loaded_triples: it.triples, triples: it.all_triples }),
             phases: phases.map(|(phase, seconds)| Phase { phase: phase.to_owned(), seconds }).collect(),
             peak_memory_bytes: self.peak_memory_bytes,
             written_bytes: self.written_bytes,

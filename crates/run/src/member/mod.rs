@@ -43,8 +43,8 @@ struct Member {
     /// To the reasoning process.
     orders: UnboundedSender<Order>,
     pace: Mutex<Pace>,
-    /// For each changeset that it has been given, how that was [shared out](tessera_catalog::coordinator::Saved::sharing).
-    sharings: Mutex<Vec<u64>>,
+    /// For each portion that it has been given, how that was [shared out](tessera_catalog::coordinator::Saved::sharing), and which comes next.
+    sharings: Mutex<Vec<(u64, tessera_catalog::coordinator::Portion)>>,
     /// The latest from the reasoning process.
     measurement: watch::Sender<Option<Measurement>>,
     /// Whether to check all segments before they are used. Where one file was bad more may be, and to

@@ -79,10 +79,25 @@ impl Member {
         }
         let RoundState { header, fixpoint, changesets_taken } = state;
         let bundle = bundle.map(|(bundle, _)| bundle);
-        let sharing = changesets_taken.checked_sub(1).map(|last| self.sharings.lock()[last as usize]);
+        // To the engine each portion is a changeset, which ends in a fixpoint.
+        let (sharing, next) =
+            changesets_taken.checked_sub(1).map(|last| self.sharings.lock()[last as usize]).unzip();
+        let (changesets_taken, loaded) = next.map_or((0, None), |next| (next.changeset, next.after));
+        let fixpoint = fixpoint && loaded.is_none();
         let member = self.id;
         Ok((
-            Saved { member, round, changesets_taken, sharing, fixpoint, header, changes, bundle, lines },
+            Saved {
+                member,
+                round,
+                changesets_taken,
+                loaded,
+                sharing,
+                fixpoint,
+                header,
+                changes,
+                bundle,
+                lines,
+            },
             costs,
         ))
     }

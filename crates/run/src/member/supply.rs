@@ -3,6 +3,7 @@
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
+use tessera_catalog::coordinator::Portion;
 use tessera_engine::Changeset;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
@@ -72,15 +73,20 @@ impl Member {
         mut changesets_wanted: UnboundedReceiver<u32>,
         mut chunks_wanted: UnboundedReceiver<()>,
     ) -> Result<(), Fault> {
-        while let Some(changeset) = changesets_wanted.recv().await {
-            let mut share = self.ask(&NextShare { attempt: self.attempt, member: self.id, changeset }).await;
+        let mut portion = Portion::default();
+        while changesets_wanted.recv().await.is_some() {
+            let mut share = self.ask(&NextShare { attempt: self.attempt, member: self.id, portion }).await;
             self.add_sealed_batches(&mut share).await.map_err(|error| Fault::Lacks(error.to_string()))?;
-            let Share::Chunks { chunks: ids, batches, forgotten, sharing, .. } = share else {
+            let Share::Chunks { chunks: ids, batches, forgotten, sharing, loaded, .. } = share else {
                 self.order(Order::Changeset(None));
                 break;
             };
-            self.sharings.lock().push(sharing);
-            self.order(Order::Changeset(Some((Changeset { batches, forgotten }, ids.len()))));
+            portion = portion.next(loaded);
+            self.sharings.lock().push((sharing, portion));
+            self.order(Order::Changeset(Some((
+                Changeset { batches, forgotten, is_partial: loaded.is_some() },
+                ids.len(),
+            ))));
             // Each read is a task, so that it goes on while this one waits for the workers.
             let start = |(position, id)| {
                 let node = self.node.clone();

@@ -15,6 +15,7 @@
 mod messages;
 mod net;
 mod outbox;
+mod pending;
 mod received;
 mod short;
 mod sorted;
@@ -26,5 +27,6 @@ pub(crate) use self::{
     messages::ALIASES,
     net::Netted,
     outbox::{ChangeOutbox, move_quads},
+    pending::Pending,
     received::take_aliases,
 };

@@ -1,17 +1,19 @@
 //! Sends changes to the partitions that keep the graphs of their triples.
 
+use std::cell::LazyCell;
+
 use tessera_rdf::Action;
-use tessera_store::{Change, Entry, Id, Layout, Quad, QuadWriter, Segment, Span, Stamp};
+use tessera_store::{Change, Entry, Id, Layout, Order, Quad, QuadReader, QuadWriter, Segment, Span, Stamp};
 
 use super::{
-    Received,
+    Pending, Received,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
     short::{Abbreviations, ShortQuad},
 };
 use crate::{
     dataflow::{Address, Channel, Exchange, Outbox},
     execution::Changeset,
-    load::numbering::NumberedChunk,
+    load::{Numbered, numbering::NumberedChunk},
     state::Store,
 };
 
@@ -49,16 +51,48 @@ impl<'a> ChangeOutbox<'a> {
             };
             let stamp = Stamp::new(time, change);
             for positions in triples {
-                let [subject, predicate, object] = positions.map(|position| ids[position as usize]);
-                let triple = Entry::new(predicate.0, subject.0, object.0);
-                let partition = self.quads.push(exchange, Quad { triple, graph, stamp });
-                if triple != Entry::new(predicate.1, subject.1, object.1) {
-                    for (id, other) in
-                        [subject, predicate, object].into_iter().filter(|(id, other)| id != other)
-                    {
-                        self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, other));
-                    }
+                self.push_one(exchange, positions.map(|position| ids[position as usize]), (graph, stamp));
+            }
+        }
+    }
+
+    /// Takes in the clearings of a partition's `earlier` portions, and sends on those of their changes whose subject has become a hub.
+    pub fn resume(&mut self, earlier: &mut Pending, exchange: &mut Exchange) {
+        let (here, layout) = (earlier.aliases.index, self.quads.layout);
+        // Every partition has them all.
+        if here == 0 {
+            self.clearings.append(&mut earlier.clearings);
+        }
+        if earlier.changes.is_empty() || layout.input_hubs.iter().all(|hub| hub.partition() != here) {
+            return;
+        }
+        let (mut changes, mut leaving) = (QuadReader::new(&earlier.changes).peekable(), Vec::new());
+        let mut staying = QuadWriter::new(Some(&exchange.execution.tuning.scratch));
+        while let Some(change) = changes.next() {
+            match layout.graphs_partition(change.triple) == here {
+                true => staying.push(change),
+                false => leaving.push(change),
+            }
+            if leaving.len() * size_of::<Quad>() >= exchange.budget.wave_bytes || changes.peek().is_none() {
+                let terms = Vec::from_iter(leaving.iter().flat_map(|it| it.triple.triple(Order::BySubject)));
+                let numbered =
+                    Vec::from_iter(terms.iter().copied().zip(earlier.aliases.representatives(&terms)));
+                for (Quad { graph, stamp, .. }, terms) in leaving.drain(..).zip(numbered.as_chunks().0) {
+                    self.push_one(exchange, *terms, (graph, stamp));
                 }
+            }
+        }
+        earlier.changes = vec![staying.finish()];
+    }
+
+    #[inline(always)]
+    fn push_one(&mut self, exchange: &mut Exchange, terms: [Numbered; 3], (graph, stamp): (Id, Stamp)) {
+        let [subject, predicate, object] = terms;
+        let triple = Entry::new(predicate.0, subject.0, object.0);
+        let partition = self.quads.push(exchange, Quad { triple, graph, stamp });
+        if (subject.0 != subject.1) | (predicate.0 != predicate.1) | (object.0 != object.1) {
+            for (id, other) in terms.into_iter().filter(|(id, other)| id != other) {
+                self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, other));
             }
         }
     }
@@ -77,16 +111,15 @@ impl<'a> ChangeOutbox<'a> {
     }
 }
 
-/// Records the `new_hubs` of the input that this worker owns, and sends the quads that it has of them to their new places.
-pub(crate) fn move_quads<'a>(
-    new_hubs: impl Iterator<Item = &'a Id> + Clone,
-    store: &mut Store,
-    exchange: &mut Exchange,
-) {
+/// Records the new hubs of the input that this worker owns, and sends the quads that it has of them to their new places.
+pub(crate) fn move_quads(store: &mut Store, exchange: &mut Exchange) {
     for place in 0..store.partitions.len() {
         let (stored, layout) = (&store.partitions[place].stored, &store.layout);
-        let mut own = new_hubs.clone().filter(|hub| hub.partition() == stored.index).peekable();
-        if own.peek().is_none() {
+        let recorded = LazyCell::new(|| stored.input_hubs());
+        let is_new = |hub: &&Id| hub.partition() == stored.index && recorded.binary_search(hub).is_err();
+        let own = Vec::from_iter(layout.input_hubs.iter().filter(is_new));
+        drop(recorded);
+        if own.is_empty() {
             continue;
         }
         let mut moved = QuadOutbox::new(MOVED, layout, exchange);
@@ -98,7 +131,7 @@ pub(crate) fn move_quads<'a>(
             }
         }
         moved.flush(exchange);
-        own.for_each(|&hub| left_behind.push(Quad::of_input_hub(hub)));
+        own.into_iter().for_each(|&hub| left_behind.push(Quad::of_input_hub(hub)));
         store.push_loaded(place, Segment { quads: left_behind.finish(), ..Segment::default() });
     }
 }

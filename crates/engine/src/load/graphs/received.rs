@@ -10,6 +10,7 @@ use tessera_store::{
 use super::{
     messages::Changes,
     net::{Clearings, Netted, net},
+    pending::{Pending, put_aside},
     short::{Abbreviations, ShortQuad},
     sorted::{STRETCH_QUADS, SortedChanges},
 };
@@ -60,10 +61,24 @@ impl<'a> Received<'a> {
         store.push_loaded(place, Segment { quads, ..Segment::default() });
     }
 
+    /// Keeps all that a portion has brought to the partition at `place`, in segments.
+    pub fn put_aside(&mut self, place: usize, store: &mut Store) {
+        store.file_loaded(place);
+        let index = store.partitions[place].stored.index;
+        let messages = self.changes.take(Address::Partition(index));
+        let scratch = self.scratch_for(packed_bytes(&messages));
+        let changes = self.sort(messages, Vec::new(), |sorted| run_of(sorted, scratch));
+        put_aside(
+            (changes, &take_aliases(&mut self.aliases, index, self.execution), &self.clearings),
+            place,
+            store,
+        );
+    }
+
     /// What the changes to one of the worker's partitions come to. Tells `gain` each triple that gains its first graph.
     pub fn net(
         &mut self,
-        changeset: &Changeset,
+        (changeset, earlier): (&Changeset, Pending),
         stored: &Partition,
         gain: &mut dyn FnMut(&[Quad]),
     ) -> Netted {
@@ -73,7 +88,8 @@ impl<'a> Received<'a> {
             (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
             (!changeset.forgotten.is_empty()).then(|| stored.quads().only_at(&changeset.forgotten)),
         ];
-        let changes = Vec::from_iter(touched.into_iter().flatten().map(|it| self.mark(it, stored)));
+        let marks = touched.into_iter().flatten().map(|it| self.mark(it, stored));
+        let changes = Vec::from_iter(marks.chain(earlier.changes));
         let scratch =
             self.scratch_for(changes.iter().map(QuadRun::bytes).sum::<u64>() + packed_bytes(&messages));
         self.sort(messages, changes, |sorted| {

@@ -1,0 +1,36 @@
+//! Gives a slow member less of a long run, as soon as the first portions have shown how quick each is.
+//!
+//! Most of the work goes by partition, and an attempt cannot move one. But a new attempt loses only part of a portion, and a
+//! partition that goes to its backup needs no copying. See journal/portions.md.
+
+use std::collections::BTreeMap;
+
+use crate::{Catalog, NodeId, Placement, Slot, policy};
+
+/// A new attempt must promise to take no more than this part of the time.
+const TIME_AFTER_MOVING_MAX: f64 = 0.8;
+/// A run that has had so many attempts keeps its placement, so that speeds which swing cannot hold it up.
+const ATTEMPTS_MAX: usize = 4;
+
+/// The member that holds up the others, if a new attempt would give it so much less that this is worth it.
+pub(super) fn overloaded_member(catalog: &Catalog, slot: Slot) -> Option<NodeId> {
+    let run = catalog.run(slot).filter(|run| slot == Slot::Live && run.loading.is_some())?;
+    (catalog.report(run.id)?.attempts.len() < ATTEMPTS_MAX).then_some(())?;
+    let closure = catalog.checkpointed(slot);
+    let present = &catalog.layouts[&closure.layout];
+    let (member, time) = slowest(catalog, present)?;
+    let (_, time_after) =
+        slowest(catalog, &policy::place_with_the_files(catalog, closure, &present.nodes())?)?;
+    (time_after < TIME_AFTER_MOVING_MAX * time).then_some(member)
+}
+
+/// The node that takes longest over its partitions, and a measure of that time.
+fn slowest(catalog: &Catalog, placement: &Placement) -> Option<(NodeId, f64)> {
+    let mut counts = BTreeMap::<NodeId, u32>::new();
+    placement.homes.iter().for_each(|homes| *counts.entry(homes[0]).or_default() += 1);
+    let time = |(id, partitions): (NodeId, u32)| {
+        let node = &catalog.nodes[&id];
+        (id, f64::from(partitions.div_ceil(node.profile.workers)) / f64::from(node.speed_percent.max(1)))
+    };
+    counts.into_iter().map(time).max_by(|a, b| a.1.total_cmp(&b.1))
+}

@@ -1,0 +1,58 @@
+//! A large changeset is loaded in *portions*, each of which ends in a checkpoint.
+//!
+//! Invariant: while a run's checkpoint has only part of a changeset, each attempt begins with that same changeset, and is given the
+//! chunks that the checkpoint lacks. The closure counts the changeset's batches only once it has them whole.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Changeset, Chunk};
+
+/// With more, the terms of each would be looked for in too many dictionaries.
+const PORTIONS_MAX: u64 = 8;
+
+/// The changeset that a run's checkpoint has in part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loading {
+    /// All of it.
+    pub changeset: Changeset,
+    /// How much of it the checkpoint has.
+    pub loaded: Loaded,
+}
+
+/// The first chunks of a changeset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loaded {
+    /// How many.
+    pub chunks: u32,
+    /// Their triples.
+    pub triples: u64,
+    /// Those of all its chunks.
+    pub all_triples: u64,
+    /// A hash of the list of all its chunks. A batch that is refilled may be cut in other places, and the count then means nothing.
+    pub chunks_hash: u64,
+}
+
+impl Loaded {
+    /// None of these `chunks`.
+    pub(crate) fn none_of(chunks: &[&Chunk]) -> Self {
+        let listed = chunks.iter().flat_map(|chunk| [chunk.file.job.0, chunk.file.number, chunk.triples]);
+        let chunks_hash = xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(listed.flat_map(u64::to_le_bytes)));
+        Self {
+            chunks: 0,
+            triples: 0,
+            all_triples: chunks.iter().map(|chunk| chunk.triples).sum(),
+            chunks_hash,
+        }
+    }
+
+    /// With one more portion, unless that is the last. Portions are about equal, and have about `triples_min` or more.
+    pub(crate) fn and_a_portion(mut self, chunks: &[&Chunk], triples_min: u64) -> Option<Self> {
+        let portions = (self.all_triples / triples_min.max(1)).min(PORTIONS_MAX);
+        let end = (1..portions).map(|it| self.all_triples * it / portions).find(|&end| end > self.triples)?;
+        while self.triples < end {
+            self.triples += chunks[self.chunks as usize].triples;
+            self.chunks += 1;
+        }
+        (self.triples < self.all_triples).then_some(self)
+    }
+}
