@@ -11,6 +11,9 @@ use super::process::Process;
 
 /// What a night takes for each triple that it loads.
 const BYTES_PER_TRIPLE: u64 = 800;
+/// What each further triple takes once a load is more than this part of the closure, as a first run is.
+const BULK_BYTES_PER_TRIPLE: u64 = 50;
+const BULK_PART: u64 = 32;
 /// An upload that has not ended is taken for a night that adds this part to the closure.
 const NIGHT_PART: u64 = 128;
 /// Less is not worth a process, or a message to one.
@@ -58,5 +61,7 @@ fn expected_bytes(catalog: &Catalog, is_arriving: bool) -> u64 {
         _ => catalog.pending_batches().map(|(_, batch)| batch.triples()).sum(),
     };
     let triples = if is_arriving { triples.max(latest.triples / NIGHT_PART) } else { triples };
-    triples * BYTES_PER_TRIPLE / catalog.usable_nodes().len().max(1) as u64
+    let bulk = triples.saturating_sub(latest.triples / BULK_PART);
+    ((triples - bulk) * BYTES_PER_TRIPLE + bulk * BULK_BYTES_PER_TRIPLE)
+        / catalog.usable_nodes().len().max(1) as u64
 }
