@@ -81,13 +81,11 @@ impl<'a> Unpacker<'a> {
     #[inline]
     pub fn take<'b>(&self, block: &mut &'b [u8], skipped: u32) -> Option<Stored<'b>> {
         if let Frames::Listed { .. } = self.frames {
-            let mut take = || {
-                let stored = Stored { record: Record::read(block)?, rest: block };
-                *block = block.get(stored.record.body_bytes()..)?;
-                Some(stored)
-            };
-            (0..skipped).try_for_each(|_| take().map(drop))?;
-            return take();
+            let mut rest = *block;
+            (0..skipped).try_for_each(|_| Record::skip(&mut rest))?;
+            let record = Record::read(&mut rest)?;
+            *block = rest.get(record.body_bytes()..)?;
+            return Some(Stored { record, rest });
         }
         let mut rest: &[u8] = &[];
         for _ in 0..=skipped {

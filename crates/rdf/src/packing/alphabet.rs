@@ -213,6 +213,18 @@ fn padded(bytes: &[u8]) -> [u8; 16] {
     std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0))
 }
 
+/// For each second byte of a record whose head has only two, the length of head and body. Else 0.
+static SHORT_RECORD_BYTES: [u8; 256] = {
+    let (mut lengths, mut head) = ([0; 256], 0);
+    while head < lengths.len() {
+        if head & LONG < LONG {
+            lengths[head] = 2 + ((head & LONG) * BITS[head >> 5]).div_ceil(8) as u8;
+        }
+        head += 1;
+    }
+    lengths
+};
+
 /// What a record says before its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record {
@@ -236,6 +248,19 @@ impl Record {
         }
         let alphabet = ALPHABETS[usize::from(head >> 5)];
         (alphabet != Uuid || letters == 16).then_some(Self { frame, letters, alphabet })
+    }
+
+    /// Passes over one that is followed by its body.
+    #[inline(always)]
+    pub fn skip(packed: &mut &[u8]) -> Option<()> {
+        // Each record's place depends on the one before, so the usual one takes a single look-up.
+        let bytes = match **packed {
+            [..0x80, head, ..] if SHORT_RECORD_BYTES[usize::from(head)] > 0 => {
+                SHORT_RECORD_BYTES[usize::from(head)].into()
+            }
+            _ => Self::read(packed)?.body_bytes(),
+        };
+        packed.split_off(..bytes).map(drop)
     }
 
     /// How long the packed body is.
