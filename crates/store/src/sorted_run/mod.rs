@@ -156,11 +156,11 @@ impl SortedRun {
     /// how many to pass over in the next run.
     pub fn sample(&self, predicate: Id, stride: u64, skip: &mut u64, sample: &mut Vec<Entry>) {
         let start = self.firsts.partition_point(|first| first.predicate() < predicate);
-        let mut block = Block::default();
+        let (mut block, mut ahead) = (Block::default(), ReadAhead::default());
         for (index, (_, entries)) in (start..).zip(self.block_sizes(start).take_while(|it| it.0 == predicate))
         {
             while *skip < entries {
-                block.open(self, index, &mut ReadAhead::default());
+                block.open(self, index, &mut ahead);
                 sample.push(block.entry(*skip as usize));
                 *skip += stride;
             }
