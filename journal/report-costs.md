@@ -54,9 +54,29 @@ A first version kept the search term by term, and gained nothing on that deletio
 A later version took every retired triple for lost, unless its keys had changed. One of the long random histories, with an upper layer, then had one removal too many.
 The likely cause is a fact that passes from one layer to the other while its two entries lie in different partitions. Each retired triple is now looked up where it is decided. The times above are from before that.
 
+## Large nights
+With [real nights](night-reads.md) on 60 million triples, a night that split giant cliques had more moves than a small leader holds. The report then named every
+changed clique in both versions, and looked up 200,000 lines or more by their text. That took 11 s of CPU on generated data, and 87 s on `xrefs`, which was more than the run.
+
+Such a run is now estimated from 200,000 triples of the earlier version (`query/diff/sampled.rs`). The moves stream past the sample and are not held. A triple
+without a changed clique is lost just if it is retired. Of the others, 1,000 retired and 1,000 live ones are judged by their text. The largest cliques are compared by ids.
+If 0.15% of the lines go, the sample has 300 of them, so its standard error is 6%.
+
+| CPU from publication until idle, with merges, s | generated, nights 1 and 3 | `xrefs` |
+|---|--:|--:|
+| before | 11.4; 4.4 | 87 |
+| the leader scans four partitions for the sample | 19.5; 20.7 | 29 |
+| the owners draw it | 3.7; 2.9 | 14 |
+
+We guessed 2.5 s for that scan. It took about 17, much of it in page faults for pages of 131,000 triples. An owner now reads only the blocks that the sample falls into.
+At first it read each with a request of its own, and `xrefs` made 83,000 requests after its publication. Those reads can now become a scan.
+
+Sending the moves to their representatives' owners would be exact. But it reads texts for every changed clique, which is the cost that was to go.
+
+A retired triple is no longer looked up in the earlier version either, since its amendment says that it was live. That was a pass over all entries by subject.
+
 ## Not done
-- A rebuild, and a run that moves more terms than the leader has room for (120,000 for each GiB), still go by texts and samples. A night of 150 million triples will often be such a run.
-  The way on is to send the moves to their representatives' owners, and to settle the parts there.
+- A rebuild still goes by texts and samples, and sends all triples of four partitions to the leader.
 - A clique that has lost its name has its triples counted with one seek for each predicate. No run needs those blocks, so on a cold disk this is what is left of the report's reads.
 - An update's report still counts all predicates and the ignored constructs, which is some dozens of requests to every partition. Partitions with the same segments could be left out.
 - `diff`, and the recording of small steps, have the better search for a clique's triples, but still name all members of a changed clique.
