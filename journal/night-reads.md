@@ -61,8 +61,11 @@ The last row mixes this work with a smaller closure, which now nearly fits. Step
 | night 2 | 52.7 → 16.6 | 37.4 → 16.5 | 3,819 → 265 |
 | night 3 | 57.2 → 24.6 | 43.2 → 22.4 | 4,131 → 238 |
 
+A later build, in which deletion searches once and a dense sample is a scan, took 26.3, 17.7 and 20.8 s, with 18.2, 19.1 and 23.6 s of CPU, and read 1,283, 684 and 194 MB.
+The load was then over 200.
+
 `xrefs` has twice the closure, and its night splits the giant cliques, which retires 15 million facts. Until publication it read 7.6 GB in 168 s before
-these changes, and 4.2 to 4.4 GB in 126 to 143 s after them, on the same store.
+these changes, and 4.2 to 4.4 GB in 113 to 143 s after them, on the same store.
 
 ## What it costs
 - **More requests where the cache is short**: 105,000 against 52,000 for `xrefs`. We think that is because advice brings single pages, which are evicted one by one, so that the next scan asks for each hole.

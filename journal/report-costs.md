@@ -69,7 +69,7 @@ If 0.15% of the lines go, the sample has 300 of them, so its standard error is 6
 | the owners draw it | 3.7; 2.9 | 14 |
 
 We guessed 2.5 s for that scan. It took about 17, much of it in page faults for pages of 131,000 triples. An owner now reads only the blocks that the sample falls into.
-At first it read each with a request of its own, and `xrefs` made 83,000 requests after its publication. Those reads can now become a scan.
+At first it read each with a request of its own, and `xrefs` made 83,000 requests after its publication. Those reads can now become a scan, and it made 31,000, with 10 s of CPU.
 
 Sending the moves to their representatives' owners would be exact. But it reads texts for every changed clique, which is the cost that was to go.
 
