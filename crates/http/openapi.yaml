@@ -748,6 +748,20 @@ paths:
         "200": { $ref: "#/components/responses/Batch" }
         "404": { $ref: "#/components/responses/Problem", description: No restore awaits it. }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/restore/drafts/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Restore one change of a draft, once the restore has published its version
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        description: "A line of JSON with the draft's `owner` and `created_ms`, the `position` and the `change`; then a batch's chunks. After the last change comes one that is null."
+        content: { application/octet-stream: {} }
+      responses:
+        "200": { description: The draft has it., content: { application/json: {} } }
+        "400": { $ref: "#/components/responses/Problem", description: The body is not as described. }
+        "409": { $ref: "#/components/responses/Problem", description: Another draft has that name. }
+        default: { $ref: "#/components/responses/Problem" }
 
 components:
   securitySchemes:
@@ -970,6 +984,17 @@ components:
             number: { type: integer, description: Shapes that were set later have a higher number. }
             infer: { type: boolean }
             graph: { type: string, description: As N-Triples. Empty if the shapes were cleared. }
+        drafts:
+          type: array
+          items:
+            type: object
+            required: [draft, id, owner, created_ms, changes]
+            properties:
+              draft: { type: string }
+              id: { type: integer }
+              owner: { type: string }
+              created_ms: { type: integer }
+              changes: { type: array, items: { type: object, required: [change] }, description: "A batch has a `record` like those in `batches`, whose `batch` names its chunks." }
         rule_changes:
           type: array
           items:

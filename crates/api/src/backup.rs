@@ -24,6 +24,9 @@ pub struct History {
     /// The standing shapes, unless they have never been set. A salvage has none.
     #[serde(default)]
     pub shapes: Option<PastShapes>,
+    /// Its drafts.
+    #[serde(default)]
+    pub drafts: Vec<crate::PastDraft>,
     /// The versions, oldest first.
     pub versions: Vec<PastVersion>,
     /// Every saved batch, withdrawn or not.
@@ -106,9 +109,14 @@ pub struct PastBatch {
 }
 
 impl History {
+    /// The records of all batches that have chunks in the backup, live or in a draft.
+    pub fn all_batches(&self) -> impl Iterator<Item = &PastBatch> {
+        self.batches.iter().chain(self.drafts.iter().flat_map(crate::PastDraft::batches))
+    }
+
     /// The version of the last purge. Each changes the chunks of the batches before it.
     pub fn last_purge(&self) -> Option<u64> {
-        self.batches.iter().filter_map(|batch| batch.purged?.version).max()
+        self.all_batches().filter_map(|batch| batch.purged?.version).max()
     }
 }
 

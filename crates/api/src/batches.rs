@@ -59,7 +59,7 @@ pub struct Purged {
     pub triples_sent: u64,
     /// The number of triples in its files.
     pub triples_left: u64,
-    /// The version of the last purge. Until one has published, its files are as they were sent.
+    /// The version of the last purge. Until one has published, its files are as they were sent. It is 0 if the batch was in a draft then.
     pub version: Option<u64>,
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::BatchKind;
+use crate::{BatchKind, PastBatch, RuleSet};
 
 /// The answer to `GET /drafts/{name}`, and one of those that `GET /drafts` lists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,4 +58,69 @@ pub struct PublishedDraft {
     pub published_by: String,
     /// Whether its checks were skipped.
     pub forced: bool,
+}
+
+/// A draft in a [`History`](crate::History).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Draft`")]
+pub struct PastDraft {
+    pub draft: String,
+    pub id: u64,
+    pub owner: String,
+    pub created_ms: u64,
+    pub changes: Vec<PastChange>,
+}
+
+/// One of the changes of a [`PastDraft`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "change", rename_all = "lowercase")]
+pub enum PastChange {
+    /// A batch was saved.
+    Batch {
+        /// Its id.
+        batch: String,
+        /// Its record. In the place of the id that has the name under which the backup has its chunks.
+        record: Box<PastBatch>,
+        /// If it came of an update that reads, the base on which that was evaluated.
+        read: Option<u64>,
+        /// That update, unless a purge has erased it.
+        request: Option<String>,
+    },
+    /// A batch was withdrawn.
+    Withdrawal {
+        /// Its id.
+        batch: String,
+    },
+    /// The rules were changed.
+    Rules {
+        /// With their texts.
+        rules: Vec<RuleSet>,
+    },
+}
+
+/// The first line of the body of `PUT /admin/restore/drafts/{name}`. The chunks of a batch follow it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredChange {
+    /// That of the draft.
+    pub owner: String,
+    /// When the draft was created.
+    pub created_ms: u64,
+    /// Of the change, among the draft's.
+    pub position: usize,
+    /// `None` follows the last, and says that the draft is whole.
+    pub change: Option<PastChange>,
+}
+
+impl PastDraft {
+    /// The records of its batches.
+    pub fn batches(&self) -> impl Iterator<Item = &PastBatch> + Clone {
+        self.changes.iter().filter_map(PastChange::record)
+    }
+}
+
+impl PastChange {
+    /// That of its batch, if it is one.
+    pub fn record(&self) -> Option<&PastBatch> {
+        if let Self::Batch { record, .. } = self { Some(record) } else { None }
+    }
 }

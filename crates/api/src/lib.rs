@@ -19,7 +19,7 @@ pub use batches::{
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
 };
-pub use drafts::{Draft, DraftChange, PublishedDraft};
+pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, RestoredChange};
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};

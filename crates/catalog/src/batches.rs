@@ -157,9 +157,9 @@ impl Batch {
         size_of::<Self>() + texts_bytes(texts) + chunks + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }
 
-    /// The version of the last purge that has rewritten it.
+    /// The version of the last purge that has rewritten it as a live batch.
     pub fn purged_in(&self) -> Option<u64> {
-        self.purged?.version
+        self.purged?.version.filter(|version| *version > 0)
     }
 
     /// Whether purges have taken any triples out of it.

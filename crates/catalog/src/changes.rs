@@ -102,8 +102,9 @@ impl Catalog {
         require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
         if self.has_lost_history() {
             self.take_back_rules(&old, changes);
-            // The batches of these are taken from the backup, since they count as versions that were lost.
-            let purges = changes.iter().filter(|event| matches!(event, Event::Purged { .. }));
+            // The batches of these are taken from the backup, since they count as versions that were lost. Drafts follow later.
+            let purges =
+                changes.iter().filter(|event| matches!(event, Event::Purged { .. } | Event::Drafted { .. }));
             let reported = Vec::from_iter(purges.filter(|event| self.lost.events.contains(event)).cloned());
             reported.into_iter().for_each(|event| self.settle(event));
         } else if self.restore.is_none() {

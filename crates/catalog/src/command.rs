@@ -121,6 +121,15 @@ pub enum Command {
     PublishDraft { job: JobId, draft: PublishedDraft, preview: u64, at_ms: u64 },
     /// Forgets the draft of this name and id.
     DiscardDraft { draft: String, id: u64 },
+    /// Gives a draft the `change` at a position in a backup, unless it has that. Without a change, the draft is whole. Closes the job.
+    RestoreInDraft {
+        draft: ToDraft,
+        job: JobId,
+        change: Option<(usize, crate::DraftChange)>,
+        chunks: Vec<NewChunk>,
+    },
+    /// Records what the purge of `run` is to leave of those [batches of drafts](crate::Catalog::drafts_to_rewrite) that change. Closes the job.
+    RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     Purge { at_ms: u64 },

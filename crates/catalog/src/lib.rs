@@ -61,7 +61,8 @@ pub use changesets::{Changeset, SealedChanges};
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use drafts::{
-    Draft, DraftChange, DraftContents, DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview,
+    Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
+    PublishedDraft, ToDraft, is_preview,
 };
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};

@@ -43,6 +43,8 @@ pub enum Event {
     PublishedUnder { version: u64, rules: RulesId },
     /// A node has the record of the batch that a job of a lost history wrote. It says so along with what the catalog lacks.
     Claimed { job: JobId },
+    /// A draft got the change at this position. If that was a batch, it was saved at this time.
+    Drafted { draft: String, id: u64, position: usize, saved_ms: u64 },
 }
 
 /// What nodes have reported.
@@ -105,6 +107,9 @@ impl fmt::Display for Event {
             Self::Published { version, .. } | Self::PublishedUnder { version, .. } => {
                 write!(formatter, "version {version}")
             }
+            Self::Drafted { draft, position, .. } => {
+                write!(formatter, "change {} of draft {draft}", position + 1)
+            }
             Self::RulesChanged { .. } => write!(formatter, "a change of rules"),
             Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
@@ -149,6 +154,9 @@ impl Catalog {
             Event::PublishedUnder { version, rules } => {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
+            }
+            Event::Drafted { draft, id, position, saved_ms } => {
+                self.knows_drafted(draft, *id, *position, *saved_ms)
             }
             Event::RulesChanged { .. } | Event::Purged { .. } => false,
         };

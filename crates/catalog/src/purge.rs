@@ -129,7 +129,9 @@ impl Catalog {
         }
         let through = self.last_sequence;
         let run = match self.purge.clone() {
-            Some(purge) if purge.through == through => return Ok(purge.run),
+            Some(purge) if purge.through == through && !self.have_drafts_outgrown_purge() => {
+                return Ok(purge.run);
+            }
             Some(purge) => {
                 if self.running_purge().is_some() {
                     let reason = "the purge was extended to later batches";
@@ -159,6 +161,7 @@ impl Catalog {
         self.make_sealed_final();
         let (volumes, sealed_graphs) = Default::default();
         self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs });
+        self.accept_purge_of_drafts();
         Ok(run)
     }
 
@@ -186,6 +189,7 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through))
             || *revision != self.ledger.revision
+            || self.drafts_to_rewrite().is_some()
         {
             return Err(Refusal::Superseded);
         }
@@ -234,7 +238,11 @@ impl Catalog {
     pub(crate) fn check_remains(&self) -> Result<(), Refusal> {
         let Some(purge) = self.running_purge() else { return Ok(()) };
         purge.rewritten.as_ref().ok_or(Refusal::Unfinished)?;
-        let open = self.live_batches().flat_map(|id| self.chunks_to_load(id)).map(|chunk| chunk.file);
+        let open = self
+            .live_batches()
+            .flat_map(|id| self.chunks_to_load(id))
+            .chain(self.rewritten_in_drafts())
+            .map(|chunk| chunk.file);
         let mut files = open.chain(purge.volumes.iter().flat_map(|volume| volume.files()));
         let short = files.find(|id| !self.has_copies(&self.files[id]) && !planted("purge-without-copies"));
         short.map_or(Ok(()), |id| Err(Refusal::ShortOfCopies(id)))
@@ -254,6 +262,7 @@ impl Catalog {
         }
         self.erase_sources(through, &sealed_graphs);
         self.replace_volumes(volumes, version);
+        self.publish_purge_of_drafts();
         self.purge = None;
         self.drop_all_before(version);
     }
@@ -320,13 +329,14 @@ impl Catalog {
 
     /// The batches stay final, and keep the chunks that they had.
     pub(crate) fn drop_purge(&mut self) {
-        self.purge = None;
+        (self.purge, self.draft_purge) = (None, None);
         self.drop_unused_chunks();
     }
 
     pub(crate) fn drop_unused_chunks(&mut self) {
         let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
-        let of_drafts = self.draft_batches().flat_map(|(_, batch)| &batch.chunks);
+        let of_drafts =
+            self.draft_batches().flat_map(|(_, batch)| &batch.chunks).chain(self.rewritten_in_drafts());
         let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here).chain(of_drafts);
         let sealed = self.ledger.volumes.iter().flat_map(|volume| volume.files());
         let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file).chain(sealed));

@@ -41,6 +41,7 @@ impl Catalog {
     pub fn erase_terms(&mut self, purged: &Self) {
         self.main.change_log = ChangeLog::default();
         self.erase_reports();
+        self.erase_quotes_in_drafts();
         let erased = |id: &String, batch: &Batch| {
             let now = purged.saved_or_awaited(id).filter(|it| it.content_hash == batch.content_hash);
             let graph = now.unwrap_or(batch).source.graph.clone();

@@ -120,6 +120,10 @@ pub enum Refusal {
     UnknownDraft(String),
     #[error("there are {0} drafts already; publish or discard one first")]
     TooManyDrafts(usize),
+    #[error("all drafts together have at most {0}; publish or discard one first")]
+    DraftsFull(String),
+    #[error("there is another draft {0}")]
+    OtherDraft(String),
     #[error("draft {0} is being published, and other changes wait for that")]
     Publishing(String),
 }
@@ -141,6 +145,8 @@ impl Refusal {
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)
                 | Self::TooManyDrafts(_)
+                | Self::DraftsFull(_)
+                | Self::OtherDraft(_)
                 | Self::Published { .. }
                 | Self::VersionDropped(_)
                 | Self::NotEmpty

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::drafts::{DraftRun, WaitingRun};
+use crate::drafts::{DraftPurge, DraftRun, WaitingRun};
 use crate::{
     Batch, Branch, Command, Copies, Draft, File, FileId, Job, JobId, LastPurge, LayoutId, Ledger,
     LostHistory, Node, NodeId, Outcome, Placement, Preview, Purge, Refusal, Report, Restore, RuleSets, Slot,
@@ -103,6 +103,14 @@ pub struct Catalog {
     /// Rises with each change to any draft.
     #[serde(default)]
     pub(crate) draft_changes: u64,
+    /// How many drafts have been published or discarded.
+    #[serde(default)]
+    pub(crate) drafts_ended: u64,
+    #[serde(default)]
+    pub(crate) draft_purge: Option<Arc<DraftPurge>>,
+    /// Of each draft that a restore has brought back whole: the restore's last version seen, and the draft's name and date.
+    #[serde(default)]
+    pub(crate) restored_drafts: OrdSet<(u64, String, u64)>,
 }
 
 impl Catalog {
@@ -142,6 +150,7 @@ impl Catalog {
             | C::StartDraftRun { .. }
             | C::PublishDraft { .. }
             | C::DiscardDraft { .. }
+            | C::RestoreInDraft { .. }
             | C::Purge { .. }
                 if self.has_lost_history() =>
             {
@@ -200,6 +209,12 @@ impl Catalog {
             }
             C::PublishDraft { job, draft, preview, at_ms } => {
                 return self.publish_draft(*job, draft, *preview, *at_ms).map(Outcome::Version);
+            }
+            C::RestoreInDraft { draft, job, change, chunks } => {
+                self.restore_in_draft(draft, *job, change.as_ref(), chunks)?
+            }
+            C::RewriteDrafts { job, run, stamp, batches } => {
+                self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }
             C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
             C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),

@@ -154,7 +154,7 @@ impl Client {
         }
         // An upload or update names its batch, so it may come late, and a node may well keep it waiting.
         let is_change = match path {
-            ["admin", "restore", "batches", _] => false,
+            ["admin", "restore", _, _] => false,
             ["admin" | "runs" | "drafts", ..] => !method.is_safe(),
             _ => method == Method::DELETE,
         };

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use reqwest::{Body, Method, StatusCode};
-use tessera_api::Batch;
+use tessera_api::{Batch, RestoredChange};
 use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
@@ -16,6 +16,7 @@ use crate::{Client, Error};
 
 /// How hard text is compressed on its way: fast enough to keep ahead of a network.
 pub const ZSTD_LEVEL: i32 = 1;
+const BYTES: (&str, Compression) = ("application/octet-stream", Compression::None);
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCKS_IN_FLIGHT: usize = 16;
 
@@ -179,29 +180,46 @@ impl Client {
     where
         C: Iterator<Item = io::Result<Bytes>>,
     {
-        self.put(
-            &["admin", "restore", "batches", id],
-            &[],
-            ("application/octet-stream", Compression::None),
-            |body| {
-                chunks().try_for_each(|chunk| {
-                    let chunk = chunk?;
-                    body.write_all(&(chunk.len() as u32).to_be_bytes())?;
-                    body.write_all(&chunk)
-                })
-            },
-        )
+        self.put(&["admin", "restore", "batches", id], &[], BYTES, |body| write_framed(chunks(), body))
+    }
+
+    /// The same for one change of a draft.
+    pub fn restore_in_draft<C>(
+        &self,
+        name: &str,
+        head: &RestoredChange,
+        chunks: impl Fn() -> C,
+    ) -> Result<(), Error>
+    where
+        C: Iterator<Item = io::Result<Bytes>>,
+    {
+        let head = serde_json::to_string(head)? + "\n";
+        let content = |body: &mut dyn Write| {
+            body.write_all(head.as_bytes()).and_then(|()| write_framed(chunks(), body))
+        };
+        self.put_streamed(&["admin", "restore", "drafts", name], &[], BYTES, content).map(drop)
     }
 
     fn put(
         &self,
         path: &[&str],
         parameters: &[(&str, Option<&str>)],
+        coding: (&str, Compression),
+        content: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<Saved, Error> {
+        let (status, body) = self.put_streamed(path, parameters, coding, content)?;
+        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status != StatusCode::CREATED })
+    }
+
+    fn put_streamed(
+        &self,
+        path: &[&str],
+        parameters: &[(&str, Option<&str>)],
         (media_type, compression): (&str, Compression),
         mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
-    ) -> Result<Saved, Error> {
+    ) -> Result<(StatusCode, Bytes), Error> {
         let first = self.next_upload.fetch_add(1, Relaxed) % self.nodes.len();
-        let (status, body) = self.retrying(first, |node| {
+        self.retrying(first, |node| {
             let (blocks, body) = channel();
             let request = self.request(node, Method::PUT, path).query(parameters).body(body);
             let mut request = request.header(CONTENT_TYPE, media_type);
@@ -225,9 +243,16 @@ impl Client {
                 let answer = answer.join().expect("no panic while sending");
                 failed_here.map_or(answer, |error| Err(Failure::Final(error.into())))
             })
-        })?;
-        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status != StatusCode::CREATED })
+        })
     }
+}
+
+fn write_framed(mut chunks: impl Iterator<Item = io::Result<Bytes>>, body: &mut dyn Write) -> io::Result<()> {
+    chunks.try_for_each(|chunk| {
+        let chunk = chunk?;
+        body.write_all(&(chunk.len() as u32).to_be_bytes())?;
+        body.write_all(&chunk)
+    })
 }
 
 /// A body that ends cleanly only after an explicit `None`, never because its writer went away.

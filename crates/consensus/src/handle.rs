@@ -43,6 +43,7 @@ impl Consensus {
             Command::SaveInDraft { .. }
             | Command::WithdrawInDraft { .. }
             | Command::SetRulesInDraft { .. }
+            | Command::DiscardDraft { .. }
             | Command::PublishDraft { .. } => self.confirm_history(None).await?,
             Command::Purge { .. } => self.confirm_purge().await?,
             _ => {}

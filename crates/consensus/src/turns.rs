@@ -122,6 +122,8 @@ impl Ordering {
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
             | C::RestorePart { .. }
+            | C::RestoreInDraft { .. }
+            | C::RewriteDrafts { .. }
             | C::NoteKeyedHashes { .. }
             | C::RewriteBatches { .. }
             | C::RefillBatch { .. }

@@ -13,6 +13,7 @@ use futures::TryStreamExt;
 use tessera_api as api;
 use tessera_catalog::Refusal;
 use tessera_ingest::backup::{changes_of, describe_batch, records_of, rule_files};
+use tessera_ingest::drafts::backup::split_key;
 use tessera_ingest::{Uploads, backup};
 use tessera_node::Node;
 use tessera_read::Reads;
@@ -30,6 +31,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
         .route("/admin/restore", get(refillable).put(begin_restore).layer(Extension(HistoryRooms::default())))
         .route("/admin/restore/batches/{id}", put(restore_batch))
+        .route("/admin/restore/drafts/{name}", put(restore_in_draft))
 }
 
 async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
@@ -49,11 +51,12 @@ async fn chunk(
     Extension(room): Extension<ChunkRoom>,
     Path((id, number)): Path<(String, usize)>,
 ) -> Result<impl IntoResponse, Problem> {
-    let catalog = node.catalog_with_batch(&id).await?;
-    let chunk = catalog.batches.get(&id).and_then(|batch| batch.chunks.get(number));
+    let (draft, id) = split_key(&*node.catalog().await?, &id);
+    let catalog = node.catalog_with_batch(id).await?;
+    let chunk = catalog.batch_seen_from(draft.as_deref(), id).and_then(|batch| batch.chunks.get(number));
     let chunk = *chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?;
     if catalog.is_any_lost(&[chunk.file]) {
-        return Err(uploads.unreadable(&id, "").into());
+        return Err(uploads.unreadable(id, "").into());
     }
     let bytes = catalog.chunk_bytes(&chunk);
     drop(catalog);
@@ -123,4 +126,13 @@ async fn restore_batch(
     body: Body,
 ) -> Result<Json<api::Batch>, Problem> {
     Ok(Json(uploads.restore_batch(id, reader(&uploads.node, body)).await?))
+}
+
+async fn restore_in_draft(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Result<Json<()>, Problem> {
+    crate::in_draft::check_name("draft", &name)?;
+    Ok(Json(uploads.restore_in_draft(name, reader(&uploads.node, body)).await?))
 }

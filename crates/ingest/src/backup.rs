@@ -44,6 +44,7 @@ pub fn describe_history<'a>(
         rule_changes: Vec::new(),
         shapes: None,
         purges: Vec::new(),
+        drafts: Vec::new(),
         versions: versions.collect(),
         batches,
     }
@@ -86,7 +87,7 @@ pub fn changes_of(history: &api::History) -> Vec<Event> {
     });
     let purges =
         history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
-    of_rules.chain(purges).collect()
+    of_rules.chain(purges).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
 }
 
 /// One of those records.
@@ -173,18 +174,19 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
     }
     rule_sets.extend(history.rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
-    let batches = history.batches.into_iter().map(
-        |api::PastBatch { batch, content_hash, sequence, source, version, withdrawn, purged, .. }| {
-            super::check_id(&batch)?;
-            let source = record::restored(source)?;
-            Ok((
-                batch,
-                Batch { content_hash, sequence, source, version, withdrawn, purged, ..Batch::default() },
-            ))
-        },
-    );
+    let batches = history.batches.into_iter().map(|past| {
+        super::check_id(&past.batch)?;
+        Ok((past.batch.clone(), record_of(past)?))
+    });
     let batches = batches.collect::<Result<_, Error>>()?;
     Ok(History { rules: rule_files(history.rules), rule_sets, versions, batches })
+}
+
+/// One of them, without its chunks.
+pub(crate) fn record_of(past: api::PastBatch) -> Result<Batch, Error> {
+    let api::PastBatch { content_hash, sequence, source, version, withdrawn, purged, .. } = past;
+    let source = record::restored(source)?;
+    Ok(Batch { content_hash, sequence, source, version, withdrawn, purged, ..Batch::default() })
 }
 
 impl Uploads {
@@ -219,7 +221,7 @@ async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<
     Ok(survivors)
 }
 
-fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {
+pub(crate) fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {
     let broken = |error: io::Error| Error::unavailable(format!("the upload broke off: {error}"));
     if body.fill_buf().map_err(broken)?.is_empty() {
         return Ok(None);
@@ -232,7 +234,7 @@ fn read_chunk(body: &mut impl BufRead) -> Result<Option<Chunk>, Error> {
     Ok(Some(Chunk::decode(&bytes).map_err(Error::bad_input)?))
 }
 
-fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {
+pub(crate) fn rule_sets(rules: &Rules) -> Vec<api::RuleSet> {
     rules.iter().map(|file| api::RuleSet { name: file.name.clone(), text: Some(file.text.clone()) }).collect()
 }
 

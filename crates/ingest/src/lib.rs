@@ -13,6 +13,7 @@ mod comparison;
 mod content;
 mod content_hash;
 mod copies;
+pub mod drafts;
 mod group;
 mod history;
 mod labels;

@@ -84,6 +84,7 @@ enum Left {
 }
 
 async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+    Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
     let (files, volumes) = (NewFiles::new(uploads, catalog, job.id()), catalog.ledger.volumes.to_vec());
     let (mut rewriter, mut next) =

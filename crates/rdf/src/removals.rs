@@ -59,6 +59,14 @@ impl Removals {
         (!is_whole).then_some(left)
     }
 
+    /// The same, but the chunk keeps its own removals.
+    pub fn apply_to_additions(&self, number: u32, chunk: &Chunk) -> Option<Chunk> {
+        let stays = |terms: &[u128], (operation, action, graph), triple: &_| {
+            action != Action::Add || self.last_removal(terms, graph, triple) < Some((number, operation))
+        };
+        filtered(self.seed, chunk, stays)
+    }
+
     /// The numbers of the noted chunks that were the last to remove something that `chunk` adds, whichever came first.
     pub fn removers(&self, chunk: &Chunk) -> BTreeSet<u32> {
         let (terms, mut numbers) = (term_hashes(self.seed, chunk), BTreeSet::new());
@@ -79,6 +87,86 @@ impl Removals {
     pub fn bytes(&self) -> usize {
         3 * (self.cleared.capacity() + self.deleted.capacity()) * size_of::<(u128, Place)>()
     }
+}
+
+/// Finds out which of some deletions would remove anything from the graphs that a list of chunks makes.
+#[derive(Debug)]
+pub struct Deletions {
+    seed: u64,
+    /// For each triple that is to be deleted, the graphs that it was added to, and when that last was.
+    added: HashMap<u128, Vec<(u128, u64)>>,
+    cleared: HashMap<u128, u64>,
+    /// Counts the operations that have been replayed.
+    now: u64,
+}
+
+impl Deletions {
+    /// None yet. The `seed` is as for [`Removals::new`].
+    pub fn new(seed: u64) -> Self {
+        Self { seed, added: HashMap::new(), cleared: HashMap::new(), now: 0 }
+    }
+
+    /// Takes note of the deletions in a chunk.
+    pub fn note(&mut self, chunk: &Chunk) {
+        let terms = term_hashes(self.seed, chunk);
+        for (_, _, triples) in chunk.changes().filter(|(action, ..)| *action != Action::Add) {
+            self.added
+                .extend(triples.iter().map(|triple| (quad_hash(&terms, EVERY_GRAPH, triple), Vec::new())));
+        }
+    }
+
+    /// Follows the next chunk of the list, once all deletions have been noted.
+    pub fn replay(&mut self, chunk: &Chunk) {
+        let terms = term_hashes(self.seed, chunk);
+        for (action, graph, triples) in chunk.changes() {
+            let graph = graph_hash(&terms, graph);
+            self.now += 1;
+            self.cleared.extend((action == Action::Clear).then_some((graph, self.now)));
+            for triple in triples {
+                if let Some(graphs) = self.added.get_mut(&quad_hash(&terms, EVERY_GRAPH, triple)) {
+                    graphs.retain(|(other, _)| *other != graph && action != Action::DeleteEverywhere);
+                    graphs.extend((action == Action::Add).then_some((graph, self.now)));
+                }
+            }
+        }
+    }
+
+    /// A noted chunk without the deletions that find nothing to remove. `None` if that is the whole chunk.
+    pub fn apply(&self, chunk: &Chunk) -> Option<Chunk> {
+        filtered(self.seed, chunk, |terms, (_, action, graph), triple| {
+            let holds = |(other, since): &(u128, u64)| {
+                (*other == graph || action == Action::DeleteEverywhere)
+                    && self.cleared.get(other) < Some(since)
+            };
+            action == Action::Add || self.added[&quad_hash(terms, EVERY_GRAPH, triple)].iter().any(holds)
+        })
+    }
+
+    /// Roughly the memory that it takes once the list has been replayed.
+    pub fn bytes(&self) -> usize {
+        256 * self.added.len()
+    }
+}
+
+/// The rows of a chunk that clear a graph, and those that `stay`, with only the terms that they use. `None` if that is the whole chunk.
+/// A row is given by the hashes of the terms, the number, action and graph of its operation, and its triple.
+fn filtered(
+    seed: u64,
+    chunk: &Chunk,
+    stays: impl Fn(&[u128], (u32, Action, u128), &[u32; 3]) -> bool,
+) -> Option<Chunk> {
+    let (terms, mut left) = (term_hashes(seed, chunk), ChunkBuilder::default());
+    for (number, (action, graph, triples)) in (0..).zip(chunk.changes()) {
+        let (name, operation) = (chunk.graph(graph), (number, action, graph_hash(&terms, graph)));
+        if action == Action::Clear {
+            left.clear(name);
+        }
+        for triple in triples.iter().filter(|triple| stays(&terms, operation, triple)) {
+            left.push(action, name, triple.map(|position| chunk.terms.get(position as usize)));
+        }
+    }
+    Some(left.finish())
+        .filter(|left| (left.triples.len(), left.terms.len()) != (chunk.triples.len(), chunk.terms.len()))
 }
 
 /// The quads that one purge has left of a batch. What another purge has left of it is cut down to these.

@@ -4,8 +4,10 @@
 //! are only ever appended, so their number says which it has. An id has one content, in all drafts and outside them, since the id
 //! is the scope of the batch's blank nodes. No draft has the id of a live batch.
 
+mod history;
 mod previews;
 mod publication;
+mod purge;
 mod queue;
 mod runs;
 
@@ -15,14 +17,20 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::history::{DraftIds, DraftRecord};
 pub use self::previews::{Preview, is_preview};
 pub use self::publication::PublishedDraft;
+pub use self::purge::DraftBatchKey;
+pub(crate) use self::purge::DraftPurge;
 pub(crate) use self::queue::WaitingRun;
 pub(crate) use self::runs::DraftRun;
 use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, Upload, read_map};
 
 /// Each keeps the closure of its base from being dropped, and every command looks at them all.
 const DRAFTS_MAX: usize = 256;
+/// Every node has the drafts in memory. So these bound the changes of all of them together, and the texts of their updates.
+const CHANGES_MAX: usize = 20_000;
+const REQUESTS_BYTES_MAX: usize = 8 << 20;
 
 /// A draft.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +54,9 @@ pub struct Draft {
     pub(crate) preview: Option<u64>,
     /// The one before, which is kept for reads that have only just begun.
     pub(crate) earlier_preview: Option<u64>,
+    /// Whether a restore has yet to bring some of its changes. Until then it can only be discarded.
+    #[serde(default)]
+    is_partial: bool,
     /// The position of each of its batches.
     #[serde(deserialize_with = "read_map")]
     positions: OrdMap<String, usize>,
@@ -159,6 +170,11 @@ impl Draft {
     }
 }
 
+/// Another id for a batch of a draft, whose own is that of a live batch too.
+fn renamed(id: &str, draft: u64, number: u64) -> String {
+    format!("{}-again-{draft}-{number}", &id[..id.floor_char_boundary(200)])
+}
+
 impl Catalog {
     /// The draft of this name.
     pub fn draft(&self, name: &str) -> Result<&Draft, Refusal> {
@@ -192,6 +208,12 @@ impl Catalog {
         }
         self.check_id_is_new(upload)?;
         self.check_unlike_drafts(id, upload)?;
+        if request.is_some_and(|request| request.len() + self.requests_bytes() > REQUESTS_BYTES_MAX) {
+            return Err(Refusal::DraftsFull(format!(
+                "{} MiB of updates that read",
+                REQUESTS_BYTES_MAX >> 20
+            )));
+        }
         let draft = self.open_draft(to)?;
         let (sequence, base) = (draft.positions.len() as u64 + 1, draft.base);
         self.finish(job)?;
@@ -211,6 +233,9 @@ impl Catalog {
         (job, id): (JobId, &str),
         new: &[NewChunk],
     ) -> Result<(), Refusal> {
+        if self.draft_purge.is_some() && self.drafts_to_rewrite().is_none() {
+            return Err(Refusal::Purging);
+        }
         self.finish(job)?;
         let mut chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
         let (batch, _) = self.draft_mut(name).batch_mut(id);
@@ -246,10 +271,26 @@ impl Catalog {
         Ok(())
     }
 
+    fn requests_bytes(&self) -> usize {
+        let bytes = |change: &Arc<DraftChange>| match &**change {
+            DraftChange::Batch { update: Some(DraftUpdate { request: Some(request), .. }), .. } => {
+                request.len()
+            }
+            _ => 0,
+        };
+        self.drafts.values().flat_map(|draft| draft.changes.values()).map(bytes).sum()
+    }
+
+    fn check_restored(&self, name: &str) -> Result<(), Refusal> {
+        let is_partial = self.drafts.get(name).is_some_and(|draft| draft.is_partial);
+        if self.is_restoring() || is_partial { Err(Refusal::Restoring) } else { Ok(()) }
+    }
+
     /// The draft that is about to get a change.
     fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
-        if self.is_restoring() {
-            return Err(Refusal::Restoring);
+        self.check_restored(&to.name)?;
+        if self.drafts.values().map(|draft| draft.changes.len()).sum::<usize>() >= CHANGES_MAX {
+            return Err(Refusal::DraftsFull(format!("{CHANGES_MAX} changes")));
         }
         let closure = match self.drafts.get(&to.name) {
             Some(draft) => self.closure_of_draft(draft, None),
@@ -287,6 +328,8 @@ impl Catalog {
         let draft = draft.ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))?;
         self.end_runs_of(name);
         self.drafts.remove(name);
+        self.drafts_ended += 1;
+        self.forget_rewritten(id);
         self.drop_old_versions();
         Ok(draft)
     }
@@ -304,8 +347,7 @@ impl Catalog {
     /// may come after others there, so it takes another id.
     pub(crate) fn free_id_in_drafts(&mut self, id: &str, sequence: u64) {
         for (name, draft) in self.drafts.clone().iter().filter(|(_, draft)| draft.batch(id).is_some()) {
-            let start = &id[..id.floor_char_boundary(200)];
-            let mut others = (sequence..).map(|number| format!("{start}-again-{}-{number}", draft.id));
+            let mut others = (sequence..).map(|number| renamed(id, draft.id, number));
             let is_free = |other: &String| {
                 !self.batches.contains_key(other) && self.drafts.values().all(|it| it.batch(other).is_none())
             };

@@ -83,6 +83,7 @@ impl Catalog {
         at_ms: u64,
     ) -> Result<u64, Refusal> {
         let draft = self.draft(&published.name)?;
+        self.check_restored(&published.name)?;
         if !published.forced {
             self.check_withdrawals(&published.name)?;
         }

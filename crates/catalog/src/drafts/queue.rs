@@ -34,9 +34,7 @@ impl Catalog {
         (rebase, changes): (bool, Option<usize>),
         at_ms: u64,
     ) -> Result<u64, Refusal> {
-        if self.is_restoring() {
-            return Err(Refusal::Restoring);
-        }
+        self.check_restored(name)?;
         if self.draft(name)?.base != self.latest().version && rebase {
             self.rebase(name);
         }

@@ -6,11 +6,12 @@
 //! None of that can be undone, so nothing is guessed: a name means only what the command itself was told, and a term that the
 //! cluster does not have is taken for a mistake.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::{env, fs, io, iter};
 
-use anyhow::ensure;
-use tessera_api::{ERASURE_PREFIX, Mentions, Prefixes};
+use anyhow::{Context, ensure};
+use tessera_api::{Draft, ERASURE_PREFIX, Mentions, Prefixes};
 use tessera_client::{Client, Method};
 use tessera_rdf::Format;
 
@@ -48,8 +49,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
     let mut found = mentions(&client, &terms)?;
-    found.quads.sort();
+    let in_drafts = mentions_in_drafts(&client, &[&terms[..], &found.terms].concat())?;
     let note = note_of(found.cluster, &terms);
+    for record in in_drafts.iter().flat_map(|(_, found)| &found.records) {
+        found.records.extend((!found.records.contains(record)).then(|| record.clone()));
+    }
     if !found.unknown.is_empty() && !note.exists() {
         let records =
             Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
@@ -59,13 +63,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             records.concat()
         )));
     }
-    let patch = String::from_iter(found.quads.iter().map(|quad| format!("D {} .\n", quad.join(" "))));
-    if patch.is_empty() {
+    if found.quads.is_empty() {
         eprintln!("Version {} asserts nothing about {}.", found.version, terms.join(", "));
         eprintln!("A purge will still erase whatever has been withdrawn, deleted or replaced.");
-    } else {
-        show(&found, &patch)?;
     }
+    // The drafts come first, so that none is published with the triples once they are gone from the live graphs.
+    let places = in_drafts.iter().map(|(client, found)| (client, found)).chain([(&client, &found)]);
+    let places = Vec::from_iter(places.filter(|(_, found)| !found.quads.is_empty()));
+    places.iter().try_for_each(|(client, found)| show(client, found))?;
     found.records.iter().for_each(|record| eprintln!("No purge reaches {record}, which will keep the name."));
     if !args.yes {
         confirm()?;
@@ -77,8 +82,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             note.display()
         );
     }
-    if !patch.is_empty() {
-        let id = super::update::new_id(ERASURE_PREFIX.trim_end_matches('-'));
+    for (client, found) in places {
+        let (id, patch) = (super::update::new_id(ERASURE_PREFIX.trim_end_matches('-')), patch_of(found));
         client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
     }
     let progress = Progress::start();
@@ -173,17 +178,46 @@ fn bytes_in_request(term: &str) -> usize {
 }
 
 fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {
-    Ok(client.call(Method::POST, &["admin", "mentions"], |request| request.json(terms))?)
+    let mut found: Mentions =
+        client.call(Method::POST, &["admin", "mentions"], |request| request.json(terms))?;
+    found.quads.sort();
+    Ok(found)
+}
+
+/// What is found in each draft, with a client for that draft. Each first gets the latest version as its base,
+/// as the purge would give it.
+fn mentions_in_drafts(client: &Client, terms: &[String]) -> anyhow::Result<Vec<(Client, Mentions)>> {
+    let terms = BTreeSet::from_iter(terms.iter().filter(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX));
+    let (terms, mut all) = (Vec::from_iter(terms.into_iter().cloned()), Vec::new());
+    for Draft { draft: name, .. } in client.drafts()? {
+        let mut search = || {
+            super::run::publish(&client.in_draft(&name)?, false, &Progress::start(), |_| {})?;
+            for terms in portions(&terms) {
+                let client = client.in_draft(&name)?;
+                let found = mentions(&client, terms)?;
+                all.extend((!found.quads.is_empty() || !found.records.is_empty()).then_some((client, found)));
+            }
+            anyhow::Ok(())
+        };
+        search().with_context(|| {
+            format!("nothing was erased, as draft {name} cannot be searched. Try again, or discard it")
+        })?;
+    }
+    Ok(all)
+}
+
+fn patch_of(found: &Mentions) -> String {
+    found.quads.iter().map(|quad| format!("D {} .\n", quad.join(" "))).collect()
 }
 
 /// Only the patch goes to stdout.
-fn show(Mentions { version, terms, quads, batches, .. }: &Mentions, patch: &str) -> anyhow::Result<()> {
-    print(patch.trim_end())?;
-    eprintln!(
-        "\nVersion {version} has these {} triples about {}.",
-        count(quads.len() as u64),
-        terms.join(", ")
-    );
+fn show(
+    client: &Client,
+    found @ Mentions { version, terms, quads, batches, .. }: &Mentions,
+) -> anyhow::Result<()> {
+    let place = client.draft().map_or_else(|| format!("Version {version}"), |name| format!("Draft {name}"));
+    print(patch_of(found).trim_end())?;
+    eprintln!("\n{place} has these {} triples about {}.", count(quads.len() as u64), terms.join(", "));
     eprintln!("They came in these batches. Tell their senders, or their next release will bring them back:");
     let rows = batches.iter().map(|listed| {
         let [saved, by] = date_and_sender(&listed.source);

@@ -2,6 +2,7 @@
 
 mod histories;
 mod isolation;
+mod keeping;
 mod publishing;
 
 use std::collections::BTreeSet;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId, Version};
+use tessera_catalog::{
+    Batch, Catalog, DraftIds, DraftRecord, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId, Version,
+};
 
 use super::end::End;
 use crate::checked;
@@ -32,6 +34,10 @@ pub enum Item {
     Change(Event),
     /// The volumes, which have the batches and versions that the file does not. It is written anew whenever they change.
     Ledger(Arc<Ledger>),
+    /// A change of a draft. It is written again whenever its record changes.
+    Draft(Box<DraftRecord>),
+    /// Tells of the drafts that have ended.
+    Drafts(DraftIds),
 }
 
 /// What a history file consists of.
@@ -114,6 +120,7 @@ impl HistoryFile {
     pub fn earlier_jobs(&self) -> BTreeSet<JobId> {
         let labels = self.earlier.iter().flat_map(|record| match &record.item {
             Item::Batch(_, _, labels) => labels.as_slice(),
+            Item::Draft(record) => &record.labels,
             _ => &[],
         });
         let volumes = super::volumes_of(&self.earlier).into_iter().flat_map(|(_, _, volume)| &volume.labels);
@@ -251,7 +258,7 @@ impl HistoryFile {
 
 impl Item {
     fn has_batches(&self) -> bool {
-        matches!(self, Self::Batch(..) | Self::Ledger(_))
+        matches!(self, Self::Batch(..) | Self::Ledger(_) | Self::Draft(_))
     }
 
     fn is_in(&self, catalog: &Catalog) -> bool {
@@ -261,6 +268,8 @@ impl Item {
             Self::Rules(rules) => catalog.main.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
             Self::Change(event) => !catalog.lacks(event),
+            Self::Draft(record) => !catalog.lacks(&record.event()),
+            Self::Drafts(_) => true,
             Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
         }
     }
@@ -286,7 +295,8 @@ impl Item {
                 }]
             }
             Self::Change(event) => vec![event.clone()],
-            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) => Vec::new(),
+            Self::Draft(record) => vec![record.event()],
+            Self::Rules(_) | Self::RuleSet(_) | Self::Drafts(_) | Self::Ledger(_) => Vec::new(),
         }
     }
 }
@@ -305,6 +315,8 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
     let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
     let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules);
+    let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));
+    let items = items.chain(drafts).chain(now.draft_ids_since(before).map(Item::Drafts));
     items.map(|item| Record { at, item }).collect()
 }
 

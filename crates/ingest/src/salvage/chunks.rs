@@ -122,7 +122,7 @@ impl Disks {
         Ok(survivors)
     }
 
-    fn good_copies(&self, batch: &Batch, labels: &[Label]) -> impl Iterator<Item = Option<Bytes>> {
+    pub(super) fn good_copies(&self, batch: &Batch, labels: &[Label]) -> impl Iterator<Item = Option<Bytes>> {
         labels.iter().zip(&batch.chunks).map(|(label, chunk)| self.good_copy(*label, chunk.part))
     }
 

@@ -4,6 +4,7 @@
 //! of different ages, damaged in places, or from both sides of a history that has forked; what any of them knows counts.
 
 mod chunks;
+mod drafts;
 mod gaps;
 mod volumes;
 
@@ -35,6 +36,7 @@ pub struct Disks {
     forked_at: Option<u64>,
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
+    drafts: drafts::FoundDrafts,
     /// The changes of rules and the purges.
     changes: BTreeSet<Event>,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
@@ -94,6 +96,8 @@ impl Disks {
                         disks.rules.insert(at, rules);
                     }
                     Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
+                    Item::Draft(record) => disks.drafts.note(at, *record),
+                    Item::Drafts(ids) => disks.drafts.ids.push(ids),
                     Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }
@@ -105,7 +109,9 @@ impl Disks {
         disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();
         let records = disks.batches.values().flat_map(Found::values);
-        named.extend(records.flat_map(|(_, labels)| labels).map(|label| label.id));
+        named.extend(
+            records.flat_map(|(_, labels)| labels).chain(disks.drafts.labels()).map(|label| label.id),
+        );
         disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
         Ok(disks)
     }

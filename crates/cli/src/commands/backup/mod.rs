@@ -2,6 +2,7 @@
 
 mod archive;
 mod bucket;
+mod drafts;
 pub mod restore;
 pub mod salvage;
 
@@ -43,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, Archive::open(&args.to, true)?);
     // In this order, so that the last backup is never newer than the history.
     let earlier = archive.backups()?;
-    let history = client.history()?;
+    let mut history = client.history()?;
     let (place, progress) = (Place::after(earlier.last().map(String::as_str), &history)?, Progress::start());
 
     let (mut last_chunks, mut unchanged) = (Chunks::new(), HashSet::new());
@@ -55,7 +56,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     forget_damaged(&mut last_chunks, &archive, args.verify || args.keep.is_some(), &progress)?;
     let mut chunks = last_chunks.clone();
     chunks.retain(|batch, _| unchanged.contains(batch));
-    let copied = copy_missing(&history, &chunks, &client, &archive, &progress);
+    let copied = drafts::copy(&mut history, &chunks, &client, &archive, &progress).and_then(|mut copied| {
+        copied.extend(copy_missing(history.batches.iter(), &chunks, &client, &archive, &progress)?);
+        Ok(copied)
+    });
     let now = client.history()?;
     ensure!(now.cluster == history.cluster, "the nodes that answered are of different clusters; check --url");
     ensure!(
@@ -169,9 +173,9 @@ fn last_sound(archive: &Archive, names: &[String], progress: &Progress) -> anyho
 /// The batches of which the last backup has the very chunks that the cluster has. Their ids and hashes do not show that,
 /// since a purge keeps both.
 fn unchanged_batches(last: &Manifest, history: &History) -> HashSet<String> {
-    let with_checksums = last.history.batches.iter().filter(|it| it.checksums.len() == it.chunks);
+    let with_checksums = last.history.all_batches().filter(|it| it.checksums.len() == it.chunks);
     let backed_up: HashMap<_, _> = with_checksums.map(|it| (&it.batch, &it.checksums)).collect();
-    let known = history.batches.iter().filter(|it| it.checksums.len() == it.chunks);
+    let known = history.all_batches().filter(|it| it.checksums.len() == it.chunks);
     known.filter(|it| backed_up.get(&it.batch) == Some(&&it.checksums)).map(|it| it.batch.clone()).collect()
 }
 
@@ -199,14 +203,14 @@ fn forget_damaged(
     Ok(())
 }
 
-fn copy_missing(
-    history: &History,
+fn copy_missing<'a>(
+    batches: impl Iterator<Item = &'a PastBatch> + Clone,
     present: &Chunks,
     client: &Client,
     archive: &Archive,
     progress: &Progress,
 ) -> anyhow::Result<Chunks> {
-    let missing = history.batches.iter().filter(|it| !present.contains_key(&it.batch));
+    let missing = batches.filter(|it| !present.contains_key(&it.batch));
     let wanted: Vec<_> =
         missing.clone().flat_map(|it| (0..it.chunks).map(|number| (&it.batch, number))).collect();
     let done = Mutex::new(HashMap::new());

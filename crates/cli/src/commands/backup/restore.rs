@@ -89,6 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if client.status()?.version <= last_seen {
         publish(&client, false, &progress, |_| {})?;
     }
+    super::drafts::restore(&restore.history.drafts, &chunks, &client, &archive, &progress)?;
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))

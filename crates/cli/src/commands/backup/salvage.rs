@@ -58,17 +58,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let directory = directory.display();
         progress.line(format!("{directory} knows another batch {batch}; to get that one, name it first"));
     }
+    let mut drafts = Vec::new();
+    for (id, name) in disks.drafts() {
+        match disks.copy_draft(id, |bytes| archive.add_chunk(bytes))? {
+            Some(copied) => drafts.push(copied),
+            None => progress.line(format!(
+                "draft {name} lacks a record, or a good copy of a chunk, in these directories"
+            )),
+        }
+    }
     anyhow::ensure!(
         args.partial
             || (copied.len() == batches.len()
+                && drafts.len() == disks.drafts().len()
                 && impure.is_empty()
                 && disks.conflicts.is_empty()
                 && !may_lose),
         "not every batch can be salvaged; name more directories, or say --partial to go without those above"
     );
 
-    let (history, count) = (disks.history(&copied)?, copied.len());
-    let chunks = copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)).collect();
+    let (mut history, count) = (disks.history(&copied)?, copied.len());
+    let mut chunks = BTreeMap::from_iter(copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)));
+    for (draft, its_chunks) in drafts {
+        history.drafts.push(draft);
+        chunks.extend(its_chunks);
+    }
     check_chunks(&chunks, &archive, &progress)?;
     let earlier = archive.backups()?;
     if let Some(last) = last_sound(&archive, &earlier, &progress)? {

@@ -1,0 +1,136 @@
+//! What a purge does to drafts. Their batches are rewritten first, and get their new chunks when the purge publishes.
+//!
+//! A rewritten batch keeps the rows that remove something from the live graphs. So its record says that it was purged in version 0, which
+//! makes it final, and yet has a later purge carry out those removals.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_api::Purged;
+
+use crate::{Batch, Catalog, Chunk, Draft, JobId, Refusal, Remaining, RunState};
+
+/// The id of a draft, and the sequence number that a batch has there.
+pub type DraftBatchKey = (u64, u64);
+
+/// The drafts' part of the purge that has yet to publish.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DraftPurge {
+    /// The catalog's `draft_changes` when the purge was accepted.
+    stamp: u64,
+    /// How many changes each draft had then, by its id.
+    counts: BTreeMap<u64, usize>,
+    /// The new chunks of the batches that change, once they have been saved.
+    rewritten: Option<Vec<(DraftBatchKey, Vec<Chunk>)>>,
+}
+
+impl Draft {
+    /// Takes out of the records of its first `count` changes, and out of its reports, all that may quote a term.
+    fn erase_quotes(&mut self, count: usize) {
+        let before = self.clone();
+        let batches = before.contents_after(count).batches;
+        let graphs = Vec::from_iter(batches.iter().filter_map(|(_, batch)| batch.source.graph.as_ref()));
+        for (id, _) in &batches {
+            let (batch, update) = self.batch_mut(id);
+            batch.source.prefixes.0.clear();
+            batch.source.imports.retain(|iri| graphs.contains(&iri));
+            update.iter_mut().for_each(|update| update.request = None);
+        }
+        self.reports.retain(|_, report| report.state == RunState::Running);
+    }
+}
+
+impl Catalog {
+    /// While drafts wait to be rewritten: a stamp for [`RewriteDrafts`](crate::Command::RewriteDrafts), and each draft's batches from before
+    /// the purge that are not withdrawn, in order.
+    pub fn drafts_to_rewrite(&self) -> Option<(u64, Vec<(DraftBatchKey, &Batch)>)> {
+        let purge = self.draft_purge.as_ref().filter(|it| it.rewritten.is_none())?;
+        let mut batches = Vec::new();
+        for draft in self.drafts.values() {
+            let contents = draft.contents_after(purge.counts.get(&draft.id).copied().unwrap_or(0));
+            let kept = contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id));
+            batches.extend(kept.map(|&(_, batch)| ((draft.id, batch.sequence), &**batch)));
+        }
+        Some((purge.stamp, batches))
+    }
+
+    pub(crate) fn accept_purge_of_drafts(&mut self) {
+        let counts = BTreeMap::from_iter(self.drafts.values().map(|draft| (draft.id, draft.changes.len())));
+        let rewritten = counts.is_empty().then(Vec::new);
+        self.draft_purge = Some(Arc::new(DraftPurge { stamp: self.draft_changes, counts, rewritten }));
+        for (name, draft) in &self.drafts.clone() {
+            if !draft.contents().withdrawn.is_empty() {
+                self.forget_closure_of(name, "a purge has made batches final");
+            }
+        }
+    }
+
+    /// Whether a draft has had a change since the purge was accepted.
+    pub(crate) fn have_drafts_outgrown_purge(&self) -> bool {
+        self.draft_purge.as_ref().map_or(0, |purge| purge.stamp) != self.draft_changes
+    }
+
+    pub(crate) fn rewrite_drafts(
+        &mut self,
+        job: JobId,
+        (run, stamp): (u64, u64),
+        batches: &[(DraftBatchKey, Vec<Remaining>)],
+    ) -> Result<(), Refusal> {
+        let before = self.clone();
+        let is_due = before.purge_to_rewrite().is_some_and(|purge| purge.run == run);
+        let (_, old) =
+            before.drafts_to_rewrite().filter(|it| is_due && it.0 == stamp).ok_or(Refusal::Superseded)?;
+        self.finish(job)?;
+        let (old, mut rewritten) = (BTreeMap::from_iter(old), Vec::new());
+        // A draft may have been discarded meanwhile.
+        for (key, remaining) in batches.iter().filter(|(key, _)| old.contains_key(key)) {
+            let record = |chunk: &Remaining| match chunk {
+                Remaining::Kept(kept) if old[key].chunks.contains(kept) => Ok(*kept),
+                Remaining::New(new) => self.add_chunk(job, new),
+                _ => Err(Refusal::Superseded),
+            };
+            rewritten.push((*key, remaining.iter().map(record).collect::<Result<_, _>>()?));
+        }
+        Arc::make_mut(self.draft_purge.as_mut().expect("it is due")).rewritten = Some(rewritten);
+        Ok(())
+    }
+
+    /// The chunks that batches of drafts are to get from the purge.
+    pub(crate) fn rewritten_in_drafts(&self) -> impl Iterator<Item = &Chunk> {
+        self.draft_purge.iter().flat_map(|it| &it.rewritten).flatten().flat_map(|(_, chunks)| chunks)
+    }
+
+    /// For a draft that is being discarded.
+    pub(super) fn forget_rewritten(&mut self, draft: u64) {
+        let Some(rewritten) = self.draft_purge.as_mut().and_then(|it| Arc::make_mut(it).rewritten.as_mut())
+        else {
+            return;
+        };
+        for (_, chunks) in rewritten.extract_if(.., |(key, _)| key.0 == draft) {
+            chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        }
+    }
+
+    pub(crate) fn publish_purge_of_drafts(&mut self) {
+        let Some(purge) = self.draft_purge.take() else { return };
+        let rewritten = BTreeMap::from_iter(purge.rewritten.iter().flatten().cloned());
+        for (name, draft) in &self.drafts.clone() {
+            let count = purge.counts.get(&draft.id).copied().unwrap_or(0);
+            let contents = draft.contents_after(count);
+            for (id, old) in contents.batches {
+                let chunks = rewritten.get(&(draft.id, old.sequence)).unwrap_or(&old.chunks);
+                let (batch, _) = self.draft_mut(name).batch_mut(id);
+                batch.chunks = if contents.withdrawn.contains(id) { Vec::new() } else { chunks.clone() };
+                let triples_left = batch.chunks.iter().map(|chunk| chunk.triples).sum();
+                batch.purged = Some(Purged { triples_sent: old.triples(), triples_left, version: Some(0) });
+            }
+            self.draft_mut(name).erase_quotes(count);
+        }
+    }
+
+    /// For a catalog from before a purge.
+    pub(crate) fn erase_quotes_in_drafts(&mut self) {
+        self.drafts.clone().keys().for_each(|name| self.draft_mut(name).erase_quotes(usize::MAX));
+    }
+}
