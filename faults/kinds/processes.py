@@ -48,7 +48,11 @@ def long_pause(t):
 def kill_part(t):
     """What the kernel does when memory runs out: one process dies, be it the node or its attempt, and the other lives on."""
     victim = t.victim()
-    t.progress.demand("the node is in a run", [victim], lambda node: node.reasoners(), pause=0.005)
+
+    def is_in_a_run(node):
+        return node.reasoners() and (told := t.client.status(node.address))["status"] == 200 and told["body"].get("run")
+
+    t.progress.demand("the node is in a run", [victim], is_in_a_run, pause=0.005)
     t.strike("kill of one process", victim)
     send(t.rng.choice([victim.reasoners(), [victim.process.pid]]), signal.SIGKILL)
     t.carry_on()

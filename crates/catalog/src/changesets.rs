@@ -7,6 +7,9 @@ use tessera_api::{BatchKind, Source};
 
 use crate::{Batch, Catalog, ClosureFiles, Sequences, Slot, Volume};
 
+/// A round over so many triples takes about as long as a checkpoint.
+const SMALL_TRIPLES_MAX: u64 = 2_000;
+
 /// The changes that an attempt takes in at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changeset {
@@ -96,6 +99,18 @@ impl Changeset {
 }
 
 impl Catalog {
+    /// Whether the open attempt begins a run that extends a version by a few triples. This holds from its start until its first checkpoint.
+    pub fn is_small_change(&self, slot: Slot) -> bool {
+        let Some(Changeset { batches, forgotten, sealed }) = self.attempt(slot).map(|it| &it.changesets[0])
+        else {
+            return false;
+        };
+        let triples =
+            || batches.iter().flat_map(|id| self.input(slot, id).1).map(|it| it.triples).sum::<u64>();
+        let is_first = self.next_round(slot) == 0 && self.checkpointed(slot).fixpoint;
+        is_first && forgotten.is_empty() && sealed.is_empty() && triples() <= SMALL_TRIPLES_MAX
+    }
+
     pub(crate) fn apply_changeset(&self, slot: Slot, changeset: &Changeset, closure: &mut ClosureFiles) {
         changeset.forgotten.iter().for_each(|id| closure.batches.remove(self.input(slot, id).0));
         changeset.batches.iter().for_each(|id| closure.batches.insert(self.input(slot, id).0));

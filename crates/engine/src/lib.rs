@@ -37,4 +37,4 @@ pub use execution::{
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;
 pub use timely::communication::allocator::zero_copy::stream::Stream;
-pub use worker::{Peers, StoredClosure, run, run_alone};
+pub use worker::{Assignment, Peers, StoredClosure, run, run_alone, run_in_turn};

@@ -22,5 +22,5 @@ pub use config::{Config, TlsFiles};
 pub use error::{Error, shortened};
 pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};
-pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, peak_memory_bytes};
+pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, held_memory_bytes, peak_memory_bytes};
 pub use node::Node;

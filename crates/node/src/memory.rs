@@ -175,9 +175,18 @@ pub fn allow_huge_pages(_allowed: bool) {
 
 /// The most memory that this process has had resident, or 0 if the system does not say.
 pub fn peak_memory_bytes() -> u64 {
+    bytes_in_status("VmHWM:")
+}
+
+/// What it has resident now, apart from its executable.
+pub fn held_memory_bytes() -> u64 {
+    bytes_in_status("RssAnon:")
+}
+
+fn bytes_in_status(field: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
+        status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB")?.parse().ok());
     kibibytes.unwrap_or(0_u64) << 10
 }
 

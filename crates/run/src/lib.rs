@@ -3,7 +3,7 @@
 //! ```text
 //! coordinator (on the catalog's leader)    starts attempts, shares out changesets, checkpoints, publishes
 //!   └─ member (on each node in an attempt)   fetches input, makes new segments durable and copies them
-//!        └─ child (a process of its own)       runs the engine, writes new segments
+//!        └─ child (a process of its own)       runs the engine, writes new segments, stays for the next run
 //! ```
 //!
 //! There is one of each for either [`Slot`]. The catalog knows which attempts are open, and refuses anything from another. So a timeout here can only

@@ -34,6 +34,10 @@ pub struct AttemptSpec {
     pub first_round: u32,
     /// Whether the run computes its closure anew, in this attempt or since an earlier one.
     pub is_rebuild: bool,
+    /// Whether it begins a run that has only a few triples to load.
+    pub is_small: bool,
+    /// Whether it starts from the version that the process's last attempt has published.
+    pub is_sequel: bool,
     /// How many workers each process has.
     pub workers: usize,
     /// The worker that owns each partition.
@@ -79,9 +83,7 @@ impl FileNames {
 /// A message to the process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// An attempt is to come that will need this many bytes of memory.
-    Expect(u64),
-    /// The attempt has come.
+    /// An attempt has come. The process is new, or [resting](Event::Resting).
     Attempt(Box<AttemptSpec>),
     /// The files that it starts with are on the disk. These segments follow them.
     Begin(Vec<Bundled>),
@@ -93,6 +95,8 @@ pub enum Order {
     Turn(usize),
     /// The catalog has recorded this round.
     Checkpointed(u32),
+    /// The attempt has published. The process answers with [`Event::Resting`], or ends.
+    Rest,
 }
 
 /// A message from the process.
@@ -108,6 +112,8 @@ pub enum Event {
     Written(Box<Written>),
     Measured(Measurement),
     Failed(Fault),
+    /// Nothing more will come of the last attempt, and the process holds little memory.
+    Resting,
 }
 
 /// What the process has made so far in this attempt.

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use rustix::process::{Pid, kill_process};
 use tessera_api::{Run, RunState};
-use tessera_generate::{Graph, Part};
 use tessera_testkit::cluster::{Signal, wait_until};
 
 use crate::Site;
@@ -365,26 +364,6 @@ fn a_resumed_rebuild_still_yields_the_cores() {
     wait_until("the workers are back", || site.log(0).contains("failpoint worker-after-round"));
     let children = site.family(0).split_off(1);
     assert!(children.iter().any(|it| it.niceness.iter().any(|nice| *nice > it.niceness[0])), "{children:?}");
-}
-
-#[test]
-fn a_process_that_was_started_ahead_does_the_run_or_is_replaced_at_no_cost() {
-    let mut site = Site::start(1);
-    site.graph = Graph::new(100_000, 0);
-    site.restart(|_| vec![("TESSERA_MEMORY", "8GiB")]);
-    let ahead = |site: &Site| site.family(0).into_iter().skip(1).find(|it| it.memory_bytes > 32 << 20);
-    for (version, is_killed) in [(1, false), (2, true)] {
-        let mut text = Vec::new();
-        site.graph.write(0, Part::WHOLE, &mut text).unwrap();
-        site.save(&format!("large-{version}"), &text);
-        wait_until("a process has taken memory", || ahead(&site).is_some());
-        if is_killed {
-            kill_child(ahead(&site).unwrap().id);
-        }
-        assert_eq!(site.run(false).attempts.len(), 1);
-        wait_until("no process is left", || ahead(&site).is_none());
-    }
-    site.assert_exact(1, 1);
 }
 
 /// Five nodes make two rows of two with one left over, and four a square.

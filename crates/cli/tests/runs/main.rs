@@ -16,6 +16,7 @@ mod nights;
 mod portions;
 mod purge;
 mod random_rules;
+mod resident;
 mod stopping;
 mod stray_sectors;
 mod upkeep;

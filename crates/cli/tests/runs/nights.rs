@@ -6,7 +6,6 @@ use tessera_api::RunState;
 use tessera_generate::{Graph, Hard};
 use tessera_testkit::cluster::{Cluster, wait_until};
 
-use crate::failures::kill_child;
 use crate::{Site, TESSERA, TRIPLES, sorted_lines};
 
 /// Slows a run down enough for a test to act in the middle of it.
@@ -166,27 +165,4 @@ fn a_cluster_with_a_secret_reasons_over_encrypted_links() {
     }
     let expected = sorted_lines(&cluster.tessera(&["reference", "--canonical", &input]));
     assert!(sorted_lines(&cluster.tessera(&["export", "--canonical"])) == expected);
-}
-
-/// The run takes one attempt even if that process dies first.
-#[test]
-fn a_large_change_that_waits_has_its_memory_taken_ahead() {
-    let mut site = Site::start(1);
-    site.restart(|_| vec![("TESSERA_MEMORY", "8GiB")]);
-    let waiting = || site.family(0).into_iter().skip(1).find(|it| it.is_asleep && it.memory_bytes > 32 << 20);
-    for (version, dies) in [(1, false), (2, true)] {
-        let text: String = (0..50_000).map(|it| format!("<x:s{it}> <x:p> <x:o{version}> .\n")).collect();
-        site.save(&format!("large-{version}"), text.as_bytes());
-        let mut found = None;
-        wait_until("a process has taken memory", || {
-            found = waiting();
-            found.is_some()
-        });
-        if dies {
-            kill_child(found.unwrap().id);
-        }
-        assert_eq!(site.run(false).attempts.len(), 1);
-        site.assert_exact(version, version as usize);
-        wait_until("the memory has been given back", || waiting().is_none());
-    }
 }

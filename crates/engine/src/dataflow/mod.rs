@@ -13,6 +13,7 @@
 mod abandon;
 mod grid;
 mod inbox;
+mod line;
 mod message;
 mod operators;
 mod outbox;
@@ -40,11 +41,12 @@ use self::{
     inbox::{Inbox, SpillBuffer},
     message::{Message, MessageBody, Recipient},
     tally::{Tally, Votes},
-    transport::{END, Envelope, Transport},
+    transport::{Envelope, Transport},
 };
 pub(crate) use self::{
     abandon::{Abandoned, unwind_if},
     inbox::{Arrivals, Delivery},
+    line::Line,
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
     pile::Pile,
@@ -98,23 +100,10 @@ pub(crate) struct Exchange<'a> {
 }
 
 impl<'a> Exchange<'a> {
-    /// The end for one worker of `process`. `timely` connects it to the other workers there, and to the router if there are
-    /// several `processes`.
-    pub fn new(
-        mut timely: timely::worker::Worker,
-        process: usize,
-        processes: usize,
-        execution: &'a Execution,
-        abandoned: &'a AtomicBool,
-    ) -> Self {
-        let (workers, budget) = (processes * execution.workers, execution.budget());
-        let (outward, inward) = if processes == 1 {
-            (Transport::new(&mut timely, 0..workers, 0..workers), None)
-        } else {
-            let (outward, inward) = router::local_transports(&mut timely);
-            (outward, Some(inward))
-        };
-        let index = process * execution.workers + timely.index();
+    /// Uses a worker's `line` for an execution.
+    pub fn new(line: Line, execution: &'a Execution, abandoned: &'a AtomicBool) -> Self {
+        let Line { index, workers, timely, outward, inward, number, tally } = line;
+        let budget = execution.budget();
         Self {
             execution,
             budget,
@@ -123,13 +112,13 @@ impl<'a> Exchange<'a> {
             timely,
             outward,
             inward,
-            number: 0,
+            number,
             wave: (0..workers).map(|_| Vec::new()).collect(),
             wave_for_all: Vec::new(),
             wave_bytes: 0,
             outbound_bytes: 0,
             buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
-            open: Default::default(),
+            open: [(Inbox::default(), tally), Default::default()],
             votes: Votes::default(),
             partitions: execution.partitions_of(index).collect(),
             traffic: Traffic::default(),
@@ -190,12 +179,10 @@ impl<'a> Exchange<'a> {
         inbox
     }
 
-    /// Leaves the dataflow, once every worker does.
-    pub fn finish(mut self) {
-        self.ship(None, END);
-        while self.timely.step_or_park(Some(ABANDON_CHECK)) {
-            unwind_if(self.abandoned);
-        }
+    /// Gives the line back, for the next execution.
+    pub fn into_line(self) -> Line {
+        let Self { index, wave, timely, outward, inward, number, open: [(_, tally), _], .. } = self;
+        Line { index, workers: wave.len(), timely, outward, inward, number, tally }
     }
 
     fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {

@@ -23,7 +23,6 @@ use super::{
     message::Recipient,
     transport::{END, Packet, Transport},
 };
-use crate::execution::Execution;
 
 /// A packet is held until the frontier moves, so that its receivers wake once and not for each sender. One of more bytes
 /// than this goes at once.
@@ -66,7 +65,7 @@ pub(crate) fn route(
     mut local: Worker,
     remote: Vec<(Hop, Worker)>,
     (grid, process): (Grid, usize),
-    execution: &Execution,
+    workers: usize,
     abandoned: &AtomicBool,
 ) {
     let (mut outward, inward) = local_transports(&mut local);
@@ -86,14 +85,14 @@ pub(crate) fn route(
         let (mut packet, mut frontier) = outward.receive();
         for (hop, members, relay, timely) in hops.iter_mut() {
             if relay.hold(packet, frontier) {
-                let process_of = |to: Recipient| to.map(|worker| worker / execution.workers);
+                let process_of = |to: Recipient| to.map(|worker| worker / workers);
                 relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
             }
             timely.step();
             (packet, frontier) = relay.transport.receive();
         }
         if inward.hold(packet, frontier) {
-            inward.send(|to| among(execution.workers, to), frontier);
+            inward.send(|to| among(workers, to), frontier);
         }
         unwind_if(abandoned);
     }

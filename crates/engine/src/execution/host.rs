@@ -12,7 +12,7 @@ pub type HostError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The process around the engine. All its workers call it at once, and any call may block.
 pub trait Host: Sync {
-    /// Called first on each worker's thread. The threads that carry messages do not call it.
+    /// Called first on each worker's thread, once all are known to be at this execution. The threads that carry messages do not call it.
     fn worker_started(&self) {}
 
     /// The segments that a partition of this process starts with, oldest first.

@@ -1,4 +1,4 @@
-//! Starts a process's workers, and brings them all down if one fails.
+//! Starts a process's workers, gives them one execution after another, and brings them all down if one fails.
 
 use std::{
     any::Any,
@@ -6,7 +6,11 @@ use std::{
     mem,
     net::TcpStream,
     panic::{self, AssertUnwindSafe},
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     thread::{self, Scope, ScopedJoinHandle},
     time::Instant,
 };
@@ -22,9 +26,11 @@ use timely::communication::{
     },
 };
 
+use xxhash_rust::const_xxh32::xxh32;
+
 use super::{Shared, Worker};
 use crate::{
-    dataflow::{Abandoned, Exchange, Grid, Neighbour, route},
+    dataflow::{Abandoned, Exchange, Grid, Line, Neighbour, Sum, route},
     execution::{Error, Execution, Host},
 };
 
@@ -37,6 +43,36 @@ pub struct Peers<S> {
     pub grid: Grid,
     /// A blocking stream to each of its [neighbours](Grid::neighbours).
     pub sockets: BTreeMap<Neighbour, S>,
+}
+
+/// One of the executions that a process's workers [run in turn](run_in_turn).
+pub trait Assignment: Send + Sync {
+    /// What to do.
+    fn execution(&self) -> &Execution;
+
+    /// For whom.
+    fn host(&self) -> &dyn Host;
+
+    /// The same in every process. Processes that are given different assignments stop before they begin them.
+    fn name(&self) -> u64 {
+        0
+    }
+
+    /// Whether it starts from the fixpoint at which the one before it has ended, under the same rules. Its segments may have
+    /// been merged. The workers then keep their counts, tables and plans. All processes must answer alike.
+    fn is_sequel(&self) -> bool {
+        false
+    }
+}
+
+impl Assignment for (&Execution, &dyn Host) {
+    fn execution(&self) -> &Execution {
+        self.0
+    }
+
+    fn host(&self) -> &dyn Host {
+        self.1
+    }
 }
 
 /// Runs an execution in this process alone.
@@ -57,19 +93,27 @@ pub fn run<S: Stream + 'static>(
     host: &dyn Host,
     peers: Peers<S>,
 ) -> Result<(), Error> {
-    assert_eq!(execution.owners.len(), execution.start.layout.partitions, "each partition has an owner");
+    let (unset, mut only) = (AtomicBool::new(false), Some((execution, host)));
+    run_in_turn(execution.workers, peers, host.stop_flag().unwrap_or(&unset), || only.take())
+}
+
+/// The same for each assignment that `next` gives, on the same threads and connections. All have so many `workers`.
+///
+/// When `next` is called, the last assignment has been dropped, and the workers hold no segment. The first error ends it all,
+/// and sets `abandoned`.
+pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
+    workers: usize,
+    peers: Peers<S>,
+    abandoned: &AtomicBool,
+    mut next: impl FnMut() -> Option<A>,
+) -> Result<(), Error> {
     let Peers { process, grid, mut sockets } = peers;
     let processes = grid.processes;
-    assert!(
-        execution.owners.iter().all(|&owner| owner < execution.workers * processes),
-        "each owner is a worker"
-    );
-
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks().refill, None);
     // The workers and the router share one timely computation, and the routers of each row or column another.
     // A process that is alone needs no router.
-    let mut local = allocators(execution.workers + usize::from(processes > 1));
-    let router = local.split_off(execution.workers).pop();
+    let mut local = allocators(workers + usize::from(processes > 1));
+    let router = local.split_off(workers).pop();
     let (mut remote, mut connections) = (Vec::new(), Vec::new());
     for hop in grid.hops() {
         let members = grid.members(hop, process);
@@ -82,27 +126,35 @@ pub fn run<S: Stream + 'static>(
         connections.push(guard);
     }
 
-    let (unset, shared) = (AtomicBool::new(false), &Shared::default());
-    let abandoned = host.stop_flag().unwrap_or(&unset);
     let failure = thread::scope(|scope| {
         let mut threads = Vec::from_iter(router.map(|router| {
             spawn(scope, "router", abandoned, move || {
                 let local = timely_worker(Allocator::Process(router.build()));
                 let remote =
                     remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
-                route(local, remote.collect(), (grid, process), execution, abandoned);
+                route(local, remote.collect(), (grid, process), workers, abandoned);
                 Ok(())
             })
         }));
-        threads.extend(local.into_iter().map(|builder| {
-            spawn(scope, "worker", abandoned, move || {
-                host.worker_started();
-                let started = Instant::now();
+        let mut queues = Vec::new();
+        for builder in local {
+            let (queue, turns) = mpsc::channel();
+            queues.push(queue);
+            threads.push(spawn(scope, "worker", abandoned, move || {
                 let timely = timely_worker(Allocator::Process(builder.build()));
-                let exchange = Exchange::new(timely, process, processes, execution, abandoned);
-                Worker::start(exchange, host, shared, started)?.run()
-            })
-        }));
+                work(Line::new(timely, process, processes, workers), turns, abandoned)
+            }));
+        }
+        while let Some(assignment) = next() {
+            check(assignment.execution(), workers, processes);
+            let (turn, (done, finished)) = (Arc::new((assignment, Shared::default())), mpsc::channel());
+            queues.iter().for_each(|queue| drop(queue.send((turn.clone(), done.clone()))));
+            drop(done);
+            if finished.iter().count() < workers {
+                break;
+            }
+        }
+        drop(queues);
         threads
             .into_iter()
             .filter_map(|thread| thread.join().expect("panics are caught"))
@@ -117,6 +169,55 @@ pub fn run<S: Stream + 'static>(
         }
         None => close(connections),
     }
+}
+
+fn check(execution: &Execution, workers: usize, processes: usize) {
+    assert_eq!(execution.workers, workers, "the workers stay the same");
+    assert_eq!(execution.owners.len(), execution.start.layout.partitions, "each partition has an owner");
+    assert!(execution.owners.iter().all(|&owner| owner < workers * processes), "each owner is a worker");
+}
+
+/// An assignment, and where a worker says that it has carried it out.
+type Turn<A> = (Arc<(A, Shared)>, mpsc::Sender<()>);
+
+/// The life of a worker's thread.
+fn work<A: Assignment>(
+    mut line: Line,
+    turns: mpsc::Receiver<Turn<A>>,
+    abandoned: &AtomicBool,
+) -> Result<(), Error> {
+    let mut tables = None;
+    for (turn, done) in turns {
+        let ((assignment, shared), started, is_used) = (&*turn, Instant::now(), line.is_used());
+        let mut exchange = Exchange::new(line, assignment.execution(), abandoned);
+        if is_used {
+            check_agreement(assignment, &mut exchange)?;
+        }
+        assignment.host().worker_started();
+        let kept = tables.filter(|_| assignment.is_sequel());
+        let mut worker = Worker::start(exchange, kept, assignment.host(), shared, started)?;
+        let outcome = worker.run_changesets();
+        let left;
+        (line, left) = worker.leave();
+        // All workers learn of the need for a rebuild at once, and can leave in order.
+        if matches!(outcome, Err(Error::NeedsRebuild)) {
+            line.finish(abandoned);
+            return outcome;
+        }
+        outcome?;
+        tables = Some(left);
+        drop(turn);
+        _ = done.send(());
+    }
+    line.finish(abandoned);
+    Ok(())
+}
+
+/// The connections were made for an earlier execution, so they do not show that all are now at the same one.
+fn check_agreement(assignment: &impl Assignment, exchange: &mut Exchange) -> Result<(), Error> {
+    let own = u64::from(xxh32(&assignment.name().to_le_bytes(), assignment.is_sequel().into()));
+    let (all, workers) = exchange.complete((Sum(own), Sum(1)));
+    if all == own * workers { Ok(()) } else { Err(Error::Stopped("another process is at other work".into())) }
 }
 
 /// Waits until the peers have all that was sent. The guard of a broken connection panics when it is dropped, and a second

@@ -10,14 +10,16 @@
 mod launch;
 mod solo;
 mod steps;
+mod tables;
 mod waiting;
 
 use std::{mem, sync::Mutex, time::Instant};
 
 use tessera_store::Id;
 
+use self::tables::Tables;
 pub use self::{
-    launch::{Peers, run, run_alone},
+    launch::{Assignment, Peers, run, run_alone, run_in_turn},
     solo::StoredClosure,
 };
 use crate::{
@@ -27,7 +29,7 @@ use crate::{
     maintain::{Allowance, Context, Deletion, InputSize, Retirements, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
-    state::{Broadcast, Cardinalities, Degrees, Replicated, Store},
+    state::{Degrees, Replicated, Store},
 };
 
 /// An execution has a fixed cost, about that of this many triples. It is left out of the estimate of a triple's cost.
@@ -88,27 +90,24 @@ pub(crate) struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn start(
+    /// `kept` is what the execution before has left, if this one goes on from its fixpoint.
+    fn start(
         mut exchange: Exchange<'a>,
+        kept: Option<Tables>,
         host: &'a dyn Host,
         shared: &'a Shared,
         started: Instant,
     ) -> Result<Self, Error> {
         let execution = exchange.execution;
         let whole = Store::open(execution, exchange.index(), host)?;
-        let program = Program::new(&execution.rules, execution.owners.len());
         // While a deletion retires triples, the rules keep to the closure as it was before.
         let store = whole.as_of(whole.deleting_from.unwrap_or(whole.generation));
-        let is_new = whole.generation == 0;
-        let cardinalities = if is_new {
-            Cardinalities::default()
-        } else {
-            Cardinalities::of(store.stored(), store.generation, &mut exchange)
-        };
-        let first_triples = cardinalities.total.all();
-        let allowance = Allowance::new(InputSize::default(), &store, &cardinalities);
-        let replicated = Replicated { cardinalities, broadcast: Broadcast::new(execution) };
-        let (degrees, doubling, run_ahead, sent, statistics) = Default::default();
+        let lacks_rows = whole.generation > 0 && kept.is_none();
+        let Tables { replicated, program, degrees, sent } =
+            kept.unwrap_or_else(|| Tables::new(&store, &mut exchange));
+        let first_triples = replicated.cardinalities.total.all();
+        let allowance = Allowance::new(InputSize::default(), &store, &replicated.cardinalities);
+        let (doubling, run_ahead, statistics) = Default::default();
 
         let mut worker = Self {
             execution,
@@ -133,7 +132,7 @@ impl<'a> Worker<'a> {
             first_triples,
             earlier_work: 0,
         };
-        if !is_new {
+        if lacks_rows {
             let Self { program, store, exchange, statistics, .. } = &mut worker;
             drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
             let knows_all = store.partitions.iter().all(|owned| owned.new_terms.sequences().is_empty());
@@ -149,15 +148,6 @@ impl<'a> Worker<'a> {
     }
 
     /// Runs rounds until there is a fixpoint and no more input.
-    pub fn run(mut self) -> Result<(), Error> {
-        let outcome = self.run_changesets();
-        // All workers learn of the need for a rebuild at once, and can leave in order.
-        if matches!(outcome, Ok(()) | Err(Error::NeedsRebuild)) {
-            self.exchange.finish();
-        }
-        outcome
-    }
-
     fn run_changesets(&mut self) -> Result<(), Error> {
         self.resume()?;
         for number in 0.. {

@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use tessera_catalog::FileId;
@@ -30,6 +31,12 @@ impl FileStore {
         }
         // In this order, so that a purge either finds the user or is seen here.
         self.check_unpurged([id]).map(|()| user)
+    }
+
+    /// Tells the copy that has this name now from any that had it before, and from itself before it was written to.
+    pub fn stamp(&self, id: FileId) -> Option<(u64, i64, i64)> {
+        let file = disk::watched(|| self.path(FILES, id).metadata()).ok()?;
+        Some((file.ino(), file.ctime(), file.ctime_nsec()))
     }
 
     /// Whether some process has this copy of a segment open.

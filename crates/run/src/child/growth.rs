@@ -18,7 +18,7 @@ use tessera_store::Id;
 use super::parent::Parent;
 use crate::calls::{Fault, NAME_CHARS_MAX, Names};
 use crate::most_derived;
-use crate::pipe::{Event, Measurement};
+use crate::pipe::{AttemptSpec, Event, Measurement};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 const UNTOLD_BYTES_MAX: u64 = 64 << 10;
@@ -38,20 +38,15 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// Tells the node its measurements from now on.
-    pub fn start(member: NodeId, parent: Parent, store: FileStore) -> Arc<Self> {
-        let (segment_bytes, scratch_bytes, derived, names) = Default::default();
+    /// Tells the node its measurements for as long as it lives. A small run is mostly over before the first.
+    pub fn start(spec: &AttemptSpec, parent: Parent, store: FileStore) -> Arc<Self> {
+        let (member, (segment_bytes, scratch_bytes, derived, names)) = (spec.member(), Default::default());
         let meter = Arc::new(Self { member, parent, store, segment_bytes, scratch_bytes, derived, names });
-        let running = meter.clone();
+        let (weak, delay) = (Arc::downgrade(&meter), MEASURE_EVERY * u32::from(spec.is_small));
         thread::spawn(move || {
+            thread::sleep(delay);
             let mut room_then = u64::MAX;
-            loop {
-                let room = running.store.room_bytes().unwrap_or(0);
-                if room.abs_diff(room_then) >= room / ROOM_PARTS {
-                    running.scratch_bytes.store(unnamed_bytes(), Relaxed);
-                    room_then = room;
-                }
-                running.measure();
+            while weak.upgrade().map(|meter| meter.look(&mut room_then)).is_some() {
                 thread::sleep(MEASURE_EVERY);
             }
         });
@@ -78,6 +73,16 @@ impl Meter {
         if grown_bytes > UNTOLD_BYTES_MAX {
             self.measure();
         }
+    }
+
+    /// `room_then` is what the disk had when the scratch files were last found.
+    fn look(&self, room_then: &mut u64) {
+        let room = self.store.room_bytes().unwrap_or(0);
+        if room.abs_diff(*room_then) >= room / ROOM_PARTS {
+            self.scratch_bytes.store(unnamed_bytes(), Relaxed);
+            *room_then = room;
+        }
+        self.measure();
     }
 
     fn measure(&self) {

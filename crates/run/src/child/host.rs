@@ -6,23 +6,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
-use std::thread::ScopedJoinHandle;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tessera_catalog::Label;
 use tessera_engine::{Changeset, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
-use tessera_node::files::{FileError, FileStore};
+use tessera_node::files::FileStore;
 use tessera_rdf::PackedChunk;
 use tessera_store::{Entry, Id, Segment};
 
 use super::growth::Meter;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
-use crate::calls::{Fault, fault_of_files};
-use crate::file_error;
-use crate::pipe::{AttemptSpec, Bundled, Event};
+use crate::pipe::{AttemptSpec, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
 const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
@@ -31,6 +27,7 @@ pub struct ClusterHost {
     parent: Parent,
     start: Vec<Vec<Arc<Segment>>>,
     is_rebuild: bool,
+    first_round: u32,
     input: Mutex<Input>,
     /// The latest round that the node knows to have begun.
     reached: AtomicU32,
@@ -53,18 +50,21 @@ struct Worker {
 }
 
 impl ClusterHost {
-    /// Opens the segments to start with, and starts a writer for each worker.
-    pub fn new(spec: &AttemptSpec, parent: &Parent, store: &FileStore) -> Result<Self, Fault> {
-        let bundled = parent.wait_to_begin();
-        let start = open_segments(spec, bundled, store).map_err(|it| fault_of_files(spec.member(), &it))?;
+    /// Starts a writer for each worker. Each partition begins with its segments in `start`.
+    pub fn new(
+        spec: &AttemptSpec,
+        start: Vec<Vec<Arc<Segment>>>,
+        parent: &Parent,
+        store: &FileStore,
+    ) -> Self {
         let worker = |worker| {
             let writer = Writer::new(spec, worker, &start, store.clone()).spawn(parent.clone());
             Mutex::new(Worker { writer, held_seconds: 0.0 })
         };
         let workers = (0..spec.workers).map(worker).collect();
-        let meter = Meter::start(spec.member(), parent.clone(), store.clone());
-        let (is_rebuild, (input, reached)) = (spec.is_rebuild, Default::default());
-        Ok(Self { parent: parent.clone(), start, is_rebuild, input, reached, meter, workers })
+        let meter = Meter::start(spec, parent.clone(), store.clone());
+        let (&AttemptSpec { is_rebuild, first_round, .. }, (input, reached)) = (spec, Default::default());
+        Self { parent: parent.clone(), start, is_rebuild, first_round, input, reached, meter, workers }
     }
 
     /// A worker has so many bytes to deal with at once.
@@ -89,39 +89,13 @@ impl ClusterHost {
     }
 }
 
-/// Each partition's segments. Their tables of contents take long enough to read that all cores should.
-fn open_segments(
-    spec: &AttemptSpec,
-    bundled: Vec<Bundled>,
-    store: &FileStore,
-) -> Result<Vec<Vec<Arc<Segment>>>, FileError> {
-    tessera_store::set_cache_room(spec.cache_bytes());
-    let cached = |label: &Label| store.open_segment(*label).inspect(|segment| segment.cache_blocks());
-    let open = |labels: &[Label]| labels.iter().map(cached).collect();
-    let mut partitions: Vec<Vec<_>> = std::thread::scope(|scope| {
-        let threads =
-            spec.segments.iter().map(|labels| (!labels.is_empty()).then(|| scope.spawn(|| open(labels))));
-        let threads: Vec<_> = threads.collect();
-        let join = |thread: ScopedJoinHandle<_>| thread.join().expect("opening does not panic");
-        threads
-            .into_iter()
-            .map(|thread| thread.map_or(Ok(Vec::new()), join))
-            .collect::<Result<_, FileError>>()
-    })?;
-    for Bundled { partition, content } in bundled {
-        let segment =
-            Segment::from_bytes(&content, &spec.config.data).map_err(|it| file_error(store, &it))?;
-        partitions[partition as usize].push(Arc::new(segment));
-    }
-    Ok(partitions)
-}
-
 impl Host for ClusterHost {
     /// A rebuild takes every core for long, and so yields them. A night's workers mostly wait for each other, and must wake at once.
     fn worker_started(&self) {
         if self.is_rebuild {
             tessera_node::priority::lower();
         }
+        self.parent.tell(&Event::Reached(self.first_round));
     }
 
     fn segments(&self, partition: usize) -> Result<Vec<Arc<Segment>>, HostError> {

@@ -1,28 +1,39 @@
-//! The process in which one member's workers reason during one attempt.
+//! The process in which one member's workers reason, in one attempt after another.
 //!
 //! The dataflow cannot be cancelled and does not survive a broken link, so it gets a process that the
 //! node can kill. That process knows nothing of the catalog, and the only trace that it leaves is files
-//! named after its attempt. It ends as soon as its node does.
+//! named after its attempts. It ends as soon as its node does. Only an attempt that publishes leaves it alive.
 
 mod growth;
 mod host;
 mod parent;
+mod segments;
 mod sockets;
 mod writer;
 
-use std::{io, panic, thread};
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+use std::{io, panic, process, thread};
 
-use tessera_engine::{Execution, Tuning};
+use tessera_engine::{Assignment, Execution, Host, Tuning};
 use tessera_node::files::FileStore;
 use tessera_peer::Network;
 use tessera_rules::RuleSet;
 
 use self::host::ClusterHost;
 use self::parent::Parent;
+use self::segments::OpenSegments;
 pub(super) use self::sockets::port_offset;
 use super::calls::{Fault, fault_of_files};
 use super::file_error;
 use super::pipe::{AttemptSpec, Event};
+
+/// How often a resting process looks whether its segments still have their files.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// What a process may hold for each worker while it rests. After a large run, any more is what the allocator has kept.
+const RESTING_BYTES_PER_WORKER: u64 = 64 << 20;
+/// After a small run it is the rules' tables, which may take one in so many parts of the memory for reasoning. The cache keeps as much of that part.
+const RESTING_PART: u64 = 4;
 
 /// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
 pub fn reason_for_parent() -> io::Result<()> {
@@ -30,10 +41,12 @@ pub fn reason_for_parent() -> io::Result<()> {
     let (spec, parent) = Parent::connect()?;
     tessera_node::allow_huge_pages(false);
     report_panics(parent.clone());
-    if let Err(fault) = reason(&spec, &parent) {
-        parent.tell(&Event::Failed(fault));
-    }
-    // Segments may still be on their way to the disk. The node knows when the attempt is over.
+    reason(spec, &parent).or_else(|fault| fail(&parent, fault))
+}
+
+/// The process stays until the node kills it, so that the coordinator hears of the cause before it hears of broken links.
+fn fail(parent: &Parent, fault: Fault) -> ! {
+    parent.tell(&Event::Failed(fault));
     loop {
         thread::park();
     }
@@ -51,40 +64,113 @@ fn report_panics(parent: Parent) {
     }));
 }
 
-fn reason(spec: &AttemptSpec, parent: &Parent) -> Result<(), Fault> {
+/// One attempt, as the engine takes it.
+struct Attempt {
+    spec: AttemptSpec,
+    execution: Execution,
+    host: ClusterHost,
+}
+
+impl Assignment for Attempt {
+    fn execution(&self) -> &Execution {
+        &self.execution
+    }
+
+    fn host(&self) -> &dyn Host {
+        &self.host
+    }
+
+    fn name(&self) -> u64 {
+        self.spec.attempt.0
+    }
+
+    fn is_sequel(&self) -> bool {
+        self.spec.is_sequel
+    }
+}
+
+/// What the attempts of one process have in common, beside the engine.
+struct Resident<'a> {
+    parent: &'a Parent,
+    store: &'a FileStore,
+    rules: RuleSet,
+    segments: OpenSegments,
+    /// With more than this after the present attempt, the process ends.
+    resting_bytes_max: u64,
+}
+
+impl Resident<'_> {
+    fn prepare(&mut self, spec: AttemptSpec) -> Result<Attempt, Fault> {
+        tessera_node::allow_huge_pages(false);
+        tessera_store::set_cache_room(spec.cache_bytes());
+        let execution = Execution {
+            rules: self.rules.clone(),
+            start: spec.start.clone(),
+            first_round: spec.first_round,
+            workers: spec.workers,
+            owners: spec.owners.clone(),
+            tuning: Tuning {
+                memory_bytes: Some(
+                    spec.memory_bytes - spec.cache_bytes() - 2 * spec.config.memory().tables(),
+                ),
+                scratch: spec.config.data.clone(),
+                ..Tuning::default()
+            },
+        };
+        let kept_bytes =
+            if spec.is_small { u64::MAX } else { spec.workers as u64 * RESTING_BYTES_PER_WORKER };
+        self.resting_bytes_max = kept_bytes.min(spec.memory_bytes / RESTING_PART);
+        let start = self.segments.take_up(&spec, self.parent.wait_to_begin());
+        let start = start.map_err(|error| fault_of_files(spec.member(), &error))?;
+        Ok(Attempt { host: ClusterHost::new(&spec, start, self.parent, self.store), execution, spec })
+    }
+
+    /// Rests from the end of one attempt until the next.
+    fn next(&mut self) -> Attempt {
+        self.parent.wait_for_publication();
+        tessera_store::set_cache_room(self.resting_bytes_max / RESTING_PART);
+        if tessera_node::held_memory_bytes() > self.resting_bytes_max {
+            process::exit(0);
+        }
+        self.parent.tell(&Event::Resting);
+        let spec = loop {
+            match self.parent.next_attempt(LOOK_EVERY) {
+                Some(spec) => break spec,
+                None => self.segments.close_stale(),
+            }
+        };
+        self.prepare(spec).unwrap_or_else(|fault| fail(self.parent, fault))
+    }
+}
+
+fn reason(spec: AttemptSpec, parent: &Parent) -> Result<(), Fault> {
     let config = &spec.config;
     let local = |error: io::Error| Fault::Disk(spec.member(), error.to_string());
     let store = FileStore::open(&config.data, config.disk_reserve_bytes).map_err(local)?;
-    let table_bytes = config.memory().tables();
-    tessera_store::limit_tables(table_bytes, &config.data);
+    tessera_store::limit_tables(config.memory().tables(), &config.data);
     let network = Network::new(config.secret().map_err(local)?.as_ref());
-    let execution = Execution {
+    let mut resident = Resident {
+        parent,
+        store: &store,
         rules: RuleSet::parse(&spec.rules).map_err(|error| Fault::BadRules(error.to_string()))?,
-        start: spec.start.clone(),
-        first_round: spec.first_round,
-        workers: spec.workers,
-        owners: spec.owners.clone(),
-        tuning: Tuning {
-            memory_bytes: Some(spec.memory_bytes - spec.cache_bytes() - 2 * table_bytes),
-            scratch: config.data.clone(),
-            ..Tuning::default()
-        },
+        segments: OpenSegments::new(store.clone()),
+        resting_bytes_max: 0,
     };
-    let (sockets, host) = thread::scope(|scope| {
+    let (sockets, first) = thread::scope(|scope| {
         // Either may fail while the other still waits, so a failure is told at once.
-        let told = |fault: &Fault| parent.tell(&Event::Failed(fault.clone()));
-        let network = &network;
-        let sockets = scope.spawn(move || sockets::connect(spec, network, parent).inspect_err(told));
-        let host = ClusterHost::new(spec, parent, &store).inspect_err(told);
-        (sockets.join().expect("connecting does not panic"), host)
+        let connect = || sockets::connect(&spec, &network, parent).unwrap_or_else(|it| fail(parent, it));
+        let sockets = scope.spawn(connect);
+        let first = resident.prepare(spec.clone()).unwrap_or_else(|fault| fail(parent, fault));
+        (sockets.join().expect("connecting does not panic"), first)
     });
-    let (sockets, host) = (sockets?, host?);
-
-    parent.tell(&Event::Reached(spec.first_round));
-    tessera_engine::run(&execution, &host, sockets).map_err(|error| match error {
-        tessera_engine::Error::Store(error) => fault_of_files(spec.member(), &file_error(&store, &error)),
-        tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
-        tessera_engine::Error::OverLimit(limit) => Fault::OverLimit(limit.to_string()),
-        other => Fault::Stopped(other.to_string()),
+    let mut first = Some(first);
+    let next = || first.take().or_else(|| Some(resident.next()));
+    tessera_engine::run_in_turn(spec.workers, sockets, &AtomicBool::new(false), next).map_err(|error| {
+        match error {
+            tessera_engine::Error::Store(error) => fault_of_files(spec.member(), &file_error(&store, &error)),
+            tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
+            tessera_engine::Error::OverLimit(limit) => Fault::OverLimit(limit.to_string()),
+            other => Fault::Stopped(other.to_string()),
+        }
     })
 }

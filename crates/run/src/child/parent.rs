@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::{hint, io, process, thread};
+use std::time::Duration;
+use std::{io, process, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -14,9 +15,6 @@ use tessera_engine::Changeset;
 use crate::calls::Fault;
 use crate::pipe;
 use crate::pipe::{AttemptSpec, Bundled, Event, Order};
-
-/// Memory is taken ahead in blocks, which are small so that an attempt need not wait long for one.
-const BLOCK_BYTES: u64 = 8 << 20;
 
 /// The node, as any thread may talk to it.
 #[derive(Clone)]
@@ -33,13 +31,13 @@ struct Shared {
 /// What the node has said so far.
 #[derive(Default)]
 struct ReceivedOrders {
-    expected_bytes: u64,
     spec: Option<Box<AttemptSpec>>,
     begin: Option<Vec<Bundled>>,
     changesets: VecDeque<Option<(Changeset, usize)>>,
     chunks: VecDeque<(u32, Bytes)>,
     next_turn: Option<usize>,
     first_unsaved_round: u32,
+    is_published: bool,
 }
 
 impl Parent {
@@ -54,7 +52,7 @@ impl Parent {
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
         thread::spawn(move || listener.listen());
-        let spec = parent.take_memory_until_spec();
+        let spec = *parent.wait(|heard| heard.spec.take());
         let member = spec.member();
         thread::spawn(move || {
             while !disk::hangs() {
@@ -67,18 +65,22 @@ impl Parent {
         Ok((spec, parent))
     }
 
-    /// The first touch of a page is slow, in a virtual machine by some 3 ns a byte, which was a quarter of a night. So the
-    /// memory is touched ahead. Once it is freed, the allocator keeps it for the workers.
-    fn take_memory_until_spec(&self) -> AttemptSpec {
-        let mut blocks = Vec::new();
-        loop {
-            let taken_bytes = blocks.len() as u64 * BLOCK_BYTES;
-            let is_wanted = |heard: &ReceivedOrders| heard.expected_bytes > taken_bytes;
-            match self.wait(|heard| (heard.spec.is_some() || is_wanted(heard)).then(|| heard.spec.take())) {
-                Some(spec) => return *spec,
-                None => blocks.push(hint::black_box(vec![1_u8; BLOCK_BYTES as usize])),
-            }
+    /// Waits until the attempt has published. Should it end in another way, the node kills the process.
+    pub fn wait_for_publication(&self) {
+        self.wait(|heard| heard.is_published.then_some(()));
+    }
+
+    /// The next attempt, if it comes within this `time`.
+    pub fn next_attempt(&self, time: Duration) -> Option<AttemptSpec> {
+        let mut heard = self.0.heard.lock();
+        self.0.news.wait_while_for(&mut heard, |heard| heard.spec.is_none(), time);
+        let (spec, has_turn) = (*heard.spec.take()?, heard.next_turn.is_some());
+        drop(heard);
+        // The last attempt's member may have left a request unanswered.
+        if !has_turn {
+            self.tell(&Event::TurnWanted);
         }
+        Some(spec)
     }
 
     pub fn tell(&self, event: &Event) {
@@ -95,7 +97,7 @@ impl Parent {
     /// A changeset and how many of its chunks this process has to load, if there is one.
     pub fn changeset(&self, changeset: u32) -> Option<(Changeset, usize)> {
         self.tell(&Event::ChangesetWanted(changeset));
-        self.wait(|heard| heard.changesets.pop_front())
+        self.wait(|heard| heard.changesets.pop_front().or(heard.is_published.then_some(None)))
     }
 
     /// One more chunk of the changeset, with its position.
@@ -136,10 +138,12 @@ impl Parent {
         while let Ok(order) = pipe::read(&mut io::stdin()) {
             let mut heard = self.0.heard.lock();
             match order {
-                Order::Expect(bytes) => heard.expected_bytes = bytes,
                 Order::Attempt(spec) => {
-                    (heard.first_unsaved_round, heard.spec) = (spec.first_round, Some(spec))
+                    let (first_unsaved_round, spec) = (spec.first_round, Some(spec));
+                    let next_turn = heard.next_turn;
+                    *heard = ReceivedOrders { first_unsaved_round, spec, next_turn, ..Default::default() }
                 }
+                Order::Rest => (heard.is_published, heard.first_unsaved_round) = (true, u32::MAX),
                 Order::Begin(bundled) => heard.begin = Some(bundled),
                 Order::Changeset(chunks) => heard.changesets.push_back(chunks),
                 Order::Chunk(position, bytes) => heard.chunks.push_back((position, bytes)),

@@ -8,10 +8,10 @@ mod growth;
 mod links;
 mod process;
 mod reporting;
+mod resting;
 mod saving;
 mod sealed;
 mod spec;
-mod standby;
 mod supply;
 
 use std::convert::Infallible;
@@ -27,9 +27,10 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{mpsc, watch};
 
 use self::process::Process;
+use self::resting::Resting;
 use super::attempt_ended;
 use super::calls::Fault;
-use super::pipe::{Event, Measurement, Order};
+use super::pipe::{AttemptSpec, Event, Measurement, Order};
 
 /// One node in one attempt.
 struct Member {
@@ -65,49 +66,51 @@ struct Pace {
 pub async fn take_part(node: Arc<Node>, slot: Slot) {
     let id = node.consensus.ready().await.node;
     let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
+    let mut resting = None;
     loop {
         let is_new = |catalog: &Arc<Catalog>| {
             catalog.attempt(slot).is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
         };
-        let mut process = None;
         let started = async { catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) };
         let catalog = tokio::select! {
             Ok(catalog) = started => catalog,
-            never = standby::keep_ready(&node, &mut process), if slot == Slot::Live => match never {},
+            () = Resting::until_useless(&mut resting, &node) => {
+                resting.take().expect("there is one").kill().await;
+                continue;
+            }
         };
         let (attempt, is_beside) =
             catalog.attempt(slot).map(|it| (it.id, it.is_beside)).expect("it was waited for");
         last = Some(attempt);
-        let placement = catalog.layouts[&catalog.checkpointed(slot).layout].clone();
-        let (orders, pending) = mpsc::unbounded_channel();
-        let pace = Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 });
-        let measurement = watch::Sender::default();
-        let member = Member {
-            node: node.clone(),
-            id,
-            slot,
-            attempt,
-            catalog,
-            placement,
-            orders,
-            pace,
-            sharings: Mutex::default(),
-            measurement,
-            is_wary,
-        };
+        let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary);
 
         is_wary = false;
         let memory = node.loans.begin_attempt(node.memory(), &node.audits, is_beside).await;
-        tokio::select! {
-            () = attempt_ended(&node, attempt) => {}
-            never = async {
-                let Err(fault) = member.work(&mut process, memory.bytes, pending).await;
-                is_wary = matches!(fault, Fault::Lacks(_));
-                member.give_up(fault).await
-            } => match never {},
+        let (mut spec, mut process) = (spec::prepare(&node, &catalog, slot, id, memory.bytes), None);
+        if let Ok(spec) = &mut spec
+            && let Some(resting) = resting.take()
+        {
+            process = resting.wake(spec, &catalog).await;
         }
-        if let Some(process) = process {
-            process.kill().await;
+        loop {
+            let was_resting = process.is_some();
+            let work = async {
+                let Err(fault) = async { member.work(&mut process, &spec.clone()?, orders).await }.await;
+                let is_of_links =
+                    matches!(fault, Fault::Stopped(_) | Fault::Crashed(_) | Fault::Unreachable(_));
+                if !(was_resting && is_of_links && member.pace.lock().round.is_none()) {
+                    is_wary = matches!(fault, Fault::Lacks(_));
+                    match member.give_up(fault).await {}
+                }
+            };
+            tokio::select! {
+                () = attempt_ended(&node, attempt) => break,
+                () = work => process.take().expect("it was resting").kill().await,
+            }
+            (member, orders) = Member::new(&node, &catalog, slot, id, member.is_wary);
+        }
+        if let (Some(process), Ok(spec)) = (process, spec) {
+            resting = Resting::keep(&node, process, spec).await;
         }
         drop(memory);
         member.note_last_round();
@@ -115,14 +118,38 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
 }
 
 impl Member {
-    /// Goes on until something fails. The process is left in `process`, for the caller to kill.
+    /// For the attempt that `catalog` shows. It comes with the orders that it will give.
+    fn new(
+        node: &Arc<Node>,
+        catalog: &Arc<Catalog>,
+        slot: Slot,
+        id: NodeId,
+        is_wary: bool,
+    ) -> (Self, mpsc::UnboundedReceiver<Order>) {
+        let (orders, pending) = mpsc::unbounded_channel();
+        let member = Self {
+            node: node.clone(),
+            id,
+            slot,
+            attempt: catalog.attempt(slot).expect("an attempt is open").id,
+            catalog: catalog.clone(),
+            placement: catalog.layouts[&catalog.checkpointed(slot).layout].clone(),
+            orders,
+            pace: Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 }),
+            sharings: Mutex::default(),
+            measurement: watch::Sender::default(),
+            is_wary,
+        };
+        (member, pending)
+    }
+
+    /// Goes on until something fails. The process is left in `process`, for the caller to kill or to keep.
     async fn work(
         &self,
         process: &mut Option<Process>,
-        memory_bytes: u64,
+        spec: &AttemptSpec,
         orders: mpsc::UnboundedReceiver<Order>,
     ) -> Result<Infallible, Fault> {
-        let spec = spec::prepare(&self.node, &self.catalog, self.slot, self.id, memory_bytes)?;
         if spec.first_round > 0 {
             failpoint("attempt-resuming");
         }
@@ -134,25 +161,23 @@ impl Member {
         let on_event = |event| {
             // A receiver is dropped only together with this closure.
             match event {
-                Event::Alive => {}
+                Event::Alive | Event::Resting | Event::Failed(_) => {}
                 Event::ChangesetWanted(changeset) => _ = changesets.send(changeset),
                 Event::ChunkWanted => _ = chunks.send(()),
                 Event::TurnWanted => _ = turns.send(()),
                 Event::Reached(round) => self.reach(round),
                 Event::Written(round) => _ = written.send(*round),
                 Event::Measured(measurement) => _ = self.measurement.send_replace(Some(measurement)),
-                Event::Failed(fault) => return Err(fault),
             }
-            Ok(())
         };
-        let started = process.take_if(Process::is_alive).map_or_else(Process::start, Ok);
+        let started = process.take().map_or_else(Process::start, Ok);
         let process = process.insert(started.map_err(|error| Fault::Crashed(error.to_string()))?);
         tokio::try_join!(
-            process.converse(&spec, orders, on_event),
+            process.converse(spec, orders, on_event),
             self.fetch_segments(),
             self.supply_chunks(changesets_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
-            self.save_rounds(&spec, unsaved, saved),
+            self.save_rounds(spec, unsaved, saved),
             self.report_rounds(unreported),
             self.follow_checkpoints(),
             self.watch_links(),

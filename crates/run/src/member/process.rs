@@ -1,4 +1,6 @@
 //! The node's end of the pipes to its reasoning process.
+//!
+//! The pipes outlast attempts. A task of their own serves them, so that the end of an attempt cuts no message short.
 
 use std::convert::Infallible;
 use std::io;
@@ -6,9 +8,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::process::{Child, Command};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::Fault;
 use crate::pipe;
@@ -16,26 +19,26 @@ use crate::pipe::{AttemptSpec, Event, Order};
 
 /// A process shows signs of life twice a second, from a thread that does nothing else.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// To start another process is quicker than to wait longer for this one to come to rest.
+const RESTING_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// A reasoning process. It is killed when this is dropped.
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    orders: UnboundedSender<Order>,
+    events: UnboundedReceiver<Event>,
+    _pipes: AbortOnDropHandle<((), ())>,
+}
 
 impl Process {
     pub fn start() -> io::Result<Self> {
         let mut command = Command::new(tessera_sandbox::own_executable()?);
         command.arg0("tessera").arg("attempt").stdin(Stdio::piped()).stdout(Stdio::piped());
-        command.kill_on_drop(true).spawn().map(Self)
-    }
-
-    /// Whether it has not ended.
-    pub fn is_alive(&mut self) -> bool {
-        self.0.try_wait().is_ok_and(|status| status.is_none())
-    }
-
-    /// Has a process that waits for its attempt take this much memory.
-    pub async fn expect(&mut self, bytes: u64) {
-        // One that has died is replaced when the attempt comes.
-        _ = self.0.stdin.as_mut().expect("it is piped").write_all(&pipe::frame(&Order::Expect(bytes))).await;
+        let mut child = command.kill_on_drop(true).spawn()?;
+        let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+        let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let pipes = tokio::spawn(async { tokio::join!(speak(stdin, unsent), listen(stdout, heard)) });
+        Ok(Self { child, orders, events, _pipes: AbortOnDropHandle::new(pipes) })
     }
 
     /// Passes on the spec and the orders, and hands each event to `on_event`, until something fails.
@@ -43,42 +46,65 @@ impl Process {
         &mut self,
         spec: &AttemptSpec,
         mut orders: UnboundedReceiver<Order>,
-        mut on_event: impl FnMut(Event) -> Result<(), Fault>,
+        mut on_event: impl FnMut(Event),
     ) -> Result<Infallible, Fault> {
-        let stdin = self.0.stdin.as_mut().expect("it is piped");
-        let mut stdout = BufReader::new(self.0.stdout.as_mut().expect("it is piped"));
-        let speak = async {
-            let mut message = Some(pipe::frame(&Order::Attempt(Box::new(spec.clone()))));
-            while let Some(frame) = message
-                && stdin.write_all(&frame).await.is_ok()
-            {
-                message = orders.recv().await.map(|order| pipe::frame(&order));
-            }
+        // If the process is gone, its events say so.
+        let pipe = self.orders.clone();
+        _ = pipe.send(Order::Attempt(Box::new(spec.clone())));
+        let pass_on = async {
+            while orders.recv().await.is_some_and(|order| pipe.send(order).is_ok()) {}
             Ok(())
         };
-        let listen = async {
+        let hear = async {
             loop {
-                match timeout(SILENCE_MAX, pipe::receive(&mut stdout)).await {
-                    Ok(Ok(event)) => on_event(event)?,
-                    Ok(Err(_)) => return Err(None),
-                    Err(_) => return Err(Some(Fault::Crashed("it fell silent".into()))),
-                }
+                on_event(self.next_event().await?);
             }
         };
-        match tokio::try_join!(speak, listen) {
-            Ok(((), never)) => Ok(never),
-            Err(Some(fault)) => Err(fault),
-            Err(None) => {
-                let status = self.0.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
-                Err(Fault::Crashed(status))
-            }
-        }
+        futures::future::try_join(hear, pass_on).await.map(|(never, ())| never)
+    }
+
+    /// Tells the process that its attempt has published. Returns whether it can take another.
+    pub async fn bring_to_rest(&mut self) -> bool {
+        _ = self.orders.send(Order::Rest);
+        let rests = async {
+            while !matches!(self.next_event().await?, Event::Resting) {}
+            Ok::<_, Fault>(())
+        };
+        timeout(RESTING_TIME_MAX, rests).await == Ok(Ok(()))
+    }
+
+    /// Returns once a resting process has failed, as it does when another to which it is linked ends.
+    pub async fn failure(&mut self) {
+        while self.next_event().await.is_ok() {}
     }
 
     /// Returns once the process has let go of its port and its memory.
     pub async fn kill(mut self) {
-        if let Err(error) = self.0.kill().await {
+        if let Err(error) = self.child.kill().await {
             tracing::debug!(%error, "the reasoning process had ended already");
         }
     }
+
+    async fn next_event(&mut self) -> Result<Event, Fault> {
+        match timeout(SILENCE_MAX, self.events.recv()).await {
+            Ok(Some(Event::Failed(fault))) => Err(fault),
+            Ok(Some(event)) => Ok(event),
+            Ok(None) => {
+                let status = self.child.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
+                Err(Fault::Crashed(status))
+            }
+            Err(_) => Err(Fault::Crashed("it fell silent".into())),
+        }
+    }
+}
+
+async fn speak(mut pipe: ChildStdin, mut orders: UnboundedReceiver<Order>) {
+    while let Some(frame) = orders.recv().await.map(|order| pipe::frame(&order))
+        && pipe.write_all(&frame).await.is_ok()
+    {}
+}
+
+async fn listen(pipe: ChildStdout, events: UnboundedSender<Event>) {
+    let mut pipe = BufReader::new(pipe);
+    while pipe::receive(&mut pipe).await.is_ok_and(|event| events.send(event).is_ok()) {}
 }

@@ -56,6 +56,8 @@ pub fn prepare(
         start,
         first_round: catalog.next_round(slot),
         is_rebuild: catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild),
+        is_small: catalog.is_small_change(slot),
+        is_sequel: false,
         workers,
         owners: homes.iter().map(owner).collect(),
         segments: closure.partitions.iter().zip(homes).map(own).collect(),

@@ -171,6 +171,11 @@ impl Program {
         self.constants.changed = true;
     }
 
+    /// Lets the next execution spend as much on the tables as this one could.
+    pub fn forget_work(&mut self) {
+        self.with_schema.iter().for_each(|&position| self.states[position].work = 0);
+    }
+
     /// Marks all rows as settled, except those of the `unsettled` rules.
     pub fn settle(&mut self, unsettled: &[usize]) {
         let unsettled = BTreeSet::from_iter(unsettled);
