@@ -98,6 +98,7 @@ pub fn lone_node(data: &Path) -> Config {
         advertise: address,
         seeds: Vec::new(),
         machine: String::new(),
+        zone: String::new(),
         workers: 1,
         memory_bytes: 1 << 30,
         link_bytes_per_second: None,
