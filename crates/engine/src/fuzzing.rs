@@ -1,7 +1,7 @@
 //! Gives the fuzzer access to the decoding of what one process of the dataflow sends another.
 
 use tessera_rdf::packing::PackedTerms;
-use tessera_store::{Entry, Id, Quad, TermList};
+use tessera_store::{Entry, Id, Quad, TermList, Tuples};
 
 use crate::{
     dataflow::{Channel, Packet, Payload},
@@ -21,7 +21,7 @@ impl Envelopes {
             T::decode(bytes);
         }
         for (channel, bytes) in self.0.into_encoded() {
-            match channel % 14 {
+            match channel % 15 {
                 0 => drop(Vec::<Entry>::decode(&bytes)),
                 1 => decode(PRODUCTS, &bytes),
                 2 => decode(ROWS, &bytes),
@@ -38,6 +38,7 @@ impl Envelopes {
                 10 => drop(Vec::<(Id, u64)>::decode(&bytes)),
                 11 => drop(Vec::<(Id, Box<[u8]>)>::decode(&bytes)),
                 12 => drop(TermList::from(&PackedTerms::decode(&bytes))),
+                13 => drop(Tuples::decode(&bytes)),
                 _ => drop(Vec::<u8>::decode(&bytes)),
             }
         }

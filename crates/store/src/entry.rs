@@ -36,6 +36,18 @@ impl Flags {
     /// An older segment has this triple as live, so this entry adds nothing to the count of triples.
     pub const AMENDS: Self = Self(16);
 
+    /// Those of the entry that has this [word](Entry::word).
+    #[inline]
+    pub fn of_word(word: u64) -> Self {
+        Entry(word.into()).flags()
+    }
+
+    /// The flags as they are in a word.
+    #[inline]
+    pub fn bits(self) -> u64 {
+        self.0.into()
+    }
+
     /// Whether all of `other` are set.
     #[inline]
     pub fn has(self, other: Self) -> bool {

@@ -30,6 +30,7 @@ mod sorted_run;
 mod symbols;
 mod table;
 mod term_list;
+mod tuples;
 
 pub use births::Births;
 pub use blocks::Blocks;
@@ -48,3 +49,4 @@ pub use segment::Segment;
 pub use sorted_run::{SortedRun, SortedRunWriter, gallop};
 pub use table::{Table, TableItem, limit_tables, with_own_scratch};
 pub use term_list::{DistinctTerms, TermList};
+pub use tuples::{Strip, TupleLists, Tuples, WORD_BITS, sort_words};

@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 use tessera_rdf::{Kind, Terms, packing::PackedTerms};
 
 use crate::{
-    Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, TermList,
-    dictionary::WantedTerm, id::TERMS_MAX, term_list::Key,
+    Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
+    Tuples, dictionary::WantedTerm, id::TERMS_MAX, sorted_run::Scan, term_list::Key,
 };
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
@@ -67,6 +67,36 @@ impl Partition {
     /// The same for entries as they are stored.
     pub fn find_stored(&self, entries: &[Entry]) -> Vec<Option<Flags>> {
         self.find_with(entries, Self::stored_reader)
+    }
+
+    /// The same for sorted `tuples`, in the order of their words. Those that are too few to scan their blocks for are left to
+    /// `search`, which does what [`Partition::find_stored`] does.
+    pub fn find_tuples(
+        &self,
+        tuples: &Tuples,
+        search: impl FnOnce(&[Entry]) -> Vec<Option<Flags>>,
+    ) -> Vec<Option<Flags>> {
+        let mut scan = Scan::new(self.segments.iter().map(|segment| &segment.by_subject));
+        let (mut found, mut left) = (Vec::with_capacity(tuples.len()), Tuples::default());
+        // Where each strip that is left begins among those, and among all.
+        let mut starts = Vec::new();
+        for Strip { base, words } in tuples.strips() {
+            for words in words.chunks(Scan::WANTED_MAX) {
+                if base.key().partition() != self.index || !scan.find(Strip { base, words }, &mut found) {
+                    starts.push((left.len(), found.len()));
+                    left.extend(base, words.iter().copied());
+                    found.resize(found.len() + words.len(), None);
+                }
+            }
+        }
+        if !left.is_empty() {
+            let searched = left.in_own_order(search(&left.to_entries()));
+            starts.into_iter().rfold(left.len(), |end, (start, position)| {
+                found[position..][..end - start].copy_from_slice(&searched[start..end]);
+                start
+            });
+        }
+        found
     }
 
     fn find_with(&self, entries: &[Entry], reader: fn(&Self, Order) -> Reader<'_>) -> Vec<Option<Flags>> {

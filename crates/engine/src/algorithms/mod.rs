@@ -13,7 +13,7 @@ pub(crate) use self::{
     hashing::hash_words,
     leapfrog::{for_each_key, for_each_live},
     sets::{Set, Sets, hash},
-    sort::{ObjectCounts, UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits, sort_numbers},
+    sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits, sort_numbers},
     tallies::Tallies,
     union::Union,
 };

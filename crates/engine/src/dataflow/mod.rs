@@ -22,6 +22,7 @@ mod port;
 mod router;
 mod tally;
 mod transport;
+mod tuples;
 
 use std::{
     cell::Cell,
@@ -53,6 +54,7 @@ pub(crate) use self::{
     port::{Any, Port, Sum},
     router::route,
     transport::Packet,
+    tuples::TupleOutbox,
 };
 use crate::execution::{Budget, Execution};
 

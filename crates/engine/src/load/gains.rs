@@ -37,8 +37,7 @@ pub(super) fn send_gains<T>(
             own.extract_if(.., |it| !stays(it)).for_each(|it| candidates.push(exchange, it));
         }
         if !own.is_empty() {
-            own.shrink_to_fit();
-            exchange.send(CANDIDATES, Address::Partition(here), own);
+            exchange.send(CANDIDATES, Address::Partition(here), own[..].into());
         }
     };
     let outcome = find(&mut |quads| {

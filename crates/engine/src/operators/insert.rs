@@ -7,26 +7,26 @@
 //! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the candidates
 //! are too many to be sorted at once, were withheld, or must be passed on because a subject has just become a hub.
 
-use std::mem;
+use std::{hint::select_unpredictable, mem};
 
-use tessera_store::{Entry, Flags, Id, Reader, Segment, SortedRun, Span};
+use tessera_store::{Entry, Flags, Id, Reader, Segment, SortedRun, Span, Strip, Tuples};
 
 use super::{
     candidates::{CANDIDATES, Candidates, Waiting},
+    changes::{drop_lower_facts, keep_changes},
     components::{FoundLinks, Links},
 };
 use crate::{
-    algorithms::ObjectCounts,
-    dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
+    dataflow::{Any, Arrivals, Channel, Exchange, TupleOutbox},
     execution::Statistics,
-    state::{Cardinalities, DIRECT, HUBS, Hub, OwnedPartition, Replicated, Store, Update, hubs},
+    state::{HUBS, Hub, Replicated, Store, Update, hubs},
 };
 
 const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
 /// New entries for the by-object order. They travel by subject, since they are sorted that way already.
-const BY_OBJECT: Channel<Vec<Entry>> = Channel::new("entries by object");
+const BY_OBJECT: Channel<Tuples> = Channel::new("entries by object");
 /// Amendments to the by-subject order, from the partitions of a hub subject's objects.
-const BY_SUBJECT: Channel<Vec<Entry>> = Channel::new("entries by subject");
+const BY_SUBJECT: Channel<Tuples> = Channel::new("entries by subject");
 
 pub(crate) struct Inserted {
     /// Whether any worker changed anything.
@@ -52,7 +52,7 @@ pub(crate) fn insert(
         pass.release(released);
         released = mem::take(&mut candidates.withheld);
         let lists = candidates.by_partition.iter_mut().enumerate();
-        let added: Vec<Added> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
+        let added: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
         let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
         pass.is_pending |= any_left;
 
@@ -88,21 +88,13 @@ pub(crate) fn amend(
                 entries.extend(read.iter().copied().map(&mut change));
             }
             pass.is_pending |= !span.is_empty();
-            added.push(pass.add(entries, place));
+            added.push(pass.add(Tuples::union(vec![entries[..].into()]), place));
         }
         let outcome = pass.finish(added, &mut links);
         if !outcome.is_pending || outcome.is_exhausted {
             return outcome.is_exhausted;
         }
     }
-}
-
-/// The entries that a partition adds to itself in a [`Pass`].
-#[derive(Default)]
-struct Added {
-    by_subject: SortedRun,
-    /// By object, and sorted.
-    of_hubs: Option<Delivery<Vec<Entry>>>,
 }
 
 /// What all workers together made of a [`Pass`].
@@ -115,9 +107,9 @@ struct PassOutcome {
 }
 
 struct Pass<'p, 's, 'e> {
-    by_object: Outbox<Entry>,
-    by_subject: Outbox<Entry>,
-    passed_on: Outbox<Entry>,
+    by_object: TupleOutbox,
+    by_subject: TupleOutbox,
+    passed_on: TupleOutbox,
     updates: Vec<Update>,
     hubs: Vec<Hub>,
     links: FoundLinks<Id>,
@@ -142,9 +134,9 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         statistics: &'p mut Statistics,
     ) -> Self {
         Self {
-            by_object: Outbox::new(BY_OBJECT, exchange),
-            by_subject: Outbox::new(BY_SUBJECT, exchange),
-            passed_on: Outbox::new(CANDIDATES, exchange),
+            by_object: TupleOutbox::new(BY_OBJECT, exchange),
+            by_subject: TupleOutbox::new(BY_SUBJECT, exchange),
+            passed_on: TupleOutbox::new(CANDIDATES, exchange),
             updates: Vec::new(),
             hubs: Vec::new(),
             links: links.find_more(exchange),
@@ -162,32 +154,34 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
     /// Sends the candidates that this worker withheld.
     fn release(&mut self, mut withheld: Waiting) {
         while !withheld.is_empty() {
-            let portion = withheld.take_portion(self.exchange);
-            self.statistics.work += portion.entries.len() as u64;
+            let portion = withheld.take_tuples(self.exchange, &mut 0);
+            self.statistics.work += portion.len() as u64;
             self.is_pending = true;
-            for candidate in portion.entries {
+            for candidate in portion.strips().flat_map(Strip::entries) {
                 self.passed_on.push(self.exchange, self.store.layout.decider(candidate), candidate);
             }
         }
     }
 
     /// Returns the entries that a portion of the `waiting` candidates adds to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> Added {
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> SortedRun {
         if waiting.is_empty() {
-            return Added::default();
+            return SortedRun::default();
         }
         let index = self.store.partitions[place].stored.index;
-        let portion = waiting.take_portion(self.exchange);
-        self.statistics.work += portion.work;
-
-        let mut entries = portion.entries;
+        let mut entries = waiting.take_tuples(self.exchange, &mut self.statistics.work);
         hubs::declare_subjects(&entries, self.store, &mut self.hubs);
         let layout = &self.store.layout;
         if layout.hub_subjects.keys().any(|subject| subject.partition() == index) {
-            for entry in entries.extract_if(.., |entry| layout.decider(*entry) != index) {
-                self.passed_on.push(self.exchange, layout.decider(entry), entry);
-                self.is_pending = true;
-            }
+            let is_decided_here = |entry: Entry| {
+                let decider = layout.decider(entry);
+                if decider != index {
+                    self.passed_on.push(self.exchange, decider, entry);
+                    self.is_pending = true;
+                }
+                decider == index
+            };
+            entries.retain(|_| true, is_decided_here);
         }
         drop_lower_facts(&mut entries, &self.store.partitions[place], &self.replicated.cardinalities);
         keep_changes(&mut entries, &self.store.partitions[place], self.statistics);
@@ -196,49 +190,50 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
     }
 
     /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
-    fn add(&mut self, mut entries: Vec<Entry>, place: usize) -> Added {
+    fn add(&mut self, mut entries: Tuples, place: usize) -> SortedRun {
         self.changed |= !entries.is_empty();
-        for entries in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
-            self.replicated.cardinalities.count(entries[0].predicate(), entries.len());
-            self.replicated.broadcast.send_changes(entries, &mut self.updates);
-            if Some(entries[0].predicate()) == self.same_as {
-                entries.iter().filter_map(|&entry| link(entry)).for_each(|link| self.links.push(link));
+        for (predicate, strips) in entries.by_predicate() {
+            self.replicated.cardinalities.count(predicate, strips.clone().map(|it| it.words.len()).sum());
+            let entries = strips.flat_map(Strip::entries);
+            self.replicated.broadcast.send_changes(predicate, entries.clone(), &mut self.updates);
+            if Some(predicate) == self.same_as {
+                entries.filter_map(link).for_each(|link| self.links.push(link));
             }
         }
-        let of_hubs = self.send_twins(&mut entries, self.store.partitions[place].stored.index);
-        self.statistics.work += (entries.len() + of_hubs.len()) as u64;
-        let of_hubs = (!of_hubs.is_empty()).then(|| self.exchange.keep(of_hubs));
-        Added { by_subject: self.store.pack(&entries, &[]), of_hubs }
+        self.send_twins(&mut entries, self.store.partitions[place].stored.index);
+        self.statistics.work += entries.len() as u64;
+        self.store.hold(SortedRun::of_tuples(&entries))
     }
 
-    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`. Returns the twins
-    /// that stay because their object is a hub.
-    fn send_twins(&mut self, entries: &mut Vec<Entry>, here: usize) -> Vec<Entry> {
-        let is_own = |entry: Entry| entry.key().partition() == here;
-        let is_kept = |entry: Entry| entry.flags().has(Flags::KEPT);
-        let mut of_hubs = ObjectCounts::default();
-        for stored in entries.iter_mut() {
-            let (mut entry, object) = (*stored, stored.value());
-            if is_own(entry) && is_kept(entry) && self.store.hub_objects.contains(&object) {
-                of_hubs.add(entry);
-                continue;
-            }
-            if is_own(entry) {
-                entry = entry.without(Flags::KEPT);
-                *stored = entry;
-            }
-            self.by_object.push(self.exchange, if is_kept(entry) { here } else { object.partition() }, entry);
-        }
-        if !self.store.layout.hub_subjects.is_empty() {
-            for entry in entries.extract_if(.., |entry| !is_own(*entry) && !is_kept(*entry)) {
+    /// Sends each entry's twin in the other order to its place, and leaves the entries that belong `here`.
+    #[inline(never)]
+    fn send_twins(&mut self, entries: &mut Tuples, here: usize) {
+        let (is_own, hubs) = (|base: Entry| base.key().partition() == here, &self.store.hub_objects);
+        entries.rewrite(|base, words| {
+            let twins = words.iter_mut().map(|word| {
+                let object = base.with_word(*word).value();
+                let is_apart = is_own(base) && !hubs.contains(&object);
+                *word &= !(Flags::KEPT.bits() * u64::from(is_apart));
+                (
+                    select_unpredictable(Flags::of_word(*word).has(Flags::KEPT), here, object.partition()),
+                    *word,
+                )
+            });
+            self.by_object.extend(self.exchange, base, twins);
+            words.len()
+        });
+        let stays = |entry: Entry| {
+            let is_kept = entry.flags().has(Flags::KEPT);
+            if !is_kept {
                 self.by_subject.push(self.exchange, entry.key().partition(), entry);
             }
-        }
-        of_hubs.flip(entries.iter().copied().filter(|&entry| is_own(entry) && is_kept(entry)))
+            is_kept
+        };
+        entries.retain(|base| !is_own(base), stays);
     }
 
     /// Trades with the other workers, and files the entries that were `added` here with those that come.
-    fn finish(mut self, added: Vec<Added>, links: &mut Links<Id>) -> PassOutcome {
+    fn finish(mut self, added: Vec<SortedRun>, links: &mut Links<Id>) -> PassOutcome {
         let (exchange, Replicated { cardinalities, broadcast }) = (self.exchange, self.replicated);
         self.passed_on.flush(exchange);
         let entries = (self.by_object, self.by_subject, Candidates::port());
@@ -268,21 +263,19 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 
 /// Makes segments of a pass's entries.
 fn file(
-    added: Vec<Added>,
-    [mut twins, mut amendments]: [Arrivals<Vec<Entry>>; 2],
+    added: Vec<SortedRun>,
+    [mut twins, mut amendments]: [Arrivals<Tuples>; 2],
     is_last: bool,
     store: &mut Store,
     statistics: &mut Statistics,
 ) {
     let (generation, retracts) = (store.generation, store.deleting_from.is_some());
-    for (place, Added { by_subject, of_hubs }) in added.into_iter().enumerate() {
-        let address = Address::Partition(store.partitions[place].stored.index);
-        let (twins, amendments) =
-            (twins.take_entries(address, Entry::flipped), amendments.take_entries(address, |entry| entry));
+    for (place, by_subject) in added.into_iter().enumerate() {
+        let index = store.partitions[place].stored.index;
+        let (twins, amendments) = (twins.take_flipped(index), amendments.take_sorted(index));
         statistics.work += (twins.len() + amendments.len()) as u64;
-        let by_object =
-            store.pack_beside(&by_subject, &twins, &of_hubs.map(Delivery::open).unwrap_or_default());
-        let amended = store.pack(&amendments, &[]);
+        let by_object = store.pack_beside(&by_subject, &twins);
+        let amended = store.hold(SortedRun::of_tuples(&amendments));
         let (dictionary, quads) =
             (store.take_new_terms(place), store.take_new_quads(place, &by_subject, is_last));
         let segments = [
@@ -294,54 +287,4 @@ fn file(
         }
         store.merge_delta(place);
     }
-}
-
-/// Drops those of the sorted `candidates` for the upper layer that the lower one has.
-fn drop_lower_facts(candidates: &mut Vec<Entry>, stored: &OwnedPartition, counts: &Cardinalities) {
-    let upper = candidates.split_off(candidates.partition_point(|&it| it < Span::UPPER_FACTS.start));
-    for upper in upper.chunk_by(|a, b| a.predicate() == b.predicate()) {
-        assert!(
-            upper[0].predicate() != Id::BEYOND_UPPER,
-            "a partition has too many terms for a rule to conclude this predicate: rebuild with more partitions"
-        );
-        let predicate = upper[0].predicate().beneath().expect("they are the upper layer's");
-        if counts.get(predicate).all() == 0 {
-            candidates.extend_from_slice(upper);
-        } else {
-            let found = stored.find(&Vec::from_iter(upper.iter().map(|it| it.under(predicate))));
-            let is_needed =
-                |(it, found): &(&Entry, Option<Flags>)| !it.is_live() || !found.is_some_and(Flags::is_live);
-            candidates.extend(upper.iter().zip(found).filter(is_needed).map(|(it, _)| it));
-        }
-    }
-}
-
-/// Turns sorted candidates into the entries that they add to a partition, and counts the facts that come and go. An entry is
-/// [`Flags::KEPT`] if it may be: an amendment must follow the entry that it amends, even if one end is a hub by now.
-///
-/// Deriving a live triple again changes nothing. A candidate changes its flags only if it is asserted or retired, or if it
-/// carries [`Flags::AMENDS`] to say that it must. A retired triple that is derived comes back.
-fn keep_changes(candidates: &mut Vec<Entry>, stored: &OwnedPartition, statistics: &mut Statistics) {
-    let mut found = stored.find(candidates).into_iter();
-    candidates.retain_mut(|candidate| {
-        let flags = candidate.flags().without(Flags::AMENDS);
-        let known = found.next().flatten().map(|flags| candidate.bare().with(flags));
-        let Some(known) = known.filter(|known| known.is_live() || !candidate.is_live()) else {
-            let kept =
-                known.map_or(Flags::KEPT, |known| known.flags().without(Flags::RETIRED | Flags::AMENDS));
-            *candidate = candidate.bare().with(flags | kept);
-            let is_fact = candidate.predicate().is_resource() || *candidate >= Span::UPPER_FACTS.start;
-            statistics.new += u64::from(candidate.is_live() && is_fact);
-            // A retired triple that was never stored is kept only as a record of the input, and the upper layer has none.
-            return candidate.is_live() || *candidate < Span::UPPER_LAYER.start;
-        };
-        let insists = candidate.flags().without(DIRECT) != Flags::NONE;
-        if !insists || known.flags().has(flags) {
-            return false;
-        }
-        statistics.retired += u64::from(!candidate.is_live() && *candidate >= Span::UPPER_FACTS.start);
-        let amends = if known.is_live() { Flags::AMENDS } else { Flags::NONE };
-        *candidate = known.bare().with(known.flags().without(Flags::AMENDS) | flags | amends);
-        true
-    });
 }

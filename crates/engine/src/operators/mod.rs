@@ -5,6 +5,7 @@
 //! A [`range_index`] lets a join of a few rows find the ranges that meet theirs.
 
 mod candidates;
+mod changes;
 pub(crate) mod components;
 mod insert;
 mod join;

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use tessera_rules::{BuiltIn, Operand, SortKey};
-use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, SortedRun, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::join::fetch_texts;
@@ -116,7 +116,7 @@ fn add(index: RangeIndex, subjects: &[Vec<Id>], store: &mut Store, exchange: &mu
         consolidate(&mut entries);
         work += entries.len();
         if !entries.is_empty() {
-            let ranges = store.pack(&entries, &[]);
+            let ranges = store.hold(SortedRun::of_sorted(&entries));
             store.push(place, Segment { ranges, generation: store.generation, ..Segment::default() });
             store.merge_delta(place);
         }

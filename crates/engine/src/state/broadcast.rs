@@ -243,16 +243,21 @@ impl Broadcast {
     }
 
     /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
-    pub fn send_changes(&mut self, changes: &[Entry], updates: &mut Vec<Update>) {
-        let numbers = self.tables_of(changes[0].predicate()).to_vec();
+    pub fn send_changes(
+        &mut self,
+        predicate: Id,
+        changes: impl Iterator<Item = Entry> + Clone,
+        updates: &mut Vec<Update>,
+    ) {
+        let numbers = self.tables_of(predicate).to_vec();
         // The schema has a table for each of several classes, and they share one pass over the changes.
         let object_of = |number: usize| match self.tables[number].selection {
             Selection { order: Order::ByObject, keys: Keys::One(object), .. } => Some(object),
             _ => None,
         };
         let objects = Vec::from_iter(numbers.iter().filter_map(|&number| object_of(number)));
-        let scanned = if objects.is_empty() { &[] } else { changes };
-        let with_objects = Vec::from_iter(scanned.iter().copied().filter(|it| objects.contains(&it.value())));
+        let scan = || Vec::from_iter(changes.clone().filter(|it| objects.contains(&it.value())));
+        let with_objects = if objects.is_empty() { Vec::new() } else { scan() };
         for number in numbers {
             let table = &self.tables[number];
             let Selection { order, keys, .. } = table.selection;
@@ -261,14 +266,13 @@ impl Broadcast {
             if (is_by_key && hubs.is_empty()) || table.dropped.contains(&None) {
                 continue;
             }
-            let changes = if order == Order::ByObject && matches!(keys, Keys::One(_)) {
-                &with_objects
+            let keyed = |entry: Entry| if order == Order::BySubject { entry } else { entry.flipped() };
+            let if_held = |entry: Entry| Some(keyed(entry)).filter(|entry| self.holds(table, entry.key()));
+            let mut held = if order == Order::ByObject && matches!(keys, Keys::One(_)) {
+                Vec::from_iter(with_objects.iter().copied().filter_map(if_held))
             } else {
-                changes
+                Vec::from_iter(changes.clone().filter_map(if_held))
             };
-            let keyed =
-                changes.iter().map(|&entry| if order == Order::BySubject { entry } else { entry.flipped() });
-            let mut held: Vec<Entry> = keyed.filter(|entry| self.holds(table, entry.key())).collect();
             held.sort_unstable();
             for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
                 if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), updates) {
@@ -387,7 +391,7 @@ mod tests {
         let of_subject = (10..30).map(|object| Entry::new(predicate, subject, Id::from_bits(object)));
         for change in of_subject.chain([of_class]) {
             let mut updates = Vec::new();
-            broadcast.send_changes(&[change], &mut updates);
+            broadcast.send_changes(change.predicate(), [change].into_iter(), &mut updates);
             broadcast.receive(updates);
         }
         assert_eq!(broadcast.get(&[0], Order::BySubject, subject), None);

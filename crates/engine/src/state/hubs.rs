@@ -5,7 +5,7 @@
 //! costs only time.
 
 use serde::{Deserialize, Serialize};
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Tuples};
 
 use super::store::Store;
 use crate::dataflow::{Channel, Item};
@@ -31,16 +31,16 @@ pub(crate) enum Hub {
 impl Item for Hub {}
 
 /// Declares the objects that are frequent among one partition's changes.
-pub(crate) fn declare_objects(entries: &[Entry], store: &mut Store, declared: &mut Vec<Hub>) {
+pub(crate) fn declare_objects(entries: &Tuples, store: &mut Store, declared: &mut Vec<Hub>) {
     let (partitions, entries_min) = (store.layout.partitions, store.execution.tuning.hub_entries_min);
     let samples_min = OBJECT_SAMPLES.min(entries_min);
     let threshold = (entries.len() / OBJECT_SHARE_OF_PARTITION).max(entries_min) / partitions;
     let stride = (threshold / samples_min).max(1);
     // Count distinct subjects. They are spread by hash, so the other partitions have about as many.
-    let pair = |entry: &Entry| {
+    let pair = |entry: Entry| {
         entry.value().bits() << SUBJECT_BITS | (u64::from(entry.key().sequence()) % (1 << SUBJECT_BITS))
     };
-    let mut sample: Vec<u64> = entries.iter().step_by(stride).map(pair).collect();
+    let mut sample: Vec<u64> = entries.sample(stride).map(pair).collect();
     sample.sort_unstable();
     sample.dedup();
     for same in sample.chunk_by(|a, b| a >> SUBJECT_BITS == b >> SUBJECT_BITS) {
@@ -52,11 +52,11 @@ pub(crate) fn declare_objects(entries: &[Entry], store: &mut Store, declared: &m
 }
 
 /// Declares the subjects that are frequent among one partition's candidates, before it decides on them.
-pub(crate) fn declare_subjects(candidates: &[Entry], store: &mut Store, declared: &mut Vec<Hub>) {
+pub(crate) fn declare_subjects(candidates: &Tuples, store: &mut Store, declared: &mut Vec<Hub>) {
     let threshold =
         (candidates.len() / SUBJECT_SHARE_OF_PARTITION).max(store.execution.tuning.hub_subject_entries_min);
     let stride = threshold.div_ceil(SUBJECT_SAMPLES);
-    let mut sample: Vec<Id> = candidates.iter().step_by(stride).map(|entry| entry.key()).collect();
+    let mut sample: Vec<Id> = candidates.sample(stride).map(|entry| entry.key()).collect();
     sample.sort_unstable();
     let layout = &mut store.layout;
     for same in sample.chunk_by(|a, b| a == b).filter(|same| same.len() * stride >= threshold) {

@@ -14,7 +14,7 @@ use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
     Dictionary, Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, SharedScratch, SortedRun,
-    segments_to_merge,
+    Tuples, segments_to_merge,
 };
 
 use super::{
@@ -31,7 +31,7 @@ use crate::{
 const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
 /// However many triples are wanted from a segment, one pass over it costs no more than a search for so many of its entries.
-const ENTRIES_PER_SEARCH_MIN: u64 = 4;
+const ENTRIES_PER_SEARCH_MIN: u64 = 16;
 /// While a filter lets at most one in so many triples pass, the segments are seldom searched. Merging then waits for so many
 /// times more of them.
 const STOPPED_PER_PASSED_MIN: i64 = 4;
@@ -127,6 +127,11 @@ impl OwnedPartition {
             .zip(self.stored.find_stored(&passed))
             .for_each(|(position, it)| found[position] = it);
         found
+    }
+
+    /// The same for sorted `tuples`, in the order of their words.
+    pub fn find_tuples(&self, tuples: &Tuples) -> Vec<Option<Flags>> {
+        self.stored.find_tuples(tuples, |entries| self.find(entries))
     }
 }
 
@@ -297,16 +302,15 @@ impl<'a> Store<'a> {
         }
     }
 
-    /// Makes a run of two sorted lists of entries that share no triple, in memory if there is room.
-    pub fn pack(&mut self, entries: &[Entry], others: &[Entry]) -> SortedRun {
-        let mut run = SortedRun::of_both(entries, others);
+    /// Keeps a new `run` in memory if there is room.
+    pub fn hold(&mut self, mut run: SortedRun) -> SortedRun {
         self.fit(run.memory_bytes(), |scratch| run.spill(scratch));
         run
     }
 
     /// The same for a segment that has `other` entries already. If the run spills, it joins those, in what will be the segment's file.
-    pub fn pack_beside(&mut self, other: &SortedRun, entries: &[Entry], others: &[Entry]) -> SortedRun {
-        SharedScratch::of(other).fill(|| self.pack(entries, others))
+    pub fn pack_beside(&mut self, other: &SortedRun, tuples: &Tuples) -> SortedRun {
+        SharedScratch::of(other).fill(|| self.hold(SortedRun::of_tuples(tuples)))
     }
 
     /// Frees the room of something that was [fitted](Self::fit).

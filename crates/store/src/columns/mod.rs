@@ -19,7 +19,8 @@ mod packer;
 mod rows;
 mod shape;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
+mod words;
 
 use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 
@@ -28,6 +29,7 @@ pub(crate) use self::{
     lanes::{count_below, read_one},
     packer::{Numbers, Packer},
     rows::{append_entries, read_entries, take_count},
+    words::{Stretches, words_under},
 };
 use self::{
     lanes::{Group, LANES},
@@ -169,6 +171,16 @@ impl Column {
         if self.shape.width == 0 {
             return [u64x8::splat(simd, self.shape.whole_one(0)); _];
         }
+        let mut vectors = self.stored(simd, bytes, group);
+        if self.list != 0 {
+            vectors = lanes::gather(simd, &bytes[self.list..], vectors, self.shape.width);
+        }
+        self.shape.whole(simd, vectors)
+    }
+
+    /// The same as dense numbers, or as places in the list.
+    #[inline(always)]
+    fn stored<S: Simd>(&self, simd: S, bytes: &[u8], group: usize) -> Group<S> {
         let (start, Frame { base, width, has_steps }) = self.frame(bytes, group);
         let mut vectors = lanes::read(simd, bytes, start, width);
         if has_steps {
@@ -177,17 +189,27 @@ impl Column {
         for vector in &mut vectors {
             *vector += base;
         }
-        if self.list != 0 {
-            vectors = lanes::gather(simd, &bytes[self.list..], vectors, self.shape.width);
-        }
-        self.shape.whole(simd, vectors)
+        vectors
     }
 
     /// Replaces `numbers` with those of its `rows`.
     pub fn unpack(&self, bytes: &[u8], rows: usize, numbers: &mut Vec<u64>) {
         numbers.resize(rows.next_multiple_of(GROUP_ROWS), 0);
-        dispatch!(level(), simd => for (group, numbers) in numbers.as_chunks_mut().0.iter_mut().enumerate() {
-            lanes::store(self.group(simd, bytes, group), numbers);
+        let groups = numbers.as_chunks_mut().0.iter_mut().enumerate();
+        dispatch!(level(), simd => if self.list == 0 {
+            for (group, numbers) in groups {
+                lanes::store(self.group(simd, bytes, group), numbers);
+            }
+        } else {
+            let (mut list, width) = ([0; 1 << u8::BITS], self.shape.width);
+            for group in 0..=usize::from(bytes[self.list - 1]) / GROUP_ROWS {
+                let dense = lanes::read(simd, bytes, self.list + group * width * (GROUP_ROWS / 8), width);
+                lanes::store(self.shape.whole(simd, dense), &mut list.as_chunks_mut().0[group]);
+            }
+            for (group, numbers) in groups {
+                lanes::store(self.stored(simd, bytes, group), numbers);
+                numbers.iter_mut().for_each(|number| *number = list[usize::from(*number as u8)]);
+            }
         });
         numbers.truncate(rows);
     }

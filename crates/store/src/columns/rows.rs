@@ -17,7 +17,7 @@ use crate::{Entry, Flags, Id, gallop};
 const _: () = assert!(cfg!(target_endian = "little"), "an entry is read as its low word and its high one");
 
 /// Predicates with fewer entries than this share blocks.
-const OWN_ROWS_MIN: usize = 24;
+pub(super) const OWN_ROWS_MIN: usize = 24;
 
 impl Entry {
     /// Sorted `entries` as a message.
@@ -69,11 +69,16 @@ impl Packer {
                 }
             }
             let rows = entries.split_off(..end).expect("a place among them");
-            out.extend((rows.len() as u16).to_le_bytes());
             let (varying, _) = self.split(rows);
-            for (place, kind) in [Numbers::Any, Numbers::Rising, Numbers::Any].into_iter().enumerate() {
-                self.finish(place, (rows.len(), varying[place]), kind, out);
-            }
+            self.finish_message(rows.len(), varying, out);
+        }
+    }
+
+    /// Appends a message's block of the `rows` that have been split.
+    pub(super) fn finish_message(&mut self, rows: usize, varying: [u64; 3], out: &mut Vec<u8>) {
+        out.extend((rows as u16).to_le_bytes());
+        for (place, kind) in [Numbers::Any, Numbers::Rising, Numbers::Any].into_iter().enumerate() {
+            self.finish(place, (rows, varying[place]), kind, out);
         }
     }
 }

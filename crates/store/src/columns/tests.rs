@@ -10,7 +10,7 @@ use crate::{Entry, Id, Reader, SortedRun, Span};
 thread_local!(pub(super) static LEVEL: Cell<Option<Level>> = const { Cell::new(None) });
 
 /// Checks that `check` gives the same at every level, as a file must be the same whichever machine writes it.
-fn at_every_level<T: PartialEq>(check: impl Fn(&mut fastrand::Rng) -> T) {
+pub(crate) fn at_every_level<T: PartialEq>(check: impl Fn(&mut fastrand::Rng) -> T) {
     let mut levels = vec![Level::baseline(), Level::new()];
     #[cfg(target_arch = "x86_64")]
     levels.extend(

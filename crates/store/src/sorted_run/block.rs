@@ -18,6 +18,7 @@ use crate::{
         number_of,
     },
     table::Finger,
+    tuples::VALUE_MASK,
 };
 
 pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
@@ -131,6 +132,17 @@ impl<'a> Block<'a> {
         }
         let predicates = Column::constant(number_of(self.predicate));
         append_entries(&self.bytes, &predicates, self.columns.each_ref(), from..self.entries, all);
+    }
+
+    /// Replaces `keys` and `values` with the numbers of those columns.
+    pub fn unpack_columns(&self, [keys, values]: &mut [Vec<u64>; 2]) {
+        if let Some(records) = self.records {
+            let entries = (0..self.entries).map(|index| records.entry(&self.bytes, index));
+            (*keys, *values) = entries.map(|it| (number_of(it.key()), it.word() & VALUE_MASK)).unzip();
+            return;
+        }
+        self.columns[0].unpack(&self.bytes, self.entries, keys);
+        self.columns[1].unpack(&self.bytes, self.entries, values);
     }
 
     /// The birth that is stored for the entry at `index`.

@@ -5,16 +5,17 @@ pub(crate) mod births;
 mod block;
 mod cursor;
 mod format_9;
+mod scan;
 mod writer;
 
 use std::{io, path::Path};
 
-pub(crate) use self::cursor::Cursor;
 pub use self::{block::gallop, writer::SortedRunWriter};
 use self::{
     block::{Block, BlockHeader},
     format_9::RecordsHeader,
 };
+pub(crate) use self::{cursor::Cursor, scan::Scan};
 use crate::{
     Entry, Error, Id, Table,
     blocks::{Blocks, ReadAhead},
@@ -117,17 +118,7 @@ impl SortedRun {
 
     /// The run of `entries`, which must be sorted and hold one at most for each triple.
     pub fn of_sorted(entries: &[Entry]) -> Self {
-        Self::of_both(entries, &[])
-    }
-
-    /// The same for two such lists that share no triple. It is quickest if they take turns in long stretches.
-    pub fn of_both<'e>(mut entries: &'e [Entry], mut others: &'e [Entry]) -> Self {
-        let mut writer = SortedRunWriter::with_capacity(entries.len() + others.len());
-        while let Some(&other) = others.first() {
-            let (stretch, rest) = entries.split_at(gallop(0, entries.len(), |it| entries[it] <= other));
-            writer.extend(stretch);
-            (entries, others) = (others, rest);
-        }
+        let mut writer = SortedRunWriter::with_capacity(entries.len());
         writer.extend(entries);
         writer.finish()
     }

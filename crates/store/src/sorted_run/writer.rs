@@ -8,9 +8,10 @@ use super::{
     block::{BIRTHS, BLOCK_ENTRIES, BlockHeader},
 };
 use crate::{
-    Entry, Flags, Table,
+    Entry, Flags, Strip, Table, Tuples,
     blocks::Blocks,
-    columns::{Numbers, Packer},
+    columns::{Numbers, Packer, Stretches},
+    tuples::rising,
 };
 
 /// Few runs take more for an entry.
@@ -28,6 +29,23 @@ pub struct SortedRunWriter {
     packed: Vec<u8>,
     /// The least entry that may come next.
     floor: Entry,
+}
+
+impl SortedRun {
+    /// The run of sorted `tuples`.
+    pub fn of_tuples(tuples: &Tuples) -> Self {
+        let mut writer = SortedRunWriter::with_capacity(tuples.len());
+        let (mut block, mut predicate, mut write) =
+            (Stretches::default(), None, |it: &[Strip]| writer.write_words(it));
+        tuples.for_each_stretch(|stretch| {
+            if predicate.replace(stretch.base.predicate()) != predicate {
+                block.end(&mut write);
+            }
+            block.add(stretch, &mut write);
+        });
+        block.end(&mut write);
+        writer.finish()
+    }
 }
 
 impl SortedRunWriter {
@@ -109,21 +127,43 @@ impl SortedRunWriter {
         }
         self.run.has_births = !self.births.is_empty();
         self.births.clear();
+        self.add_packed([first, last], (entries.len(), possible_flags), entries.iter().copied());
+    }
 
+    fn write_words(&mut self, stretches: &[Strip]) {
+        let mut rows = 0;
+        for stretch in stretches {
+            let rises = stretch.first() >= self.floor && rising(stretch.words) == stretch.words.len();
+            assert!(rises, "a run must be sorted and free of duplicates");
+            (self.floor, rows) = (stretch.last().successor(), rows + stretch.words.len());
+        }
+        let (first, last) = (stretches[0].first(), stretches[stretches.len() - 1].last());
+        self.packed.clear();
+        let possible_flags = first.flags() | self.packer.words(stretches, &mut self.packed);
+        self.add_packed([first, last], (rows, possible_flags), stretches.iter().flat_map(|it| it.entries()));
+    }
+
+    /// Adds the block that has just been packed, of so many `rows`.
+    fn add_packed(
+        &mut self,
+        [first, last]: [Entry; 2],
+        (rows, possible_flags): (usize, Flags),
+        entries: impl Iterator<Item = Entry> + Clone,
+    ) {
         let count = |flags: Flags| match possible_flags.has(flags) {
-            true => entries.iter().filter(|entry| entry.flags().has(flags)).count() as i64,
+            true => entries.clone().filter(|entry| entry.flags().has(flags)).count() as i64,
             false => 0,
         };
-        let (live, amendments) = (entries.len() as i64 - count(Flags::RETIRED), count(Flags::AMENDS));
+        let (live, amendments) = (rows as i64 - count(Flags::RETIRED), count(Flags::AMENDS));
         self.headers.push(BlockHeader {
-            entries: entries.len() as u16,
+            entries: rows as u16,
             key_bits: (u64::BITS - (last.key().bits() - first.key().bits()).leading_zeros()) as u8,
             possible_flags,
             weight_through: self.headers.last().map_or(0, |header| header.weight_through) + live - amendments,
         });
         self.run.firsts.push(first.bare());
         self.run.blocks.push(&self.packed);
-        self.run.entries += entries.len() as u64;
+        self.run.entries += rows as u64;
         self.run.amendments += amendments as u64;
     }
 }

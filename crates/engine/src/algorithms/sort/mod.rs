@@ -1,17 +1,16 @@
 //! Sorts candidates, which brings duplicates together.
 //!
 //! Ids are dense, so a few of an entry's bits nearly decide its place. A radix sort on those is quicker than comparing,
-//! as long as the list fits in a core's own cache. Longer lists are first split in place, as in quicksort. Where the
-//! processor has vectors of 512 bits, plain numbers are sorted more quickly still in their [`narrow`] form.
+//! as long as the list fits in a core's own cache. Longer lists are first split in place, as in quicksort. Plain
+//! numbers are sorted more quickly still in their [`narrow`] form.
 
 mod narrow;
-mod words;
+mod split;
 
 use std::{hint::select_unpredictable, mem};
 
 use bytemuck::Pod;
-use fearless_simd::{Level, dispatch, prelude::*};
-use hashbrown::HashMap;
+use fearless_simd::{Level, dispatch};
 use tessera_store::{Entry, Flags};
 
 /// Beyond this many entries, duplicates are dropped while a partition's messages are still being opened.
@@ -43,52 +42,13 @@ pub(crate) fn consolidate(entries: &mut Vec<Entry>) {
     entries.truncate(kept + 1);
 }
 
-/// A counting sort that turns sorted entries by subject into sorted entries by object. It suits many entries with few objects.
-#[derive(Default)]
-pub(crate) struct ObjectCounts(HashMap<u128, usize>);
-
-impl ObjectCounts {
-    #[inline]
-    pub fn add(&mut self, entry: Entry) {
-        *self.0.entry(Self::group(entry)).or_default() += 1;
-    }
-
-    /// Takes the `entries` that were added once more.
-    pub fn flip(mut self, entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
-        let mut groups = Vec::from_iter(&mut self.0);
-        groups.sort_unstable();
-        let total = groups.into_iter().fold(0, |start, (_, count)| start + mem::replace(count, start));
-        let mut flipped = vec![Entry::default(); total];
-        for entry in entries.take(total) {
-            let place = self.0.get_mut(&Self::group(entry)).expect("it was added");
-            flipped[*place] = entry.flipped();
-            *place += 1;
-        }
-        flipped
-    }
-
-    #[inline]
-    fn group(entry: Entry) -> u128 {
-        u128::from(entry.predicate().bits()) << u64::BITS | u128::from(entry.value().bits())
-    }
-}
-
 /// Sorts `items` that are each one `u128`, and are in the order of those.
 pub(crate) fn sort_numbers<T: Pod>(items: &mut [T]) {
     keeping_start(bytemuck::cast_slice_mut(items), |&number| number, sort_plain);
 }
 
 fn sort_plain(numbers: &mut [u128]) {
-    /// Shorter vectors are slower than the radix sort.
-    #[inline(always)]
-    fn sort<S: Simd>(simd: S, numbers: &mut [u128]) {
-        if const { S::u64s::LEN == words::LANES } {
-            narrow::sort(simd, numbers)
-        } else {
-            by_radix(numbers, |&it| it)
-        }
-    }
-    dispatch!(Level::new(), simd => sort(simd, numbers));
+    dispatch!(Level::new(), simd => narrow::sort(simd, numbers));
 }
 
 /// Does what `sort_unstable_by_key` does.

@@ -1,12 +1,13 @@
 //! Sorts numbers of 128 bits as numbers of 64, with vector instructions and in their own memory.
 //!
 //! Entries vary in few of their bits. Once those fit a word, each entry is *narrowed* to one, the words are
-//! [sorted](super::words), and then widened again. A list that varies in more bits is first split as in quicksort, and its parts
+//! [sorted](sort_words), and then widened again. A list that varies in more bits is first split as in quicksort, and its parts
 //! soon have few predicates and keys. See journal/narrow-tuples.md.
 
 use fearless_simd::{prelude::*, u64x8};
+use tessera_store::{WORD_BITS, sort_words};
 
-use super::words::{self, LANES, partition, pivot};
+use super::split::{self, LANES, partition, pivot};
 
 /// Fewer numbers than this are quicker to compare.
 const NUMBERS_MIN: usize = 32;
@@ -18,19 +19,20 @@ const GAP_BITS_MAX: u32 = 8;
 /// Sorts `numbers`.
 #[inline(always)]
 pub(super) fn sort<S: Simd>(simd: S, numbers: &mut [u128]) {
-    let (mut parts, mut fields) = (vec![(numbers, words::SPLITS_MAX)], Vec::new());
+    let (mut parts, mut fields) = (vec![(numbers, split::SPLITS_MAX)], Vec::new());
     while let Some((numbers, splits_left)) = parts.pop() {
         if numbers.len() < NUMBERS_MIN || splits_left == 0 {
             numbers.sort_unstable();
             continue;
         }
         let varying = varying(simd, numbers);
-        if varying.count_ones() <= u64::BITS {
+        if varying.count_ones() <= WORD_BITS {
             let common = numbers[0] & !varying;
             list_fields(varying, &mut fields);
             let (count, words) = (numbers.len(), bytemuck::cast_slice_mut(numbers));
             narrow(simd, words, &fields);
-            words::sort(simd, words, count);
+            let (narrowed, spare) = words.split_at_mut(count);
+            sort_words(narrowed, spare);
             widen(simd, words, &fields, common);
             continue;
         }
@@ -77,7 +79,7 @@ struct Field {
 }
 
 fn list_fields(varying: u128, fields: &mut Vec<Field>) {
-    let (mut spare, mut taken) = (u64::BITS - varying.count_ones(), 0);
+    let (mut spare, mut taken) = (WORD_BITS - varying.count_ones(), 0);
     fields.clear();
     for (is_high, mut left) in [(false, varying as u64), (true, (varying >> u64::BITS) as u64)] {
         while left != 0 {
@@ -136,7 +138,7 @@ fn narrow<S: Simd>(simd: S, words: &mut [u64], fields: &[Field]) {
 fn widen<S: Simd>(simd: S, words: &mut [u64], fields: &[Field], common: u128) {
     let (low_fields, high_fields) = fields.split_at(fields.partition_point(|field| !field.is_high));
     for start in (0..words.len() / 2).step_by(BATCH).rev() {
-        let narrow: [_; BATCH / LANES] = words::load(simd, &words[start..]);
+        let narrow: [_; BATCH / LANES] = split::load(simd, &words[start..]);
         let mut halves = [
             [u64x8::splat(simd, common as u64); _],
             [u64x8::splat(simd, (common >> u64::BITS) as u64); BATCH / LANES],

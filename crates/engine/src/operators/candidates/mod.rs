@@ -7,9 +7,9 @@ mod derivations;
 mod outbox;
 mod products;
 
-use std::mem;
+use std::{collections::VecDeque, mem};
 
-use tessera_store::{Entry, Flags};
+use tessera_store::{Entry, Flags, Tuples};
 
 use self::products::Products;
 pub(crate) use self::{
@@ -24,6 +24,8 @@ use crate::{
     state::Store,
 };
 
+const WORD_BYTES: usize = size_of::<u64>();
+
 /// All the candidates that wait at one worker.
 pub(crate) struct Candidates {
     /// In the order of the worker's partitions.
@@ -36,7 +38,8 @@ pub(crate) struct Candidates {
 
 #[derive(Default)]
 pub(crate) struct Waiting {
-    triples: Vec<Delivery<Vec<Entry>>>,
+    tuples: VecDeque<Delivery<Tuples>>,
+    entries: Vec<Delivery<Vec<Entry>>>,
     products: Vec<Delivery<Products>>,
 }
 
@@ -51,12 +54,11 @@ impl Candidates {
     /// The port for all the candidates that are sent in an exchange.
     pub fn port() -> impl Port<Output = Self> {
         (CANDIDATES, PRODUCTS).map(|(mut triples, mut products)| {
-            let withheld = triples.take(Address::Everyone).into();
+            let waiting =
+                |tuples: Vec<_>, products| Waiting { tuples: tuples.into(), entries: Vec::new(), products };
+            let withheld = waiting(triples.take(Address::Everyone), Vec::new());
             let both = triples.by_partition().zip(products.by_partition());
-            let mut by_partition =
-                Vec::from_iter(both.map(|((_, triples), (_, products))| Waiting { triples, products }));
-            // They are opened from the end. What was loaded comes in order, and then needs no sorting.
-            by_partition.iter_mut().for_each(|waiting| waiting.triples.reverse());
+            let by_partition = both.map(|((_, triples), (_, products))| waiting(triples, products)).collect();
             Self { by_partition, withheld, members: Members::default() }
         })
     }
@@ -74,7 +76,8 @@ impl Candidates {
     pub fn append(&mut self, other: Self) {
         let own = self.by_partition.iter_mut().chain([&mut self.withheld]);
         for (own, other) in own.zip(other.by_partition.into_iter().chain([other.withheld])) {
-            own.triples.extend(other.triples);
+            own.tuples.extend(other.tuples);
+            own.entries.extend(other.entries);
             own.products.extend(other.products);
         }
         self.members.append(other.members);
@@ -93,14 +96,14 @@ impl Candidates {
         for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
             let mut unreduced = mem::take(waiting);
             while !unreduced.is_empty() {
-                let mut portion = unreduced.take_portion(exchange);
+                let mut tuples = unreduced.take_tuples(exchange, work);
                 if let Some(stored) = stored.filter(|_| !keeps_known) {
-                    let mut found = stored.find(&portion.entries).into_iter();
-                    portion.entries.retain(|_| !found.next().flatten().is_some_and(Flags::is_live));
+                    let mut found = stored.find_tuples(&tuples).into_iter();
+                    tuples.retain(|_| true, |_| !found.next().flatten().is_some_and(Flags::is_live));
                 }
-                portion.entries.shrink_to_fit();
-                (left, *work) = (left + portion.entries.len(), *work + portion.work);
-                waiting.triples.push(exchange.keep(portion.entries));
+                tuples.shrink_to_fit();
+                left += tuples.len();
+                waiting.tuples.push_back(exchange.keep(tuples));
             }
         }
         left
@@ -108,43 +111,54 @@ impl Candidates {
 }
 
 impl From<Vec<Delivery<Vec<Entry>>>> for Waiting {
-    fn from(triples: Vec<Delivery<Vec<Entry>>>) -> Self {
-        Self { triples, products: Vec::new() }
+    fn from(entries: Vec<Delivery<Vec<Entry>>>) -> Self {
+        Self { entries, ..Self::default() }
     }
 }
 
 impl Waiting {
     pub fn is_empty(&self) -> bool {
-        self.triples.is_empty() && self.products.is_empty()
+        self.tuples.is_empty() && self.entries.is_empty() && self.products.is_empty()
     }
 
-    /// Opens as many messages as the budget allows.
+    /// What [`Waiting::take_tuples`] gives, as whole entries.
     pub fn take_portion(&mut self, exchange: &Exchange) -> Portion {
-        let (partitions, room) = (exchange.execution.owners.len(), exchange.budget.sorted_entries);
-        let (mut opened, mut unexpanded) = (Vec::new(), 0);
-        let expected = self.triples.iter().map(|it| it.items).chain(self.products.iter().map(|it| it.items));
-        // Room that is never touched costs nothing, and a list that grows is copied.
-        let entries =
-            Vec::with_capacity(expected.sum::<usize>().min(4 * UNCONSOLIDATED_ENTRIES_MAX).min(room));
-        let (mut portion, mut distinct) = (Portion { entries, work: 0 }, 0);
-        while distinct <= room / 2 {
-            if let Some(delivery) = self.triples.pop() {
-                let entries = delivery.open();
-                portion.work += entries.len() as u64;
-                portion.entries.extend(entries);
-            } else if let Some(delivery) = self.products.pop() {
-                unexpanded += delivery.items;
-                portion.work += opened.push_mut(delivery.open()).cells.len() as u64;
-            } else {
-                break;
+        let mut work = 0;
+        Portion { entries: self.take_tuples(exchange, &mut work).to_entries(), work }
+    }
+
+    /// Opens as many messages as the budget allows, and sorts their triples. Adds to `work` how many entries and rows that took.
+    pub fn take_tuples(&mut self, exchange: &Exchange, work: &mut u64) -> Tuples {
+        let room_bytes = exchange.budget.sorted_entries * WORD_BYTES;
+        let (mut parts, mut products, mut bytes, mut distinct_bytes) = (Vec::new(), Vec::new(), 0, 0);
+        loop {
+            while bytes
+                <= (UNCONSOLIDATED_ENTRIES_MAX * size_of::<Entry>()).max(2 * distinct_bytes).min(room_bytes)
+            {
+                if let Some(tuples) = self.open_triples() {
+                    *work += tuples.len() as u64;
+                    bytes += parts.push_mut(tuples).memory_bytes();
+                } else if let Some(delivery) = self.products.pop() {
+                    bytes += delivery.items * WORD_BYTES;
+                    *work += products.push_mut(delivery.open()).cells.len() as u64;
+                } else {
+                    break;
+                }
             }
-            if portion.entries.len() + unexpanded > UNCONSOLIDATED_ENTRIES_MAX.max(2 * distinct).min(room) {
-                products::expand(&mut opened, partitions, &mut portion.entries);
-                (distinct, unexpanded) = (portion.entries.len(), 0);
+            products::expand(&mut products, exchange.execution.owners.len(), &mut parts);
+            let distinct = Tuples::union(parts);
+            (bytes, distinct_bytes) = (distinct.memory_bytes(), distinct.memory_bytes());
+            if self.is_empty() || distinct_bytes > room_bytes / 2 {
+                *work += distinct.len() as u64;
+                return distinct;
             }
+            parts = vec![distinct];
         }
-        products::expand(&mut opened, partitions, &mut portion.entries);
-        portion.work += portion.entries.len() as u64;
-        portion
+    }
+
+    /// From the front, since what was loaded comes in order, and then needs no sorting.
+    fn open_triples(&mut self) -> Option<Tuples> {
+        let of_entries = |entries: Delivery<Vec<Entry>>| Tuples::from_iter(entries.open());
+        self.tuples.pop_front().map(Delivery::open).or_else(|| self.entries.pop().map(of_entries))
     }
 }

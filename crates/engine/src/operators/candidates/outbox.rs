@@ -6,10 +6,10 @@
 
 use std::mem;
 
-use tessera_store::{Entry, Id, Layout};
+use tessera_store::{Entry, Id, Layout, Tuples};
 
 use super::Candidates;
-use crate::dataflow::{Address, Channel, Exchange, Outbox};
+use crate::dataflow::{Address, Channel, Exchange, TupleOutbox};
 
 /// A sender gives a partition at most this many times the mean, beyond a first allowance.
 const SHARE_MAX: i64 = 2;
@@ -17,7 +17,7 @@ const SHARE_MAX: i64 = 2;
 const SENDERS_TO_DECLARE: usize = 8;
 
 /// For the deciding partition. Those that a worker withholds it sends to itself, addressed to everyone.
-pub(crate) const CANDIDATES: Channel<Vec<Entry>> = Channel::new("candidates");
+pub(crate) const CANDIDATES: Channel<Tuples> = Channel::new("candidates");
 
 /// Candidates on their way out.
 pub(crate) struct CandidateOutbox<'a> {
@@ -27,7 +27,7 @@ pub(crate) struct CandidateOutbox<'a> {
     /// How many each partition has been sent beyond its first allowance.
     sent: Vec<i64>,
     total: i64,
-    outbox: Outbox<Entry>,
+    outbox: TupleOutbox,
     withheld: Vec<Entry>,
     withheld_max: usize,
 }
@@ -54,7 +54,7 @@ impl<'a> CandidateOutbox<'a> {
                 .map(|owner| -(allowance(owner).min(1 << 48) as i64))
                 .collect(),
             total: 0,
-            outbox: Outbox::new(CANDIDATES, exchange),
+            outbox: TupleOutbox::new(CANDIDATES, exchange),
             withheld: Vec::new(),
             withheld_max: exchange.budget.wave_bytes / size_of::<Entry>(),
         }
@@ -64,7 +64,7 @@ impl<'a> CandidateOutbox<'a> {
         self.sent.fill(-(1 << 48));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, exchange: &mut Exchange, candidate: Entry) {
         let owner = candidate.key().partition();
         let partition = if self.owns_hub[owner] { self.layout.decider(candidate) } else { owner };
@@ -110,7 +110,7 @@ impl<'a> CandidateOutbox<'a> {
             exchange.index(),
             CANDIDATES,
             Address::Everyone,
-            mem::take(&mut self.withheld),
+            Tuples::from_iter(mem::take(&mut self.withheld)),
         );
     }
 }

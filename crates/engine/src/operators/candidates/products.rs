@@ -4,13 +4,13 @@
 //! [row](crate::operators::rows) then stands for all of a subject's triples. It is shipped, sorted and folded with its duplicates as one
 //! item, and only the subject's owner expands it, by taking the union of the subject's sets.
 
-use std::{mem, sync::LazyLock};
+use std::sync::LazyLock;
 
 use serde_bytes::ByteBuf;
-use tessera_store::{Entry, Flags, Id};
+use tessera_store::{Entry, Flags, Id, Tuples};
 
 use crate::{
-    algorithms::{Union, consolidate},
+    algorithms::{UNCONSOLIDATED_ENTRIES_MAX, Union},
     dataflow::{Address, Channel, Exchange, Item, Payload, decode, encode},
     operators::rows::{self, RowOutbox, Rows},
     plan::{Merge, RowLayout},
@@ -118,25 +118,25 @@ fn set_of(&cell: &u128) -> usize {
     rows::reference(rows::column(&[cell], 2)).expect("a product has a set")
 }
 
-/// Takes out the `messages` and expands them into `triples`. Leaves those sorted, with one entry for each.
-pub(super) fn expand(messages: &mut Vec<Products>, partitions: usize, triples: &mut Vec<Entry>) {
-    consolidate(triples);
-    let (mut messages, mut union, mut is_sorted) = (mem::take(messages), Union::new(partitions), true);
+/// Takes out the `messages`, and appends their triples to `parts`.
+pub(super) fn expand(messages: &mut Vec<Products>, partitions: usize, parts: &mut Vec<Tuples>) {
+    let mut union = Union::new(partitions);
     messages.sort_by_key(|rows| rows.purpose);
     for messages in messages.chunk_by_mut(|a, b| a.purpose == b.purpose) {
-        is_sorted = triples.is_empty();
+        let triples = messages.iter().map(Payload::items).sum::<usize>();
+        let tuples = parts.push_mut(Tuples::with_capacity(triples.min(UNCONSOLIDATED_ENTRIES_MAX)));
         let (flags, (cells, sets)) = (messages[0].purpose, rows::combine(&LAYOUT, messages));
         let members = |cell| &sets.all()[set_of(cell)].members[..];
         for group in rows::groups(&LAYOUT, &cells) {
             let objects =
                 if let [only] = group { members(only) } else { union.of(group.iter().map(members)) };
             let [predicate, subject] = [0, 1].map(|column| rows::column(group, column));
-            triples.extend(objects.iter().map(|&object| Entry::new(predicate, subject, object).with(flags)));
+            let like = Entry::new(predicate, subject, Id::MIN).with(flags);
+            tuples.extend(
+                like.base(),
+                objects.iter().map(move |object| like.word() | object.bits() << Flags::BITS),
+            );
         }
     }
-    if !is_sorted {
-        // The stable sort merges the sorted stretches.
-        triples.sort();
-        consolidate(triples);
-    }
+    messages.clear();
 }

@@ -1,0 +1,136 @@
+//! Collects entries into messages of [`Tuples`], one for each partition.
+
+use tessera_store::{Entry, TupleLists, Tuples};
+
+use super::{Address, Arrivals, Channel, Exchange, Inbox, Payload, Port};
+
+/// After so many bases, all lists leave and the numbering begins anew.
+const BASES_MAX: usize = 1 << 16;
+
+/// They are a set: encoding sorts them and drops repeats.
+impl Payload for Tuples {
+    fn bytes(&self) -> usize {
+        self.memory_bytes()
+    }
+
+    fn items(&self) -> usize {
+        self.len()
+    }
+
+    fn encode(&mut self) -> Vec<u8> {
+        self.pack()
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
+        Self::unpack(bytes).expect("entries as they were encoded")
+    }
+}
+
+/// What an [`Outbox`](super::Outbox) is for other items.
+pub(crate) struct TupleOutbox {
+    channel: Channel<Tuples>,
+    /// From the first entry on.
+    lists: Option<TupleLists>,
+    partitions: usize,
+    share: usize,
+}
+
+impl TupleOutbox {
+    pub fn new(channel: Channel<Tuples>, exchange: &Exchange) -> Self {
+        let partitions = exchange.execution.owners.len();
+        Self {
+            channel,
+            lists: None,
+            partitions,
+            share: exchange.budget.wave_bytes / size_of::<Entry>() / partitions,
+        }
+    }
+
+    #[inline(always)]
+    fn lists(&mut self) -> &mut TupleLists {
+        self.lists.get_or_insert_with(|| TupleLists::new(self.partitions))
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, exchange: &mut Exchange, partition: usize, entry: Entry) {
+        let (share, lists) = (self.share, self.lists());
+        if lists.push(partition, entry) >= share || lists.bases() > BASES_MAX {
+            self.send_full(exchange, partition);
+        }
+    }
+
+    /// Pushes entries that have one `base`. Each is given as its partition and its word.
+    #[inline]
+    pub fn extend(
+        &mut self,
+        exchange: &mut Exchange,
+        base: Entry,
+        mut entries: impl Iterator<Item = (usize, u64)>,
+    ) {
+        loop {
+            let (share, lists) = (self.share, self.lists());
+            let (number, share) = (lists.number(base), if lists.bases() > BASES_MAX { 0 } else { share });
+            let Some((full, _)) = entries.find(|&(list, word)| lists.push_word(list, number, word) >= share)
+            else {
+                return;
+            };
+            self.send_full(exchange, full);
+        }
+    }
+
+    #[cold]
+    fn send_full(&mut self, exchange: &mut Exchange, partition: usize) {
+        let (channel, share, lists) = (self.channel, self.share, self.lists());
+        if lists.bases() > BASES_MAX {
+            return self.flush(exchange);
+        }
+        exchange.send(channel, Address::Partition(partition), lists.take(partition));
+        lists.reserve(partition, share);
+    }
+
+    pub fn flush(&mut self, exchange: &mut Exchange) {
+        let Some(mut lists) = self.lists.take() else { return };
+        for (partition, tuples) in
+            (0..self.partitions).map(|it| (it, lists.take(it))).filter(|it| !it.1.is_empty())
+        {
+            exchange.send(self.channel, Address::Partition(partition), tuples);
+        }
+    }
+}
+
+impl Port for TupleOutbox {
+    type Output = Arrivals<Tuples>;
+
+    fn close(&mut self, exchange: &mut Exchange) {
+        self.flush(exchange);
+    }
+
+    fn receive(self, inbox: &mut Inbox) -> Self::Output {
+        self.channel.receive(inbox)
+    }
+}
+
+impl Drop for TupleOutbox {
+    fn drop(&mut self) {
+        assert!(self.lists.is_none() || std::thread::panicking(), "entries were left unsent");
+    }
+}
+
+impl Arrivals<Tuples> {
+    /// Takes out the entries for a `partition`, and sorts them.
+    pub fn take_sorted(&mut self, partition: usize) -> Tuples {
+        Tuples::union(self.take(Address::Partition(partition)).into_iter().map(|it| it.open()).collect())
+    }
+
+    /// The same, but in the other order.
+    pub fn take_flipped(&mut self, partition: usize) -> Tuples {
+        let deliveries = self.take(Address::Partition(partition));
+        if deliveries.is_empty() {
+            return Tuples::default();
+        }
+        let mut lists = TupleLists::new(1);
+        lists.reserve(0, deliveries.iter().map(|delivery| delivery.items).sum());
+        deliveries.into_iter().for_each(|delivery| lists.push_flipped(0, &delivery.open()));
+        Tuples::union(vec![lists.take(0)])
+    }
+}
