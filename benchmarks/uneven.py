@@ -22,7 +22,7 @@ from .first_byte import POLL_SECONDS, Cluster
 def ingest(cluster: Cluster, generate: list[str], part: int, parts: int) -> None:
     with subprocess.Popen([*generate, "--part", f"{part}/{parts}"], stdout=subprocess.PIPE) as text:
         command = [cluster.binary, "ingest", "-", "--id", str(part), "--url", cluster.urls[part % len(cluster.urls)]]
-        subprocess.run(command, stdin=text.stdout, stdout=subprocess.DEVNULL, check=True)
+        subprocess.run(command, stdin=text.stdout, capture_output=True, check=True)
 
 
 def first_run(options: argparse.Namespace, case: str) -> dict[str, object]:

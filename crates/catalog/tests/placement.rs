@@ -275,3 +275,35 @@ fn voters_are_on_different_machines_and_keep_their_votes() {
     catalog.apply(&Command::Drain { node: NodeId(5), draining: true }).unwrap();
     assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
 }
+
+#[test]
+fn a_run_that_is_loading_goes_on_with_other_shares_only_if_a_member_is_much_slower() {
+    use tessera_catalog::coordinator::{Coordinator, Observation, Step};
+    use tessera_catalog::{Checkpoint, Loaded};
+
+    // (the speed of one member of twelve, and how many partitions it then has)
+    for (percent, partitions) in [(85, 16), (50, 8)] {
+        let mut catalog = cluster(13, 1, &[4]);
+        let (members, attempt) = (current(&catalog).nodes(), catalog.attempt(Slot::Live).unwrap().id);
+        let loaded = Some(Loaded { chunks: 1, triples: 1, all_triples: 8, chunks_hash: 0 });
+        let checkpoint = Checkpoint { loaded, ..Checkpoint::default() };
+        catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
+        catalog.apply(&Command::NoteSpeeds { percent: [(NodeId(0), percent)].into() }).unwrap();
+
+        let now = std::time::Instant::now();
+        let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
+        let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
+        assert!(matches!(coordinator.next(&catalog, &observed), Step::Wait(_)));
+        coordinator.tracker().unwrap().speeds_noted(&catalog);
+        if let Step::Propose(end) = coordinator.next(&catalog, &observed) {
+            catalog.apply(&end).unwrap();
+            catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &members, 0).unwrap()).unwrap();
+            assert_eq!(catalog.attempt(Slot::Live).unwrap().begun, loaded);
+        }
+        let count = |node: &NodeId| current(&catalog).homes.iter().filter(|homes| homes[0] == *node).count();
+        assert!(
+            count(&NodeId(0)) == partitions && members.iter().all(|node| count(node) <= 20),
+            "{percent}%"
+        );
+    }
+}
