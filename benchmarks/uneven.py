@@ -33,7 +33,9 @@ def first_run(options: argparse.Namespace, case: str) -> dict[str, object]:
         for index, node in enumerate(cluster.nodes):
             count = options.workers // 2 if case == "slow" and node == cluster.nodes[-1] else options.workers
             own = ",".join(str(cores[(index * options.workers + core) % len(cores)]) for core in range(count))
-            subprocess.run(["taskset", "-apc", own, str(node)], capture_output=True, check=False)
+            # The node has started its reasoning process already.
+            for process in subprocess.check_output(["pgrep", "--session", str(node)], text=True).split():
+                subprocess.run(["taskset", "-apc", own, process], capture_output=True, check=False)
 
         began = time.monotonic()
         urllib.request.urlopen(urllib.request.Request(f"{cluster.urls[0]}/runs", method="POST")).close()
