@@ -138,6 +138,7 @@ The rivals begin and end with words, and have no lists, checksums or births. We 
 these steps. That is probably most of the distance.
 
 ## Not built: an asserted entry names its batch
+[Quads that borrow their triples](borrowed-triples.md) took the place of this design.
 Quads now take 2.2 bytes of a generated triple's 20.7, and loading still sorts each triple twice as a quad.
 
 - **Storing.** A second optional column by subject gives each `ASSERTED` entry a place in the segment's list of labels (graph and
