@@ -167,7 +167,7 @@ impl Node {
     }
 
     async fn hashes_in(&self, catalog: &Catalog, volume: &Volume) -> Result<bytes::Bytes, Error> {
-        let mut outcome = Err(Error::internal("a volume has no file"));
+        let mut outcome = Err(unreadable("a volume has no file"));
         for label in &volume.labels {
             if outcome.is_err() {
                 let holders = self.sources(catalog, label.id);
