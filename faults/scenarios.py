@@ -156,7 +156,8 @@ SUITE = {
         beginning=sealing.begin,
         ending=Trial.conclude_updates,
     ),
-    "sealed-purges": Scenario(5, [purges.away_and_old, processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3)),
+    "sealed-purges": Scenario(5, [purges.away_and_old, processes.storm], beginning=sealing.begin),
+    "sealed-restore": Scenario(5, [processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3)),
     "sealed-salvage": Scenario(
         5, [processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3, catalogs.salvage_without_catalog)
     ),
