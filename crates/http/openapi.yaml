@@ -727,13 +727,24 @@ paths:
                 history: { $ref: "#/components/schemas/History" }
                 accept_data_loss: { type: boolean, description: "Lets a cluster that has lost history go on, even if the backup does not have all of it." }
                 keep_lost_batches: { type: boolean, description: "Takes lost batches back even if a patch or replacement that has since been purged may have removed some of their triples." }
+                part:
+                  type: [object, "null"]
+                  description: >-
+                    Lets an empty cluster take a history of any length. Each part has the next batches by their sequence numbers, and is sent once the
+                    cluster awaits none of the part before. Its versions are version 0, the last, those that its batches name, and any others up to
+                    `complete_through` that no earlier part had.
+                  required: [number, is_last, complete_through]
+                  properties:
+                    number: { type: integer, description: From 0. }
+                    is_last: { type: boolean }
+                    complete_through: { type: integer, description: No batch of a later part names this version or an earlier one. }
                 rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: "The rules to publish under, with their texts, in the place of the backup's or the cluster's." }
       responses:
         "200":
           description: The batches that the cluster still awaits.
           content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
         "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, this one has published under other rules, or the backup lacks some of the lost history." }
-        "413": { $ref: "#/components/responses/Problem", description: The history needs nodes with more memory. }
+        "413": { $ref: "#/components/responses/Problem", description: "The history needs to be sent in parts, or nodes with more memory." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/restore/batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch"]

@@ -136,7 +136,22 @@ pub struct Restore {
     /// Takes lost batches back even if a patch or replacement that has since been purged may have removed some of their triples.
     #[serde(default)]
     pub keep_lost_batches: bool,
+    /// Which part of a long history this is, unless it is all.
+    #[serde(default)]
+    pub part: Option<RestorePart>,
     /// The rules to publish under, in the place of the backup's or the cluster's.
     #[serde(default)]
     pub rules: Option<Vec<RuleSet>>,
+}
+
+/// An empty cluster takes a history of any length in parts. Each has the next batches by their sequence numbers, and is sent once the cluster
+/// awaits none of the part before. It has version 0, the last version, those that its batches name, and any others up to `complete_through` that no earlier part had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorePart {
+    /// From 0.
+    pub number: u64,
+    /// Whether no other follows.
+    pub is_last: bool,
+    /// No batch of a later part names this version or an earlier one.
+    pub complete_through: u64,
 }

@@ -12,7 +12,7 @@ mod run;
 mod source;
 mod status;
 
-pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RuleChange};
+pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RestorePart, RuleChange};
 pub use batches::{
     Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Withdrawal, Written,
 };

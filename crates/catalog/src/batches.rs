@@ -302,6 +302,9 @@ impl Catalog {
         if restored.is_some() && self.jobs.get(&job).is_some_and(|job| job.purpose == Purpose::Upload) {
             return Err(Refusal::Restoring);
         }
+        if restored.is_none() && self.awaits_parts() {
+            return Err(Refusal::Restoring);
+        }
         if restored.is_none() {
             self.check_unlike_drafts(id, upload)?;
         }

@@ -88,6 +88,7 @@ impl Catalog {
             parts,
             accept_loss,
             keep_lost,
+            part,
             ref changes,
             ref rules,
             at_ms,
@@ -110,9 +111,9 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
-        self.begin_restore(backup, last_seen, old, accept_loss, place)?;
+        self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
         self.note_restored_rules();
-        let Some(rules) = rules else { return Ok(()) };
+        let Some(rules) = rules.as_ref().filter(|_| !self.awaits_parts()) else { return Ok(()) };
         match self.version(last_seen + 1) {
             Some(first) if first.rules == RulesId::of(rules) => Ok(()),
             Some(first) => Err(Refusal::RestoredUnderOtherRules(first.version)),

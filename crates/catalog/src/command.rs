@@ -78,6 +78,7 @@ pub enum Command {
         parts: Option<JobId>,
         accept_loss: bool,
         keep_lost: bool,
+        part: Option<tessera_api::RestorePart>,
         changes: Vec<Event>,
         rules: Option<Rules>,
         at_ms: u64,

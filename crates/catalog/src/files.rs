@@ -80,7 +80,7 @@ impl Catalog {
     /// Whether `node` may delete its copy of a file. An old snapshot errs on the side of keeping, with one
     /// exception: it cannot know of a later fetch. So a node must not fetch between asking and deleting.
     pub fn is_garbage(&self, id: FileId, node: NodeId) -> bool {
-        if self.is_incomplete() {
+        if self.is_incomplete() && self.restore_in_parts().is_none() {
             return false;
         }
         let Some(file) = self.files.get(&id) else { return self.is_closed(id.job) };

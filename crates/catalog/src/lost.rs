@@ -231,7 +231,8 @@ impl Catalog {
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
         let left_here = self.restore.as_ref().map(|restore| restore.left_here.clone()).unwrap_or_default();
-        let mut restore = Restore { backup: backup.to_owned(), last_seen, awaited, left_here };
+        let mut restore =
+            Restore { backup: backup.to_owned(), last_seen, awaited, left_here, ..Restore::default() };
         self.await_purged(&rewritten, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);

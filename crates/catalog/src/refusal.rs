@@ -116,6 +116,8 @@ pub enum Refusal {
         "the backup has both sides of a forked history, one of which may hold triples that {0} has removed on the other, and a purge has erased which those were; salvage from the disks of one side, or say --keep-lost-batches to take both as they are"
     )]
     TwoHistories(String),
+    #[error("a cluster that has lost history takes a backup only as a whole")]
+    NeedsWholeHistory,
     #[error("there is no draft {0}")]
     UnknownDraft(String),
     #[error("there are {0} drafts already; publish or discard one first")]
@@ -156,6 +158,7 @@ impl Refusal {
                 | Self::ReplacedSince { .. }
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
+                | Self::NeedsWholeHistory
                 | Self::HasBatches(_)
                 | Self::Invalid(_)
         )

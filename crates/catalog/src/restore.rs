@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tessera_api::Purged;
+use tessera_api::{Purged, RestorePart};
 
 use crate::fork::{Place, check_unforked};
 use crate::refusal::require;
@@ -28,7 +28,7 @@ pub struct History {
 }
 
 /// A restore. It stays on record, so that repeating it changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
     /// The name of the backup.
     pub backup: String,
@@ -40,6 +40,11 @@ pub struct Restore {
     /// Of those that this cluster has purged too, the chunks that it had left. Only what is in both may be saved.
     #[serde(deserialize_with = "crate::read_map")]
     pub left_here: OrdMap<String, Vec<Chunk>>,
+    /// The last that has come, if the history comes in parts. Its records are then sealed while the restore goes on.
+    pub part: Option<RestorePart>,
+    /// The last version that lists any of the batches that have come.
+    #[serde(default)]
+    pub last_listing: u64,
 }
 
 impl Catalog {
@@ -48,13 +53,31 @@ impl Catalog {
         self.restore.as_ref().is_some_and(|restore| self.latest().version <= restore.last_seen)
     }
 
-    /// Whether a restore still needs this batch.
+    /// Whether a restore may still need this batch.
     pub fn awaits(&self, batch: &str) -> bool {
         self.restore.as_ref().is_some_and(|restore| restore.awaited.contains_key(batch))
+            || self.awaits_parts()
     }
 
     pub(crate) fn awaits_any(&self) -> bool {
-        self.restore.as_ref().is_some_and(|restore| !restore.awaited.is_empty())
+        self.restore.as_ref().is_some_and(|restore| !restore.awaited.is_empty()) || self.awaits_parts()
+    }
+
+    pub(crate) fn awaits_parts(&self) -> bool {
+        self.restore.as_ref().and_then(|restore| restore.part).is_some_and(|part| !part.is_last)
+    }
+
+    /// While a history is being restored in parts: how far its records are complete.
+    pub(crate) fn restored_so_far(&self) -> Option<crate::Bounds> {
+        let restore = self.restore_in_parts()?;
+        let sequence = restore.awaited.values().map(|batch| batch.sequence - 1).min().unwrap_or(u64::MAX);
+        Some(crate::Bounds { sequence, version: restore.part?.complete_through })
+    }
+
+    pub(crate) fn restore_in_parts(&self) -> Option<&Restore> {
+        self.restore
+            .as_ref()
+            .filter(|it| it.part.is_some() && self.is_restoring() && !self.has_lost_history())
     }
 
     pub(crate) fn add_part(&mut self, job: JobId, part: &Arc<History>) -> Result<(), Refusal> {
@@ -80,12 +103,15 @@ impl Catalog {
         &mut self,
         backup: &str,
         last_seen: u64,
-        mut old: History,
+        (old, part): (History, Option<RestorePart>),
         accept_loss: bool,
         place: Place,
     ) -> Result<(), Refusal> {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
         if self.has_lost_history() {
+            if part.is_some() {
+                return Err(Refusal::NeedsWholeHistory);
+            }
             return self.restore_lost(backup, last_seen, &old, accept_loss, place);
         }
         if let Some(begun) = &self.restore {
@@ -95,8 +121,24 @@ impl Catalog {
             return if begun.last_seen != last_seen {
                 Err(other)
             } else if begun.backup == backup {
-                Ok(())
-            } else if self.awaits_any() && !old.batches.iter().any(brings_more) {
+                match begun
+                    .part
+                    .filter(|last| !last.is_last)
+                    .map(|last| (last.number + 1, part.map(|it| it.number)))
+                {
+                    Some((next, Some(number))) if number == next && begun.awaited.is_empty() => {
+                        self.take_over(old, part)
+                    }
+                    Some((next, number)) => require(
+                        number.is_some_and(|it| it < next),
+                        &format!("the awaited batches, and then part {next}"),
+                    ),
+                    None => Ok(()),
+                }
+            } else if begun.part.or(part).is_none()
+                && self.awaits_any()
+                && !old.batches.iter().any(brings_more)
+            {
                 self.go_on_from(backup, &old, accept_loss)
             } else {
                 Err(other)
@@ -108,7 +150,19 @@ impl Catalog {
         if place == Place::Fork {
             check_unforked(&old)?;
         }
-        self.main.versions = old.versions.iter().map(|it| (it.version, Arc::new(it.clone()))).collect();
+        require(part.is_none_or(|part| part.number == 0), "part 0")?;
+        self.restore = Some(Restore { backup: backup.to_owned(), last_seen, ..Restore::default() });
+        (self.main.rules, self.main.versions) = (old.rules.clone(), OrdMap::new());
+        self.take_over(old, part)
+    }
+
+    /// Records the versions of a history, or of the next `part` of one, and awaits its batches.
+    fn take_over(&mut self, mut old: History, part: Option<RestorePart>) -> Result<(), Refusal> {
+        let restore = self.restore.take().expect("a restore has begun");
+        let Restore { last_seen, mut last_listing, .. } = restore;
+        for record in &old.versions {
+            self.main.versions.entry(record.version).or_insert_with(|| Arc::new(record.clone()));
+        }
         require(self.main.versions.contains_key(&0), "the record of version 0")?;
         old.rule_sets.iter().for_each(|rules| _ = self.add_rule_set(rules.clone()));
         require(
@@ -118,10 +172,15 @@ impl Catalog {
         let backed_up = self.latest().version;
         require(backed_up <= last_seen, &format!("the last version seen to be at least {backed_up}"))?;
 
-        let (mut awaited, mut last_listing) = (OrdMap::new(), 0);
+        let mut awaited = OrdMap::new();
         old.batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
         for (id, mut batch) in old.batches {
             require(batch.sequence < 1 << 53, "a sequence number that JSON can carry")?;
+            let first = batch.version.min(batch.changed_in());
+            require(
+                restore.part.is_none_or(|it| first > it.complete_through),
+                "no batch of a complete version",
+            )?;
             // A backup made by 0.1 has no sequence numbers.
             self.last_sequence = batch.sequence.max(self.last_sequence + 1);
             batch.sequence = self.last_sequence;
@@ -151,9 +210,7 @@ impl Catalog {
             }
             awaited.insert(id, batch);
         }
-        self.main.rules = old.rules;
-        self.restore =
-            Some(Restore { backup: backup.to_owned(), last_seen, awaited, left_here: OrdMap::new() });
+        self.restore = Some(Restore { awaited, part, last_listing, ..restore });
         Ok(())
     }
 

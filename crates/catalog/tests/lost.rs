@@ -43,6 +43,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         last_seen,
         history,
         parts: None,
+        part: None,
         accept_loss,
         keep_lost: false,
         changes: Vec::new(),

@@ -92,7 +92,8 @@ async fn begin_restore(
     let mut room = HistoryRoom::new(rooms, node.clone());
     let read = spawn_blocking(move || room.read(body).map(|restore| (restore, room)));
     let (restore, room) = read.await.map_err(Problem::internal)??;
-    let api::Restore { backup, last_seen, mut history, accept_data_loss, keep_lost_batches, rules } = restore;
+    let api::Restore { backup, last_seen, mut history, accept_data_loss, keep_lost_batches, part, rules } =
+        restore;
     let restore_shapes = validation::to_restore(&reads, history.shapes.take()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
@@ -108,7 +109,7 @@ async fn begin_restore(
         node,
         backup,
         last_seen,
-        history,
+        (history, part),
         (accept_data_loss, keep_lost_batches),
         changes,
         rules,

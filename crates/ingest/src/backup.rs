@@ -110,7 +110,7 @@ pub async fn begin_restore(
     node: &Node,
     backup: String,
     last_seen: u64,
-    mut history: History,
+    (mut history, part): (History, Option<api::RestorePart>),
     (accept_loss, keep_lost): (bool, bool),
     changes: Vec<Event>,
     rules: Option<Rules>,
@@ -120,7 +120,7 @@ pub async fn begin_restore(
     }
     // Lost batches are put among all the cluster's own, which may then be numbered anew.
     let catalog = node.consensus.read().await?;
-    if catalog.check_serving().is_err() {
+    if catalog.check_serving().is_err() && part.is_none() {
         for volume in catalog.ledger.volumes.iter() {
             node.reopen(&catalog, volume).await?;
         }
@@ -141,6 +141,7 @@ pub async fn begin_restore(
         parts,
         accept_loss,
         keep_lost,
+        part,
         changes,
         rules,
         at_ms: now_ms(),

@@ -53,16 +53,26 @@ impl Catalog {
                 reopened[self.ledger.volumes.partition_point(|it| it.through.sequence < batch.sequence)] += 1;
             }
         }
+        let complete = self.restored_so_far().unwrap_or(Bounds { sequence: u64::MAX, version: u64::MAX });
+        batches.retain(|(sequence, _)| *sequence <= complete.sequence);
         batches.sort_unstable();
         let mut seen = BTreeSet::from([self.latest().rules]);
-        let versions =
-            Vec::from_iter(self.main.versions.range(after.version + 1..).map(|(number, record)| {
-                let files =
-                    self.rules_of(record).iter().take(if seen.insert(record.rules) { usize::MAX } else { 0 });
-                let texts =
-                    record.batches.iter().chain(&record.withdrawn).chain(files.map(|file| &file.text));
-                (*number, 1 + crate::texts_bytes(texts) / BYTES_PER_RECORD)
-            }));
+        let versions = Vec::from_iter(
+            self.main
+                .versions
+                .range(after.version + 1..)
+                .take_while(|(number, _)| **number <= complete.version)
+                .map(|(number, record)| {
+                    let files = self.rules_of(record).iter().take(if seen.insert(record.rules) {
+                        usize::MAX
+                    } else {
+                        0
+                    });
+                    let texts =
+                        record.batches.iter().chain(&record.withdrawn).chain(files.map(|file| &file.text));
+                    (*number, 1 + crate::texts_bytes(texts) / BYTES_PER_RECORD)
+                }),
+        );
         let [(sequence, has_batches), (version, has_versions)] =
             [batches, versions].map(|sized| oldest(&sized, records));
         if has_batches || has_versions {
@@ -107,7 +117,7 @@ impl Catalog {
             || [0, self.latest().version, self.last_purge.version, restored].contains(&version)
     }
 
-    /// Not while a purge or a restore works on the records, or an attempt on the chunks of published batches.
+    /// Not while a purge or a restore works on all the records, or an attempt on the chunks of published batches.
     fn may_seal(&self) -> bool {
         let begun =
             Slot::ALL.into_iter().filter_map(|slot| Some(&self.run(slot)?.loading.as_ref()?.changeset));
@@ -118,7 +128,8 @@ impl Catalog {
                 || ids.any(|id| self.batches.contains_key(id) && !self.main.pending.contains(id))
         });
         self.is_created()
-            && !(loads_old_batches || self.purge.is_some() || self.is_restoring() || self.is_incomplete())
+            && !(loads_old_batches || self.purge.is_some())
+            && (self.restore_in_parts().is_some() || !(self.is_restoring() || self.is_incomplete()))
     }
 
     pub(crate) fn seal(&mut self, job: JobId, seal: &Seal) -> Result<(), Refusal> {

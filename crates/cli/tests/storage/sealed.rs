@@ -166,6 +166,11 @@ fn a_cluster_that_seals_answers_as_one_that_does_not() {
     );
     let records = history::read(&sealing.data(0).join("history")).unwrap();
     assert!(records.len() < 60, "the history file has {} records", records.len());
+
+    let (backup, new) = (sealing.directory().join("backup").display().to_string(), start(1, "8"));
+    sealing.tessera(&["backup", &backup]);
+    new.tessera(&["restore", &backup, "--last-seen", "99", "--part-records", "8"]);
+    assert_eq!((exported(&new), put(&new, 0, 2).status), (exported(&plain), 200));
 }
 
 #[test]
@@ -241,6 +246,36 @@ fn a_lost_pack_names_its_batches_and_a_resend_or_a_backup_refills_them() {
 }
 
 #[test]
+fn a_long_history_is_sealed_while_it_is_restored_and_the_restore_can_be_cut_short() {
+    let (old, mut new) = (start(1, "8"), start(3, "4"));
+    publish(&old, 0..20);
+    (0..12).for_each(|_| drop(old.tessera(&["run", "--rebuild"])));
+    old.tessera(&["withdraw", "b1", "b6"]);
+    publish(&old, 20..50);
+    old.tessera(&["withdraw", "b5"]);
+    assert_eq!(put(&old, 0, 50).status, 201);
+    let backup = old.directory().join("backup").display().to_string();
+    old.tessera(&["backup", &backup]);
+    let last = old.status(0)["version"].as_u64().unwrap();
+    let restore = ["restore", &backup, "--part-records", "5", "--last-seen", &last.to_string()];
+
+    let cut_short = new.command(&restore).env("TESSERA_FAILPOINTS", "restore-after-batch=crash@33").status();
+    assert!(!cut_short.unwrap().success());
+    wait_until("the first parts are sealed", || files(&new, volume::MAGIC).len() >= 3 * 6);
+    wait_until("their chunks are packed", || files(&new, Chunk::MAGIC).len() <= 3 * 20);
+    assert_eq!([new.put_batch(0, "b49", "").status, new.send(0, "POST", "/runs", "", "").status], [503; 2]);
+    stop_all(&mut new);
+    new.start_all();
+    new.tessera(&restore);
+    old.tessera(&["run"]);
+    assert_eq!(exported(&new), exported(&old));
+    let versions = (0..=last + 1).map(|version| format!("/versions/{version}"));
+    for path in versions.chain(["/batches?limit=100".to_owned()]) {
+        assert_eq!(seen(&new, &path), seen(&old, &path), "{path}");
+    }
+}
+
+#[test]
 fn a_lone_node_mends_a_damaged_volume_from_its_second_file() {
     let cluster = start(1, "8");
     publish(&cluster, 0..30);
@@ -307,7 +342,7 @@ fn lost_history_that_both_sides_have_sealed_is_noticed_salvaged_and_restored() {
         cluster.get(0, "/batches").text.contains("batch lost-00")
     });
     assert_says(salvage(&cluster, &[4, 0, 1, 2, 3], &[]), true, "salvaged 90 of 90");
-    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "9"]);
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "9", "--part-records", "8"]);
     for _ in ["as restored", "after a restart"] {
         await_sealing(&cluster);
         assert_eq!(exported(&cluster).iter().filter(|line| line.contains("> <x:p> <")).count(), 87);

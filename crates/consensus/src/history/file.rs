@@ -196,7 +196,10 @@ impl HistoryFile {
         if is_sealed {
             self.at = Some(replica.rank());
         }
-        if self.catalog.last_purge != replica.catalog.last_purge || self.is_in_doubt || is_sealed {
+        // A part of a restore adds to the records of versions, and a salvage would take two of one version for a fork.
+        let [before, now] = [&self.catalog, &replica.catalog]
+            .map(|it| (it.last_purge, it.restore.as_ref().and_then(|it| it.part)));
+        if before != now || self.is_in_doubt || is_sealed {
             self.file = None;
         }
         (self.catalog, self.is_in_doubt) = (replica.catalog.clone(), false);

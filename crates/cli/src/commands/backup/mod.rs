@@ -3,6 +3,7 @@
 mod archive;
 mod bucket;
 mod drafts;
+mod parts;
 pub mod restore;
 pub mod salvage;
 

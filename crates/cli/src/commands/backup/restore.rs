@@ -7,10 +7,12 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
-use tessera_api::{LostBatches, PastBatch, Restore};
+use tessera_api::{LostBatches, PastBatch, Restore, RestorePart};
+use tessera_catalog::Refusal;
 use tessera_client::Client;
 
 use super::archive::{Archive, Manifest};
+use super::parts::parts;
 use super::{Chunks, TRANSFERS_AT_ONCE};
 use crate::commands::init::rule_sets;
 use crate::commands::run::publish;
@@ -40,6 +42,9 @@ pub struct Args {
     /// Take lost batches back even if they may hold triples that have since been deleted and purged
     #[arg(long)]
     keep_lost_batches: bool,
+    /// A long history is sent in parts of so many records. Tests make it small
+    #[arg(long, env = "TESSERA_VOLUME_RECORDS", value_name = "N", default_value = "4096", hide = true)]
+    part_records: std::num::NonZeroU16,
     #[command(flatten)]
     connection: Connection,
 }
@@ -73,23 +78,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let Manifest { history, chunks } = manifest;
     let rules = (!args.rules.is_empty()).then(|| rule_sets(&args.rules)).transpose()?;
-    let restore = Restore {
+    let restore = |part: Option<RestorePart>, history| Restore {
         backup: backup.clone(),
         last_seen,
         history,
         accept_data_loss: args.accept_data_loss,
         keep_lost_batches: args.keep_lost_batches,
-        rules,
+        rules: rules.clone(),
+        part,
     };
-    let awaited = client.begin_restore(&restore)?;
     let progress = Progress::start();
-    progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
-    send(&client, &archive, &chunks, &awaited, &progress)?;
+    let send_part = |part, history| {
+        let awaited = client.begin_restore(&restore(part, history))?;
+        progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
+        send(&client, &archive, &chunks, &awaited, &progress)
+    };
+    let (parts, drafts) = (parts(&history, args.part_records.get().into()), history.drafts.clone());
+    let is_whole = parts.is_empty();
+    match parts.into_iter().try_for_each(|(part, history)| send_part(Some(part), history)) {
+        Ok(()) if !is_whole => {}
+        Err(error) if !error.to_string().contains(&Refusal::NeedsWholeHistory.to_string()) => {
+            return Err(error);
+        }
+        _ => send_part(None, history)?,
+    }
 
     if client.status()?.version <= last_seen {
         publish(&client, false, &progress, |_| {})?;
     }
-    super::drafts::restore(&restore.history.drafts, &chunks, &client, &archive, &progress)?;
+    super::drafts::restore(&drafts, &chunks, &client, &archive, &progress)?;
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
