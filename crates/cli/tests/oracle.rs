@@ -29,9 +29,11 @@ fn real_chains_and_intersections() {
 #[ignore = "the oracle takes minutes"]
 fn all_ontologies_under_owl_rl() {
     let Some(data) = shared("data") else { return };
-    for entry in ["real", "releases"].iter().flat_map(|folder| data.join(folder).read_dir().unwrap()) {
-        check(&[entry.unwrap().path()], "owl-rl owl-rl-restrictions");
-    }
+    std::thread::scope(|scope| {
+        for entry in ["real", "releases"].iter().flat_map(|folder| data.join(folder).read_dir().unwrap()) {
+            scope.spawn(|| check(&[entry.unwrap().path()], "owl-rl owl-rl-restrictions"));
+        }
+    });
 }
 
 /// The oracle agreed with this closure, but takes minutes over it.

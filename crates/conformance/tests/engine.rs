@@ -177,12 +177,37 @@ fn a_postponed_equivalence_gets_its_pairs_whoever_takes_over() {
 #[ignore = "takes minutes"]
 fn thousands_more() {
     check_random_cases(10_000..12_000, check_in_one_go);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn in_increments_thousands_more() {
     check_random_cases(20_000..21_500, check_in_increments);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn resumed_thousands_more() {
     check_random_cases(30_000..31_500, check_resumed);
     check_random_cases(40_000..40_300, check_with_a_chain);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn under_owl_thousands_more() {
     check_cases(Case::random_owl, 50_000..52_000, check_in_any_way);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn large_thousands_more() {
     check_cases(Case::random_large, 60_000..61_000, check_in_any_way);
     check_cases(Case::random_literal_predicates, 70_000..70_200, check_in_any_way);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn with_cliques_thousands_more() {
     check_cases(Case::random_cliques, 80_000..81_000, check_in_any_way);
 }
 

@@ -22,7 +22,15 @@ fn answers_are_those_of_the_plain_graph() {
 #[test]
 #[ignore = "takes a minute"]
 fn many_more_answers_are_those_of_the_plain_graph() {
-    (150..2000).for_each(check);
+    in_threads(150..2000, check);
+}
+
+fn in_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
+    std::thread::scope(|scope| {
+        for share in (0..8).map(|first| seeds.clone().skip(first).step_by(8)) {
+            scope.spawn(move || share.for_each(check));
+        }
+    });
 }
 
 pub fn dataset_of(lines: &str) -> Dataset {
@@ -65,7 +73,7 @@ fn answers_over_named_graphs_are_those_of_the_plain_dataset() {
 #[test]
 #[ignore = "takes a minute"]
 fn many_more_answers_over_named_graphs_are_those_of_the_plain_dataset() {
-    (80..1000).for_each(check_with_graphs);
+    in_threads(80..1000, check_with_graphs);
 }
 
 fn check_with_graphs(seed: u64) {
