@@ -38,6 +38,8 @@ const STOPPED_PER_PASSED_MIN: i64 = 4;
 const FILTERED_FAN_IN_FACTOR: usize = 3;
 /// Few rounds fill larger segments than this, so merging them during an execution seldom pays.
 const SMALL_BYTES_MAX: u64 = 512 << 10;
+/// A tall stack has no more than one in so many of its bytes merged at a time.
+const MERGED_SHARE_MAX: u64 = 5;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +135,18 @@ impl OwnedPartition {
     pub fn find_tuples(&self, tuples: &Tuples) -> Vec<Option<Flags>> {
         self.stored.find_tuples(tuples, |entries| self.find(entries))
     }
+}
+
+/// How many of the oldest segments, of these sizes, are never merged during an execution. The parts of a merge keep their files until
+/// the next checkpoint, and all partitions merge in the same round. So merging everything would double the disk.
+fn bulk_of(bytes: &[u64]) -> usize {
+    let mut left = bytes.iter().sum::<u64>();
+    let merged_max = (left / MERGED_SHARE_MAX).max(MERGED_SHARE_MAX * SMALL_BYTES_MAX);
+    let is_bulk = |bytes: &&u64| {
+        left -= **bytes;
+        left + **bytes > merged_max
+    };
+    bytes.iter().take_while(is_bulk).count()
 }
 
 /// The segments of `partition` that were made in these `generations`.
@@ -399,7 +413,7 @@ impl<'a> Store<'a> {
         let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
         let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
         let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-        let spared = if large > 4 * fan_in { 0 } else { large };
+        let spared = if large > 4 * fan_in { large.min(bulk_of(&bytes)) } else { large };
         if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
             self.merge(place, owned.inherited + spared + range.start..older.len());
         }
@@ -435,4 +449,19 @@ impl<'a> Store<'a> {
         });
         self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
     }
+}
+
+#[test]
+fn a_tall_stack_is_merged_in_small_parts_and_stays_short() {
+    let mut stack = Vec::new();
+    for _ in 0..2000 {
+        stack.push(4 << 20);
+        let (bulk, all) = (bulk_of(&stack), stack.iter().sum::<u64>());
+        if let Some(range) = segments_to_merge(&stack[bulk..], 6) {
+            let merged = stack.drain(bulk + range.start..).sum();
+            assert!(merged <= all / 5);
+            stack.push(merged);
+        }
+    }
+    assert!(stack.len() < 80, "{} segments", stack.len());
 }
