@@ -209,7 +209,12 @@ impl<'a> Cursor<'a> {
     /// The sum of [`Entry::weight`] over the entries before the bare `target`.
     pub fn weight_before(&mut self, target: Entry) -> i64 {
         self.seek(target);
-        let through = self.blocks_begun.checked_sub(1).map_or(0, |last| self.header(last).weight_through);
+        let Some(last) = self.blocks_begun.checked_sub(1) else { return 0 };
+        let header = self.header(last);
+        let (through, flags) = (header.weight_through, header.possible_flags);
+        if flags.is_live() && !flags.has(Flags::AMENDS) {
+            return through - (self.block.entries - self.index) as i64;
+        }
         through - (self.index..self.block.entries).map(|index| self.block.entry(index).weight()).sum::<i64>()
     }
 }
