@@ -519,6 +519,7 @@ paths:
                 rules: { $ref: "#/components/schemas/RuleSets" }
                 batch_copies: { $ref: "#/components/schemas/Copies" }
                 segment_copies: { $ref: "#/components/schemas/Copies" }
+                partitions: { type: integer, minimum: 1, maximum: 4096, description: "Of each closure that is built from the batches. By default 4 for each worker, and more for large data." }
       responses:
         "200": { $ref: "#/components/responses/Status" }
         "400": { $ref: "#/components/responses/Problem", description: Bad rules or numbers. }

@@ -73,6 +73,9 @@ pub struct Init {
     pub batch_copies: Option<usize>,
     /// Copies of a segment. By default 2, or as many as there are machines.
     pub segment_copies: Option<usize>,
+    /// Partitions of a closure. By default they follow from the workers and from the size of the data.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<usize>,
 }
 
 /// Sent with `PUT /admin/copies`. What is left out stays as it is.

@@ -51,6 +51,8 @@ pub enum Command {
     RaiseCopies { answering: Vec<Holder> },
     /// An operator changes how many of the latest versions keep their files.
     KeepVersions { count: u64 },
+    /// An operator says how many partitions a closure gets when it is next built from the batches.
+    SetPartitions { count: usize },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64 },
     /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.

@@ -14,7 +14,6 @@ use crate::{Catalog, Content, FileId, Holder, NodeId, Refusal, Rules, Version, p
 
 /// For a node of typical speed.
 pub(crate) const PARTITIONS_PER_WORKER: usize = 4;
-const PARTITIONS_MAX: usize = 4096;
 
 /// What a process says about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -127,12 +126,6 @@ impl Catalog {
     pub fn usable_nodes(&self) -> BTreeSet<NodeId> {
         let usable = self.nodes.iter().filter(|(_, node)| node.health == Health::Up && !node.draining);
         usable.map(|(id, _)| *id).collect()
-    }
-
-    /// How many partitions a closure that is built from nothing on `nodes` should have.
-    pub(crate) fn partition_count(&self, nodes: &BTreeSet<NodeId>) -> usize {
-        let workers: usize = nodes.iter().map(|node| self.nodes[node].profile.workers as usize).sum();
-        (workers * PARTITIONS_PER_WORKER).min(PARTITIONS_MAX)
     }
 
     /// The current life of a node.

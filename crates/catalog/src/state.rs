@@ -27,6 +27,9 @@ pub struct Catalog {
     pub copies: Copies,
     /// How many of the latest versions keep their files.
     pub versions_kept: u64,
+    /// How many partitions a new closure gets, if an operator has said so.
+    #[serde(default)]
+    pub partitions: Option<usize>,
     /// How long the changes between versions are kept.
     pub changes_kept_ms: u64,
     /// The closure that is published.
@@ -178,6 +181,7 @@ impl Catalog {
             C::SetCopies { batch, segment } => self.set_copies(*batch, *segment)?,
             C::RaiseCopies { answering } => self.copies = self.copies_with(answering),
             C::KeepVersions { count } => self.keep_versions(*count)?,
+            C::SetPartitions { count } => self.set_partitions(*count)?,
             C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
             C::SetShapes { shapes, is_restored } => self.set_shapes(shapes, *is_restored)?,
             C::RecordStep { step } => self.record_step(step)?,

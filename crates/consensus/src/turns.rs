@@ -105,6 +105,7 @@ impl Ordering {
             | C::SetRules { .. }
             | C::SetCopies { .. }
             | C::KeepVersions { .. }
+            | C::SetPartitions { .. }
             | C::KeepChanges { .. }
             | C::SetShapes { .. }
             | C::Drain { .. }

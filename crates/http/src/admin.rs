@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
-use tessera_catalog::{Command, Content, NodeId, Refusal, Rules};
+use tessera_catalog::{Command, Content, NodeId, PARTITIONS_MAX, Refusal, Rules};
 use tessera_consensus::Error;
 use tessera_node::{Node, now_ms};
 use tessera_rules::{RuleError, RuleFile};
@@ -20,6 +20,9 @@ pub(crate) type StatusAnswer = Result<Json<Status>, Problem>;
 pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> StatusAnswer {
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
         return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
+    }
+    if init.partitions.is_some_and(|count| !(1..=PARTITIONS_MAX).contains(&count)) {
+        return Err(Problem::bad_request(format!("the number of partitions must be 1 to {PARTITIONS_MAX}")));
     }
     let rules = resolve(&node, init.rules).await?;
     match node.consensus.init(init.nodes, rules.clone()).await {
@@ -36,6 +39,9 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
         return Err(Problem::conflict(
             "the cluster exists already, with other settings; see `tessera admin`",
         ));
+    }
+    if let Some(count) = init.partitions.filter(|&count| Some(count) != catalog.partitions) {
+        _ = change(&node, Command::SetPartitions { count }).await?;
     }
     if batch.or(segment).is_some() && catalog.batches.is_empty() {
         change(&node, Command::SetCopies { batch, segment }).await

@@ -21,13 +21,16 @@ pub struct Args {
     /// Copies of each segment of a closure [default: 2, or as many as there are machines]
     #[arg(long, value_name = "N")]
     segment_copies: Option<usize>,
+    /// Partitions of the closure, up to 4096 [default: 4 for each worker, and more for large data]
+    #[arg(long, value_name = "N")]
+    partitions: Option<usize>,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, batch_copies, segment_copies, .. } = args;
-    let init = Init { nodes, rules: rule_sets(&args.rules)?, batch_copies, segment_copies };
+    let Args { nodes, batch_copies, segment_copies, partitions, .. } = args;
+    let init = Init { nodes, rules: rule_sets(&args.rules)?, batch_copies, segment_copies, partitions };
     print(super::status::describe(&args.connection.client()?.init(&init)?))
 }
 

@@ -13,6 +13,7 @@ mod graphs;
 mod integrity;
 mod memory;
 mod nights;
+mod partitions;
 mod portions;
 mod purge;
 mod random_rules;

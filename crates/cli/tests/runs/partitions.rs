@@ -1,0 +1,35 @@
+//! An operator may choose the number of partitions.
+
+use tessera_store::Segment;
+use tessera_testkit::cluster::{Cluster, wait_until};
+
+use crate::{Site, TESSERA};
+
+#[test]
+fn a_closure_gets_the_partitions_that_init_asks_for() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_all();
+    cluster.tessera(&["init", "--nodes", "1", "--partitions", "1"]);
+    cluster.wait_ready();
+    let site = Site::of(cluster);
+    // One segment in each partition has its first term.
+    let await_partitions = |count: usize| {
+        wait_until("the kept versions have so many partitions", || {
+            let segments = site.segments(0).into_iter().filter_map(|path| Segment::open(&path).ok());
+            segments.filter(|it| it.dictionary.sequences().contains(&0)).count() == count
+        })
+    };
+    site.save_night(0);
+    site.run(false);
+    site.assert_exact(1, 1);
+    await_partitions(1);
+
+    for count in [0, 4097] {
+        let body = format!(r#"{{"nodes": 1, "partitions": {count}}}"#);
+        assert_eq!(site.send(0, "POST", "/admin/init", "application/json", &body).status, 400);
+    }
+    site.tessera(&["init", "--nodes", "1", "--partitions", "21"]);
+    site.run(true);
+    site.assert_exact(2, 1);
+    await_partitions(1 + 21);
+}
