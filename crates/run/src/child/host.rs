@@ -22,11 +22,14 @@ use crate::pipe::{AttemptSpec, Event};
 
 const UNSAVED_ROUNDS_MAX: u32 = 3;
 const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
+/// Huge pages cost a worker about 50 MB. It gets them only with this much memory, or if the process has four times as much.
+const HUGE_PAGES_MEMORY_MIN: u64 = 512 << 20;
 
 pub struct ClusterHost {
     parent: Parent,
     start: Vec<Vec<Arc<Segment>>>,
     is_rebuild: bool,
+    affords_huge_pages: bool,
     first_round: u32,
     input: Mutex<Input>,
     /// The latest round that the node knows to have begun.
@@ -64,12 +67,23 @@ impl ClusterHost {
         let workers = (0..spec.workers).map(worker).collect();
         let meter = Meter::start(spec, parent.clone(), store.clone());
         let (&AttemptSpec { is_rebuild, first_round, .. }, (input, reached)) = (spec, Default::default());
-        Self { parent: parent.clone(), start, is_rebuild, first_round, input, reached, meter, workers }
+        let affords_huge_pages = spec.memory_bytes >= spec.workers.min(4) as u64 * HUGE_PAGES_MEMORY_MIN;
+        Self {
+            affords_huge_pages,
+            parent: parent.clone(),
+            start,
+            is_rebuild,
+            first_round,
+            input,
+            reached,
+            meter,
+            workers,
+        }
     }
 
     /// A worker has so many bytes to deal with at once.
     fn note_bytes(&self, bytes: u64) {
-        if bytes >= HUGE_PAGES_FROM_BYTES {
+        if self.affords_huge_pages && bytes >= HUGE_PAGES_FROM_BYTES {
             tessera_node::allow_huge_pages(true);
         }
     }

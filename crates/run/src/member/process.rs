@@ -34,6 +34,8 @@ impl Process {
     pub fn start() -> io::Result<Self> {
         let mut command = Command::new(tessera_sandbox::own_executable()?);
         command.arg0("tessera").arg("attempt").stdin(Stdio::piped()).stdout(Stdio::piped());
+        // A small node does without huge pages. The process decides on them for itself.
+        command.env_remove("MIMALLOC_ALLOW_THP");
         let mut child = command.kill_on_drop(true).spawn()?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
         let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
