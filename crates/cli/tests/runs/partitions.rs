@@ -1,9 +1,19 @@
 //! An operator may choose the number of partitions.
 
+use std::fs::File;
+use std::path::Path;
+
 use tessera_store::Segment;
 use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::{Site, TESSERA};
+
+/// A node keeps 16 bytes of its own after a file's content. The file may have been collected meanwhile.
+fn open(path: &Path) -> Option<Segment> {
+    let file = File::open(path).ok()?;
+    let bytes = file.metadata().ok()?.len() - 16;
+    Segment::from_file(file, path, bytes).ok()
+}
 
 #[test]
 fn a_closure_gets_the_partitions_that_init_asks_for() {
@@ -15,7 +25,7 @@ fn a_closure_gets_the_partitions_that_init_asks_for() {
     // One segment in each partition has its first term.
     let await_partitions = |count: usize| {
         wait_until("the kept versions have so many partitions", || {
-            let segments = site.segments(0).into_iter().filter_map(|path| Segment::open(&path).ok());
+            let segments = site.segments(0).into_iter().filter_map(|path| open(&path));
             segments.filter(|it| it.dictionary.sequences().contains(&0)).count() == count
         })
     };
