@@ -382,7 +382,9 @@ impl<'a> Store<'a> {
     /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
     pub fn merge_delta(&mut self, place: usize) {
         let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
-        let (older, delta) = self.split(&owned.stored);
+        // An execution that resumes between two portions inherits some of the delta's segments.
+        let (older, delta) =
+            owned.stored.segments.split_at(self.split(&owned.stored).0.len().max(owned.inherited));
         if delta.len() > 4 * fan_in {
             let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
             if let Some(range) = segments_to_merge(&bytes, fan_in) {
