@@ -32,7 +32,7 @@ class Cluster:
     """Each node is a session of its own, by which its child processes are found."""
 
     def __init__(self, binary: str, options: argparse.Namespace, stack: ExitStack) -> None:
-        self.binary, self.nodes = binary, list[int]()
+        self.binary, self.rules, self.nodes = binary, options.rules, list[int]()
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.folder)))
         self.empty_bytes = self.disk_bytes()
         addresses = [f"127.0.0.1:{options.port + 10 * index}" for index in range(options.nodes)]
@@ -167,8 +167,8 @@ def remove_once_empty(group: Path) -> None:
     group.rmdir()
 
 
-def parsed_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def parsed_options(description: str | None = __doc__) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("graphs", nargs="+", type=Path)
     parser.add_argument("--binary", action="append", required=True)
     parser.add_argument("--folder", default="target", help="where the nodes keep their data")
