@@ -96,6 +96,7 @@ async fn save(
         request: None,
         condition,
         is_patient: false,
+        may_erase: caller.role == Role::Admin,
         draft: draft.0,
         update: None,
     };

@@ -74,6 +74,7 @@ impl WriteRequest {
             request: None,
             condition,
             is_patient: true,
+            may_erase: false,
             draft: self.draft.0.clone(),
             update: None,
         }

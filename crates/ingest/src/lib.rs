@@ -75,6 +75,8 @@ pub struct NewBatch {
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
     pub is_patient: bool,
+    /// Whether its sender may purge, so that it may be the patch of an erasure.
+    pub may_erase: bool,
     /// The draft that it goes to, unless it is live.
     pub draft: Option<ToDraft>,
     /// If it is an update that reads a draft: the request, as JSON.

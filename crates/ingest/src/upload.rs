@@ -352,7 +352,9 @@ impl Uploads {
         } else if saved.is_some() || new.is_none() {
             Some(self.node.consensus.open(purpose).await?)
         } else {
-            self.node.check_room_for_batch()?;
+            if !new.is_some_and(|new| new.may_erase && record::is_erasure(id, new.kind, &catalog)) {
+                self.node.check_room_for_batch()?;
+            }
             None
         };
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);

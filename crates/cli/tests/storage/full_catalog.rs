@@ -14,11 +14,11 @@ fn is_full(answer: &Answer) -> bool {
 }
 
 /// Whether an empty batch with a long record found room.
-fn save(cluster: &Cluster, node: usize, number: usize) -> bool {
+fn save(cluster: &Cluster, node: usize, number: usize, options: &str) -> bool {
     // A purge keeps only those imports that name a graph.
     let graph = format!("x:{}", "g".repeat(2000));
     let imports = numbered(4, |_| format!("{graph}+"));
-    let (id, mut is_saved) = (format!("{number}?graph={graph}&imports={imports}"), false);
+    let (id, mut is_saved) = (format!("{number}?graph={graph}&imports={imports}{options}"), false);
     wait_until("a batch is saved or refused", || {
         let answer = cluster.put_batch(node, &id, "");
         assert!(matches!(answer.status, 0 | 200 | 201 | 503), "{answer:?}");
@@ -37,7 +37,7 @@ fn a_full_catalog_refuses_only_new_batches_and_only_until_a_run() {
     for round in 0..3 {
         let id = format!("consent-{round}");
         assert!(retried(|| cluster.put_batch(0, &id, "<x:a> <x:b> <x:c> .")).status < 300);
-        let saved = (next..next + BATCHES_MAX).take_while(|&number| save(&cluster, 0, number)).count();
+        let saved = (next..next + BATCHES_MAX).take_while(|&number| save(&cluster, 0, number, "")).count();
         assert!((300..BATCHES_MAX).contains(&saved), "{saved}");
         next += saved;
         let update = || {
@@ -45,7 +45,7 @@ fn a_full_catalog_refuses_only_new_batches_and_only_until_a_run() {
         };
         wait_until("an update is refused", || is_full(&update()));
         assert!(metric(&cluster, 0, "catalog_bytes") >= metric(&cluster, 0, "catalog_room_bytes"));
-        assert!(save(&cluster, 0, 0), "a retry");
+        assert!(save(&cluster, 0, 0, ""), "a retry");
         cluster.tessera(&["withdraw", &id]);
         cluster.tessera(&["run"]);
     }
@@ -53,13 +53,95 @@ fn a_full_catalog_refuses_only_new_batches_and_only_until_a_run() {
 }
 
 #[test]
-fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
+fn a_full_catalog_refuses_new_batches_and_nothing_else() {
+    // Node 0 takes the batches, and only node 1 is short of room. They are in a draft, so no run frees it.
+    let mut cluster = Cluster::stopped(TESSERA, 2);
+    cluster.start_node(0, &[]);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.init();
+    assert!(retried(|| cluster.put_batch(0, "first", "<x:a> <x:b> <x:c> .")).status < 300);
+    assert!(retried(|| cluster.put_batch(0, "donors", "<x:donor> <x:b> <x:c> .")).status < 300);
+    let saved = (0..BATCHES_MAX).take_while(|&number| save(&cluster, 0, number, "&draft=d")).count();
+    assert!((300..BATCHES_MAX).contains(&saved), "{saved}");
+
+    cluster.kill(1);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "256MiB")]);
+    cluster.wait_ready();
+    wait_until("an update is refused", || {
+        is_full(&cluster.send(
+            1,
+            "POST",
+            "/sparql",
+            "application/sparql-update",
+            "INSERT DATA { <x:a> <x:b> 1 }",
+        ))
+    });
+    assert!(save(&cluster, 1, 0, "&draft=d"), "a retry");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["withdraw", "first"]);
+    cluster.tessera(&["admin", "rules", "rdfs"]);
+    cluster.tessera(&["run", "--rebuild"]);
+    assert!(retried(|| cluster.send(1, "POST", "/admin/purge", "text/plain", "")).status < 300);
+    assert!(!save(&cluster, 1, BATCHES_MAX, "&draft=d"));
+    let metrics = cluster.get(1, "/metrics").text;
+    let [bytes, room_bytes] = ["\ntessera_catalog_bytes ", "\ntessera_catalog_room_bytes "]
+        .map(|name| metrics.split_once(name).unwrap().1.lines().next().unwrap().parse::<u64>().unwrap());
+    assert!(bytes >= room_bytes, "{metrics}");
+
+    let mut erase = cluster.command(&["erase", "--yes", "<x:donor>"]);
+    let erased = erase.env("XDG_STATE_HOME", cluster.directory()).output().unwrap();
+    assert!(erased.status.success(), "{erased:?}");
+    wait_until("an addition is refused whatever its id", || is_full(&cluster.put_batch(1, "erase-1", "")));
+
+    cluster.kill(1);
+    cluster.start_node(1, &[]);
+    wait_until("there is room again", || save(&cluster, 0, BATCHES_MAX, "&draft=d"));
+}
+
+fn room(cluster: &Cluster, node: usize) -> Option<u64> {
+    let metrics = cluster.get(node, "/metrics").text;
+    metrics.split_once("\ntessera_catalog_room_bytes ")?.1.lines().next()?.parse().ok()
+}
+
+/// Four nodes, and the room of the last, by which all go.
+fn with_a_small_node() -> (Cluster, Option<u64>) {
     let mut cluster = Cluster::stopped(TESSERA, 4);
     (0..3).for_each(|node| cluster.start_node(node, &[]));
     cluster.start_node(3, &[("TESSERA_MEMORY", "256MiB")]);
     cluster.init();
+    let mut small = None;
+    wait_until("all know of the small node", || {
+        small = room(&cluster, 3);
+        small.is_some() && (0..3).all(|node| room(&cluster, node) == small)
+    });
+    (cluster, small)
+}
+
+#[test]
+fn a_small_node_that_is_down_limits_the_catalog_until_it_is_removed() {
+    let (mut cluster, small) = with_a_small_node();
     cluster.kill(3);
-    wait_until("another node knows", || metric(&cluster, 0, "catalog_room_bytes") >> 20 == 42);
+    for node in 0..3 {
+        wait_until("it is known to be down", || {
+            let status = cluster.status(node);
+            let nodes = status["nodes"].as_array().unwrap();
+            nodes.iter().any(|it| it["address"] == cluster.address(3) && it["live"] == false)
+        });
+        wait_until("it still has a say", || room(&cluster, node) == small);
+    }
     cluster.tessera(&["admin", "remove", &cluster.address(3)]);
-    wait_until("it no longer counts", || metric(&cluster, 0, "catalog_room_bytes") >> 20 > 42);
+    wait_until("it has no say", || (0..3).all(|node| room(&cluster, node) > small));
+}
+
+#[test]
+fn a_small_node_that_is_down_still_counts_after_a_restart_of_all() {
+    let (mut cluster, small) = with_a_small_node();
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start_node(node, &[]));
+    cluster.go_on_without(3);
+    wait_until("it still has a say", || (0..3).all(|node| room(&cluster, node) == small));
+
+    // What it says itself takes the place of what it said before.
+    cluster.start_node(3, &[]);
+    wait_until("it has grown", || (0..4).all(|node| room(&cluster, node) > small));
 }

@@ -187,6 +187,17 @@ fn the_tag_of_a_sealed_version_is_still_known() {
 }
 
 #[test]
+fn the_versions_of_purges_are_sealed_too() {
+    let cluster = start(1, "4");
+    publish(&cluster, 0..1);
+    (0..15).for_each(|_| drop(cluster.tessera(&["admin", "purge"])));
+    wait_until("few records of versions are open", || {
+        let records = history::read(&cluster.data(0).join("history")).unwrap().into_iter().flatten();
+        records.filter(|record| matches!(record.item, history::Item::Version(_))).count() <= 8
+    });
+}
+
+#[test]
 fn batches_that_arrive_together_share_files_and_each_is_saved_once() {
     let cluster = start(3, "4096");
     // Two clients send each id at the same time, and one in five with other content.

@@ -2,6 +2,8 @@
 //!
 //! New batches are refused before they are proposed, so those under way may pass the limit a little.
 
+use tessera_catalog::JobId;
+
 use crate::{Error, Node};
 
 /// Measured. A voter has the catalog twice, and encodes it for its disk and for other nodes. The history file is read in memory too.
@@ -28,16 +30,28 @@ impl Node {
     pub fn check_room_for_batch(&self) -> Result<(), Error> {
         let (bytes, attempt) =
             (self.catalog_bytes(), self.consensus.local().attempts().map(|it| it.id).min());
-        let mut at_attempt = self.at_attempt.lock();
-        *at_attempt = attempt.map(|id| at_attempt.filter(|(seen, _)| *seen == id).unwrap_or((id, bytes)));
+        let gained = gained_during(attempt, bytes, &mut self.at_attempt.lock());
         if bytes >= self.catalog_room_bytes() {
-            Err(Error::unavailable("too many batches wait for a run: publish them, with `tessera run`"))
-        } else if at_attempt
-            .is_some_and(|(_, before)| bytes >= before + self.config.memory().catalog_growth())
-        {
+            Err(Error::unavailable(
+                "too many batches wait for a run: publish them, with `tessera run`, and publish or discard large drafts",
+            ))
+        } else if gained >= self.config.memory().catalog_growth() {
             Err(Error::unavailable("too many batches have come during the run: wait until it has published"))
         } else {
             Ok(())
         }
     }
+}
+
+/// How many of these `bytes` have come since the `attempt` under way was `first_seen`.
+fn gained_during(attempt: Option<JobId>, bytes: u64, first_seen: &mut Option<(JobId, u64)>) -> u64 {
+    *first_seen = attempt.map(|id| first_seen.filter(|(seen, _)| *seen == id).unwrap_or((id, bytes)));
+    first_seen.map_or(0, |(_, before)| bytes.saturating_sub(before))
+}
+
+#[test]
+fn only_what_comes_during_one_attempt_counts_as_growth() {
+    let (attempts, mut first_seen) = ([None, Some(1), Some(1), Some(1), Some(2), Some(2), None], None);
+    let gains = (1..).zip(attempts).map(|(bytes, it)| gained_during(it.map(JobId), bytes, &mut first_seen));
+    assert_eq!(Vec::from_iter(gains), [0, 0, 1, 2, 0, 1, 0]);
 }
