@@ -15,9 +15,9 @@ impl Node {
     /// Roughly the memory that the open records take. It is borrowed from reasoning.
     pub fn catalog_bytes(&self) -> u64 {
         let catalog = self.consensus.local();
-        let in_drafts: usize = catalog.drafts.values().map(|draft| draft.changes.len()).sum();
+        let in_drafts: usize = catalog.draft_batches().map(|(id, batch)| batch.record_bytes(id)).sum();
         let live = catalog.pending_bytes().max(catalog.batches.len() as u64 * RECORD_BYTES);
-        RECORD_COPIES * (live + in_drafts as u64 * RECORD_BYTES)
+        RECORD_COPIES * (live + in_drafts as u64)
     }
 
     /// The least that any member has for them. One that is down counts until it is removed.
