@@ -48,6 +48,11 @@ class Client:
         headers = {"Content-Type": "application/rdf-patch"}
         return self._request("put", node, "PUT", f"/batches/{batch}", fields, body=rows, headers=headers)
 
+    def note_drafted(self, node, batch, text):
+        """For a batch of a draft that is about to be published. To the checker it is an upload of unknown outcome."""
+        fields = dict(batch=batch, content=self.history.keep_sent(text), flaw=None, lines=text.count(b"\n"))
+        self.history.add("put", start=self.history.now(), node=node, **fields, status=None, error="in a draft")
+
     def purge(self, node):
         return self._request("purge", node, "POST", "/admin/purge", {})
 

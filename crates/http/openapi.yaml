@@ -111,6 +111,7 @@ paths:
       summary: A page of the graphs that hold any triple
       parameters:
         - $ref: "#/components/parameters/PinnedVersion"
+        - $ref: "#/components/parameters/At"
         - { name: from, in: query, schema: { type: integer, default: 0 }, description: The `next` of the page before. }
         - { name: limit, in: query, schema: { type: integer, default: 10000, maximum: 10000 }, description: A page has fewer once its names have 1 MiB. }
       responses:
@@ -214,6 +215,32 @@ paths:
         "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /tags:
+    get:
+      summary: All tags
+      responses:
+        "200": { $ref: "#/components/responses/Tags" }
+        default: { $ref: "#/components/responses/Problem" }
+  /tags/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Keep a version under a name
+      security: [token: [write]]
+      parameters:
+        - { name: version, in: query, schema: { type: integer }, description: By default the latest. }
+      responses:
+        "200": { $ref: "#/components/responses/Tags" }
+        "409": { $ref: "#/components/responses/Problem", description: "Another version has the tag, or a purge is under way." }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Delete a tag
+      security: [token: [write]]
+      responses:
+        "200": { $ref: "#/components/responses/Tags" }
+        "404": { $ref: "#/components/responses/Problem", description: There is no such tag. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /versions/latest:
     get:
       summary: The record of the latest version
@@ -221,7 +248,7 @@ paths:
         "200": { $ref: "#/components/responses/Version" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}:
-    parameters: [$ref: "#/components/parameters/Version"]
+    parameters: [$ref: "#/components/parameters/VersionOrTag"]
     get:
       summary: The record of a version, which is kept for good
       responses:
@@ -234,7 +261,8 @@ paths:
       summary: The closure of a version
       description: A stream that cannot be completed is broken off, never ended cleanly.
       parameters:
-        - { name: version, in: path, required: true, schema: { oneOf: [type: integer, const: latest] } }
+        - $ref: "#/components/parameters/VersionOrTag"
+        - $ref: "#/components/parameters/At"
         - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
       responses:
         "200":
@@ -250,8 +278,9 @@ paths:
       summary: The patch that turns the export of another version into that of this one
       description: A stream that cannot be completed is broken off, never ended cleanly.
       parameters:
-        - { name: version, in: path, required: true, schema: { oneOf: [type: integer, const: latest] } }
-        - { name: since, in: query, schema: { type: integer }, description: By default the version before. }
+        - $ref: "#/components/parameters/VersionOrTag"
+        - $ref: "#/components/parameters/At"
+        - { name: since, in: query, schema: { type: [integer, string] }, description: A number or a tag. By default the version before. }
         - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
       responses:
         "200":
@@ -286,6 +315,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
+      - $ref: "#/components/parameters/At"
       - { name: infer, in: query, schema: { type: boolean, default: true }, description: "If false, only asserted triples are seen." }
       - { name: same-as, in: query, schema: { enum: [expanded, canonical], default: expanded }, description: The form that is seen. }
       - { name: plan, in: query, schema: { type: string, enum: ["true", "false", analyze] }, description: "Say how the query would be evaluated, and how many solutions each step is expected to give. `analyze` runs it, and adds how many were found." }
@@ -416,6 +446,7 @@ paths:
         - { name: p, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
         - { name: o, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
         - $ref: "#/components/parameters/PinnedVersion"
+        - $ref: "#/components/parameters/At"
       responses:
         "200":
           description: One proof.
@@ -433,6 +464,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
+      - $ref: "#/components/parameters/At"
       - { name: infer, in: query, schema: { type: boolean }, description: "Whether to validate the closure's canonical form, and not what is asserted. By default as the standing shapes were set, and false for a POST." }
     get:
       summary: The SHACL report of a version, for the standing shapes
@@ -571,6 +603,24 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/protected:
+    get:
+      summary: The patterns of the graphs that change only by publishing a draft
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Protected" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Protect the graphs of these patterns, and no others
+      description: A pattern is the IRI of a graph, or the start of one followed by `*`. Any other write or withdrawal that would reach such a graph is then a 403.
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Protected" }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/copies:
     parameters: [$ref: "#/components/parameters/Turn"]
     put:
@@ -666,7 +716,10 @@ paths:
       summary: Erase from every disk what the batches so far no longer assert
       description: The run publishes a version, drops all earlier ones, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
       security: [token: [admin]]
+      parameters:
+        - { name: drop-tags, in: query, schema: { type: boolean }, description: "Drops tagged versions too, with their tags." }
       responses:
+        "409": { $ref: "#/components/responses/Problem", description: There are tags. }
         "202":
           description: The run, which follows any that is in progress.
           content:
@@ -782,7 +835,9 @@ components:
     Batch: { name: id, in: path, required: true, schema: { type: string, maxLength: 255 } }
     Node: { name: node, in: path, required: true, schema: { type: integer }, description: Its id in the status. }
     Version: { name: version, in: path, required: true, schema: { type: integer } }
-    PinnedVersion: { name: version, in: query, schema: { type: integer }, description: By default the latest. }
+    VersionOrTag: { name: version, in: path, required: true, schema: { type: [integer, string] }, description: "Its number, a tag, or `latest`." }
+    PinnedVersion: { name: version, in: query, schema: { type: [integer, string] }, description: "Its number or a tag. By default the latest. A version stays for ten minutes after a read has named its number." }
+    At: { name: at, in: query, schema: { type: string, format: date-time }, description: "Reads the last version that was published by then, and is a 410 if that is gone." }
     Draft: { name: draft, in: query, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,99}$" }, description: "A change goes to this draft, and creates it if need be. A read sees the draft with every change that it has had, and any `version` must be its base. A run first makes the latest version its base. It needs the role write." }
     DraftId: { name: id, in: query, schema: { type: string }, description: "The id of the draft that is meant. With it, a repeated publication gets the first answer, and a late request cannot reach a later draft of that name." }
     Name: { name: name, in: path, required: true, schema: { type: string } }
@@ -800,6 +855,12 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Unpublished: { $ref: "#/components/responses/Problem", description: The version has not been published. }
     Dropped: { $ref: "#/components/responses/Problem", description: The version's files have been dropped. }
+    Tags:
+      description: The version of each tag.
+      content: { application/json: { schema: { type: object, additionalProperties: { type: integer } } } }
+    Protected:
+      description: The patterns.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
     NoDraft: { $ref: "#/components/responses/Problem", description: There is no such draft. }
     Draft:
       description: The draft.
@@ -950,6 +1011,7 @@ components:
         withdrawn: { $ref: "#/components/schemas/Names", description: Those that it is the first to leave out. }
         rules: { $ref: "#/components/schemas/Names" }
         triples: { type: integer, description: The lines of its canonical form. }
+        published_at: { type: string, format: date-time, description: "Version 0 has none, nor has one that release 0.3 published." }
         from_draft:
           type: object
           required: [draft, published_by, forced]
@@ -996,6 +1058,7 @@ components:
             number: { type: integer, description: Shapes that were set later have a higher number. }
             infer: { type: boolean }
             graph: { type: string, description: As N-Triples. Empty if the shapes were cleared. }
+        protected: { $ref: "#/components/schemas/Names" }
         drafts:
           type: array
           items:
@@ -1034,6 +1097,8 @@ components:
             properties:
               version: { type: integer }
               rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Null if as before. }
+              published_ms: { type: [integer, "null"] }
+              from_draft: { $ref: "#/components/schemas/Version/properties/from_draft" }
               triples: { type: integer }
         batches:
           type: array

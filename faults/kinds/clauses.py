@@ -40,9 +40,15 @@ def withdrawals_held_back(t):
 
 
 def last_three_versions(t):
-    """They answer without any one machine, and with the reference's fingerprint. The fourth is gone."""
+    """They answer without any one machine, and with the reference's fingerprint. The fourth is gone.
+
+    A fifth stays, because a read has named it.
+    """
+    t.carry_on()
+    named = t.progress.latest(t.others())
+    t.progress.answer("it is named", t.others(), lambda node: t.client.query(node, "size", named), (200,))
     for _ in range(4):
-        t.carry_on()
+        t.progress.publish(t.others(), t.progress.save(t.others())["body"]["version"])
     victim = t.victim()
     others = t.others(victim)
     t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
@@ -50,9 +56,9 @@ def last_three_versions(t):
     t.strike("empty disk", victim)
     victim.kill()
     victim.wipe()
-    for version in range(latest - 3, latest + 1):
+    for version in [named, *range(latest - 3, latest + 1)]:
         told = t.progress.answer("it is asked", others, lambda node: t.client.query(node, "size", version), (200, 410))
-        t.require("kept", "three versions are kept", (told["status"] == 200) == (version > latest - 3), told=told)
+        t.require("kept", "three versions are kept", (told["status"] == 200) == (version != latest - 3), told=told)
     t.progress.read_records(others)
     record = Record(list(t.history.events))
     files = [t.history.folder / f"sent/{min(record.possible_contents(batch))}.nt" for batch in record.held[latest]]

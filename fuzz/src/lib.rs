@@ -106,6 +106,7 @@ pub fn lone_node(data: &Path) -> Config {
         tls: None,
         disk_reserve_bytes: None,
         gone_after: never,
+        keep_named: never,
         collect_after: never,
         volume_records: 4096,
         grid_from: 32,

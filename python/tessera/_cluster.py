@@ -6,6 +6,7 @@ import os
 import subprocess
 import warnings
 from collections.abc import Iterable
+from datetime import datetime
 from functools import cache
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -22,11 +23,15 @@ def connect(
     url: str | Iterable[str] | None = None,
     *,
     token: str | None = None,
-    version: int | None = None,
+    version: int | str | None = None,
+    at: datetime | None = None,
     ca_file: Path | None = None,
     timeout: int | None = None,
 ) -> "Cluster":
-    """The closure that a cluster has published last, or its `version`. Nothing is sent yet.
+    """The closure that a cluster has published last, or its `version` (a number or a tag), or its last by the time `at`.
+
+    Nothing is sent yet.
+
 
     `url` names one or more nodes. It, `token` and `ca_file` default to TESSERA_URL, TESSERA_TOKEN and TESSERA_CA_FILE.
     A query may take `timeout` seconds, 60 by default.
@@ -36,15 +41,16 @@ def connect(
         "TESSERA_TOKEN": token,
         "TESSERA_CA_FILE": ca_file,
     }
-    return Cluster({name: os.fspath(value) for name, value in settings.items() if value is not None}, version, timeout)
+    environment = {name: os.fspath(value) for name, value in settings.items() if value is not None}
+    return Cluster(environment, _options(version=version, at=at.astimezone().isoformat() if at else None), timeout)
 
 
 class Cluster(Closure):
     """What `connect` gives. `extend` saves each file as a batch, and returns once a version has them all."""
 
-    def __init__(self, environment: dict[str, str], version: int | None, timeout: int | None) -> None:
+    def __init__(self, environment: dict[str, str], version: list[str], timeout: int | None) -> None:
         self._environment = environment
-        self._version = _options(version=version)
+        self._version = version
         self._timeout = timeout
 
     def __repr__(self) -> str:
@@ -70,7 +76,9 @@ class Cluster(Closure):
         options += _options(if_version=if_version, id=batch, timeout=self._timeout)
         return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
 
-    def replace(self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False) -> None:
+    def replace(
+        self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False
+    ) -> None:
         """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
@@ -83,23 +91,43 @@ class Cluster(Closure):
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""
         self._change(["withdraw", "--", *batches])
-        self.run()
+        self._take_effect()
 
     def run(self, *, rebuild: bool = False) -> dict[str, Any]:
         """Publishes a version with every saved batch, and gives the run's report."""
         return dict(json.loads(self._change(["run", "--json", *_options(rebuild=rebuild)]).stdout))
 
-    def erase(self, *terms: str) -> None:
+    def erase(self, *terms: str, drop_tags: bool = False) -> None:
         """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone.
 
         Each term is written in full. If no batch has one of them, it may be misspelt, so that is an `InputError` and nothing is erased.
         """
-        self._change(["erase", "--yes", "--", *map(to_text, terms)])
+        self._change(["erase", "--yes", *_options(drop_tags=drop_tags), "--", *map(to_text, terms)])
 
     def set_shapes(self, shapes: Data, *, infer: bool = False) -> None:
         """Makes these the standing SHACL shapes. With `infer` they are for the closure, and not just for what is asserted."""
         with as_files(shapes) as files:
             self._change(["admin", "shapes", *_options(infer=infer), *files])
+
+    def draft(self, name: str) -> "Draft":
+        """The draft of this name, which its first change creates. Nobody else sees its changes until it is published."""
+        return Draft(name, self._environment, self._timeout)
+
+    def drafts(self) -> pandas.DataFrame:
+        """Each draft's owner, age, base and changes."""
+        return pandas.DataFrame(map(json.loads, self._lines("draft", "list", "--json")))
+
+    def protect(self, *patterns: str, remove: bool = False) -> list[str]:
+        """Has these graphs change only by publishing a draft, or lifts that. Gives all patterns: IRIs, or their starts followed by *."""
+        return self._lines("admin", "protect", *_options(remove=remove), "--", *patterns)
+
+    def tag(self, name: str, version: int | None = None, *, delete: bool = False) -> None:
+        """Keeps a version, by default the latest, until the tag is deleted. `connect(version=name)` reads it."""
+        self._change(["tag", *_options(version=version, delete=delete), "--", name])
+
+    def tags(self) -> dict[str, int]:
+        """The version of each tag."""
+        return dict(json.loads(self.command("tag", "--json")))
 
     def batches(self) -> pandas.DataFrame:
         """The record of each batch, in the order in which they take effect."""
@@ -154,6 +182,9 @@ class Cluster(Closure):
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
         if files:
             self._change(["ingest", *options, *_options(no_imports=not imports, imports_from=trusted), *files])
+        self._take_effect()
+
+    def _take_effect(self) -> None:
         self.run()
 
     def _export(self, path: str, canonical: bool) -> None:
@@ -177,9 +208,44 @@ class Cluster(Closure):
         return done
 
 
+class Draft(Cluster):
+    """What `Cluster.draft` gives. Changes go to the draft, and reads see it. `run` makes the latest version its base."""
+
+    def __init__(self, name: str, environment: dict[str, str], timeout: int | None) -> None:
+        super().__init__(environment, [], timeout)
+        self.name = name
+
+    def __repr__(self) -> str:
+        return f"<tessera.Draft {self.name}>"
+
+    def publish(self, *, if_version: int | None = None, force: bool = False) -> dict[str, Any]:
+        """Puts all of its changes into one version, and gives that version's record.
+
+        It is refused if it brings a contradiction or a violation, unless `force`, or if anything has changed since `if_version`.
+        """
+        options = _options(if_match=if_version, force=force)
+        return dict(json.loads(self.command("draft", "publish", "--json", *options, "--", self.name)))
+
+    def discard(self) -> None:
+        """Drops it, with all of its changes."""
+        self.command("draft", "discard", "--", self.name)
+
+    def _take_effect(self) -> None:
+        """The next read does that, and leaves the base as it is."""
+
+    def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
+        if arguments[0] in ("draft", "status"):
+            return super()._run(arguments, stdin)
+        # A command that takes no draft is refused, and so cannot change the live data by mistake.
+        words = 2 if arguments[0] == "admin" else 1
+        return super()._run([*arguments[:words], f"--draft={self.name}", *arguments[words:]], stdin)
+
+
 def _options(**values: str | int | bool | None) -> list[str]:
     """As the command line takes them. True is a switch, and False and None are left out."""
-    given = {name.replace("_", "-"): value for name, value in values.items() if value is not None and value is not False}
+    given = {
+        name.replace("_", "-"): value for name, value in values.items() if value is not None and value is not False
+    }
     return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
 
 

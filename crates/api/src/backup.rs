@@ -24,6 +24,9 @@ pub struct History {
     /// The standing shapes, unless they have never been set. A salvage has none.
     #[serde(default)]
     pub shapes: Option<PastShapes>,
+    /// The patterns of its protected graphs. A salvage has none.
+    #[serde(default)]
+    pub protected: Vec<String>,
     /// Its drafts.
     #[serde(default)]
     pub drafts: Vec<crate::PastDraft>,
@@ -79,6 +82,12 @@ pub struct PastVersion {
     pub rules: Option<Vec<RuleSet>>,
     /// The number of lines of its canonical form.
     pub triples: u64,
+    /// When it was published, in Unix time. Release 0.3 did not record that.
+    #[serde(default)]
+    pub published_ms: Option<u64>,
+    /// The draft that it came from, if it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_draft: Option<crate::PublishedDraft>,
 }
 
 /// A batch in a [`History`].

@@ -109,7 +109,8 @@ impl Catalog {
     pub fn is_readable(&self, version: u64) -> bool {
         let is_held = || self.jobs.values().any(|job| job.purpose == Purpose::Read(version));
         version == 0
-            || (self.main.closures.contains_key(&version) && (version >= self.oldest_kept() || is_held()))
+            || (self.main.closures.contains_key(&version)
+                && (version >= self.oldest_kept() || self.is_kept_by_name(version) || is_held()))
     }
 
     /// The size of the steps that are kept as their rows.
@@ -213,6 +214,8 @@ impl Catalog {
         let goes =
             |purpose: &Purpose| matches!(purpose, Purpose::Read(version) if is_given_up(self, *version));
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !goes(&job.purpose)).collect();
+        self.named_until =
+            self.named_until.clone().into_iter().filter(|it| !is_given_up(self, it.0)).collect();
     }
 
     /// Whether some large step keeps the closure of an old version.
@@ -252,7 +255,8 @@ impl Catalog {
             |versions| self.main.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
         let mut old = BTreeSet::<&FileId>::from_iter(segments(0..self.oldest_kept()));
         if !old.is_empty() {
-            segments(self.oldest_kept()..u64::MAX).for_each(|id| _ = old.remove(id));
+            let tagged = self.tags.values().flat_map(|version| segments(*version..version + 1));
+            segments(self.oldest_kept()..u64::MAX).chain(tagged).for_each(|id| _ = old.remove(id));
         }
         let files = old.into_iter().filter_map(|id| self.files.get(id));
         files.filter(|file| file.holders.contains(&node)).map(|file| file.bytes).sum()

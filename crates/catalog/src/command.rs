@@ -53,6 +53,12 @@ pub enum Command {
     KeepVersions { count: u64 },
     /// An operator says how many partitions a closure gets when it is next built from the batches.
     SetPartitions { count: usize },
+    /// Gives a version a tag, which keeps it. Without a version, deletes the tag.
+    SetTag { name: String, version: Option<u64> },
+    /// A request has named this version, so no publication before this time drops it.
+    KeepNamed { version: u64, until_ms: u64 },
+    /// An operator says which graphs are [protected](crate::Protection).
+    Protect { patterns: Vec<String> },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64 },
     /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.
@@ -135,7 +141,8 @@ pub enum Command {
     RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
-    Purge { at_ms: u64 },
+    /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
+    Purge { at_ms: u64, drop_tags: bool },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.

@@ -314,7 +314,7 @@ impl Catalog {
     }
 }
 
-fn summary(items: impl ExactSizeIterator<Item = impl ToString>) -> String {
+pub(crate) fn summary(items: impl ExactSizeIterator<Item = impl ToString>) -> String {
     let more = items.len().saturating_sub(EXAMPLES_MAX);
     let examples = Vec::from_iter(items.take(EXAMPLES_MAX).map(|item| item.to_string())).join(", ");
     if more == 0 { examples } else { format!("{examples} and {more} more") }

@@ -284,6 +284,7 @@ impl Catalog {
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
         self.drafts.clone().keys().for_each(|name| self.rebase(name));
         self.drop_old_previews();
+        (self.tags, self.named_until) = Default::default();
         while let Some(earlier) = self.main.closures.first_entry().filter(|entry| *entry.key() < version) {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));

@@ -126,6 +126,14 @@ pub enum Refusal {
     DraftsFull(String),
     #[error("there is another draft {0}")]
     OtherDraft(String),
+    #[error("there is no tag {0}")]
+    UnknownTag(String),
+    #[error("{tag} is the tag of version {version}; delete it first, or choose another name")]
+    TagInUse { tag: String, version: u64 },
+    #[error("a purge drops all earlier versions, and some have tags: {0}. Delete those, or say --drop-tags")]
+    Tagged(String),
+    #[error("a purge is about to drop all versions so far; tag one once it has published")]
+    TagDuringPurge,
     #[error("draft {0} is being published, and other changes wait for that")]
     Publishing(String),
 }
@@ -149,6 +157,10 @@ impl Refusal {
                 | Self::TooManyDrafts(_)
                 | Self::DraftsFull(_)
                 | Self::OtherDraft(_)
+                | Self::UnknownTag(_)
+                | Self::TagInUse { .. }
+                | Self::Tagged(_)
+                | Self::TagDuringPurge
                 | Self::Published { .. }
                 | Self::VersionDropped(_)
                 | Self::NotEmpty

@@ -88,6 +88,15 @@ pub struct Catalog {
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
+    /// The version that each tag keeps.
+    #[serde(default)]
+    pub tags: BTreeMap<String, u64>,
+    /// The versions that requests have named, and until when they are kept for that.
+    #[serde(default)]
+    pub(crate) named_until: BTreeMap<u64, u64>,
+    /// The graphs that change only by publishing a draft.
+    #[serde(default)]
+    pub protection: Arc<crate::Protection>,
     /// The drafts, by their names.
     #[serde(default, deserialize_with = "read_map")]
     pub drafts: OrdMap<String, Arc<Draft>>,
@@ -221,7 +230,14 @@ impl Catalog {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }
             C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
-            C::Purge { at_ms } => return self.accept_purge(*at_ms).map(Outcome::Run),
+            C::SetTag { name, version } => self.set_tag(name, *version)?,
+            C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,
+            C::Protect { patterns } => {
+                self.protection =
+                    Arc::new(crate::Protection { patterns: patterns.clone(), since: self.last_sequence })
+            }
+            C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
+            C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }

@@ -298,6 +298,7 @@ impl Catalog {
         self.main.closures.insert(version, closure);
         self.main.versions.insert(version, Arc::new(record));
         self.main.pending.clear();
+        self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
         version
     }
@@ -358,7 +359,8 @@ impl Catalog {
         for (version, closure) in self.main.closures.clone().range(..latest) {
             let is_old = *version < self.oldest_kept()
                 && !self.is_kept_for_changes(*version)
-                && !self.is_a_base(*version);
+                && !self.is_a_base(*version)
+                && !self.is_kept_by_name(*version);
             if (is_old || self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {

@@ -16,3 +16,4 @@ pub mod shapes;
 pub mod table;
 mod terminal;
 pub mod units;
+mod which_version;

@@ -201,8 +201,10 @@ impl Client {
     }
 
     /// Has a purge accepted, and returns its run.
-    pub fn start_purge(&self) -> Result<u64, Error> {
-        let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |request| request)?;
+    pub fn start_purge(&self, drop_tags: bool) -> Result<u64, Error> {
+        let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |it| {
+            it.query(&[("drop-tags", drop_tags.then_some(true))])
+        })?;
         Ok(started.run)
     }
 

@@ -1,4 +1,6 @@
-//! The requests about drafts as wholes. To change or read one, see [`Client::in_draft`].
+//! The requests about whole drafts, tags and protected graphs. To change or read a draft, see [`Client::in_draft`].
+
+use std::collections::BTreeMap;
 
 use reqwest::Method;
 use reqwest::header::IF_MATCH;
@@ -7,6 +9,28 @@ use tessera_api::{Draft, Version};
 use crate::{Client, Error};
 
 impl Client {
+    /// The version of each tag.
+    pub fn tags(&self) -> Result<BTreeMap<String, u64>, Error> {
+        self.get(&["tags"])
+    }
+
+    /// The number of the last version that was published by this `time`, if that is kept.
+    pub fn version_at(&self, time: &str) -> Result<Option<u64>, Error> {
+        Ok(self
+            .open(Method::GET, &["sparql"], |it| it.query(&[("query", "ASK {}"), ("at", time)]))?
+            .version())
+    }
+
+    /// The patterns of the protected graphs.
+    pub fn protected(&self) -> Result<Vec<String>, Error> {
+        self.get(&["admin", "protected"])
+    }
+
+    /// Protects the graphs of these patterns, and no others.
+    pub fn protect(&self, patterns: &[String]) -> Result<Vec<String>, Error> {
+        self.call(Method::PUT, &["admin", "protected"], |request| request.json(patterns))
+    }
+
     /// All drafts.
     pub fn drafts(&self) -> Result<Vec<Draft>, Error> {
         self.get(&["drafts"])

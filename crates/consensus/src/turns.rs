@@ -107,6 +107,8 @@ impl Ordering {
             | C::KeepVersions { .. }
             | C::SetPartitions { .. }
             | C::KeepChanges { .. }
+            | C::SetTag { .. }
+            | C::Protect { .. }
             | C::SetShapes { .. }
             | C::Drain { .. }
             | C::Remove { .. } => (Line::Clients, false),
@@ -149,6 +151,7 @@ impl Ordering {
             | C::NoteRound { .. }
             | C::StartDraftRun { rebase: false, .. }
             | C::NoteEffect { .. }
+            | C::KeepNamed { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
             | C::PassOver { .. }
@@ -176,6 +179,7 @@ pub fn is_an_operators(command: &Command) -> bool {
             | C::SaveInDraft { .. }
             | C::WithdrawInDraft { .. }
             | C::StartDraftRun { .. }
+            | C::SetTag { .. }
             | C::PublishDraft { .. }
             | C::DiscardDraft { .. }
     );

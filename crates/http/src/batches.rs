@@ -260,6 +260,7 @@ async fn withdraw(
         node.propose_for_batch(&batch, Command::WithdrawInDraft { draft, batch: batch.clone() }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }
+    tessera_ingest::protection::check_withdrawal(&node, &batch).await?;
     match node
         .propose_for_batch(&batch, Command::Withdraw { batch: batch.clone(), if_match: if_match(&headers)? })
         .await?
@@ -269,8 +270,18 @@ async fn withdraw(
     }
 }
 
-async fn start_purge(State(node): State<Arc<Node>>) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    match node.propose(Command::Purge { at_ms: now_ms() }).await? {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PurgeOptions {
+    #[serde(default, rename = "drop-tags")]
+    drop_tags: bool,
+}
+
+async fn start_purge(
+    State(node): State<Arc<Node>>,
+    Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
+) -> Result<(StatusCode, Json<RunStarted>), Problem> {
+    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

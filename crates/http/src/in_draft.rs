@@ -6,7 +6,7 @@ use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use tessera_catalog::ToDraft;
 use tessera_node::now_ms;
-use tessera_read::Wanted;
+use tessera_read::{VersionName, Wanted};
 
 use crate::{Caller, Problem, Role};
 
@@ -41,7 +41,7 @@ impl InDraft {
     }
 
     /// What a read of this `version` is to see.
-    pub fn wanted(&self, version: Option<u64>) -> Wanted {
+    pub fn wanted(&self, version: Option<VersionName>) -> Wanted {
         Wanted { version, draft: self.name().map(str::to_owned) }
     }
 

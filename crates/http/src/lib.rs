@@ -22,6 +22,7 @@ mod metrics;
 mod output;
 mod parameters;
 mod problem;
+mod protection;
 mod publication;
 mod reservation;
 mod role;
@@ -31,6 +32,7 @@ mod socket;
 mod sparql;
 mod status;
 mod store;
+mod tags;
 mod turn;
 mod unread;
 mod update;
@@ -71,6 +73,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/init", post(admin::init))
         .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
+        .route("/admin/protected", get(protection::list).put(protection::set))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))
         .route("/admin/versions-kept", put(admin::keep_versions))
@@ -85,6 +88,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(runs::routes())
         .merge(sparql::routes())
         .merge(validation::routes())
+        .merge(tags::routes())
         .merge(versions::routes())
 }
 

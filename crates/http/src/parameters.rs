@@ -13,6 +13,7 @@ use tessera_api::{BATCH_HEADER, TURN_HEADER};
 use tessera_query::View;
 use tessera_query::sparql::{Dataset, PlanDetail};
 use tessera_rdf::DEFAULT_GRAPH_NAMES;
+use tessera_read::VersionName;
 
 use crate::body::{QUERY_BYTES_MAX, bytes_max};
 use crate::{Caller, InDraft, Problem};
@@ -35,7 +36,8 @@ const UPDATE_PARAMETERS: [&str; 9] = [
 ];
 
 /// The writes whose body is JSON, beside those of a restore.
-const JSON_ROUTES: [&str; 6] = [
+const JSON_ROUTES: [&str; 7] = [
+    "/admin/protected",
     "/admin/init",
     "/admin/rules",
     "/admin/copies",
@@ -104,6 +106,8 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let takes_any = is_upload
         || ["/runs", "/validation", "/admin/shapes"].contains(&path)
         || path.starts_with("/drafts/")
+        || path == "/admin/purge"
+        || (path.starts_with("/tags/") && head.method == Method::PUT)
         || path.ends_with("/verify");
     if let Some(pair) = pairs.first().filter(|_| !takes_any) {
         return Err(not_obeyed(&name(pair)));
@@ -151,7 +155,7 @@ fn check_utf8(encoded: &[u8]) -> Result<(), Problem> {
 pub(crate) struct Parameters {
     pub query: Option<String>,
     pub update: Option<String>,
-    pub version: Option<u64>,
+    pub version: Option<VersionName>,
     pub draft: InDraft,
     pub view: View,
     /// That of a query.
@@ -271,7 +275,17 @@ impl Parameters {
             }
             ("update", _) => self.update = Some(value.to_owned()),
             ("query", _) => self.query = Some(value.to_owned()),
-            ("version", _) => self.version = Some(value.parse().map_err(|_| must_be("a number"))?),
+            ("version" | "at", _) => {
+                let version = crate::tags::named(
+                    (name == "version").then_some(value),
+                    (name == "at").then_some(value),
+                )?;
+                if std::mem::replace(&mut self.version, version)
+                    .is_some_and(|other| Some(other) != self.version)
+                {
+                    return Err(Problem::bad_request("a request names one version at most"));
+                }
+            }
             ("timeout", _) => {
                 let limit = value.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
                 self.time_limit = limit.ok_or_else(|| must_be("a number of seconds"))?.min(TIME_LIMIT_MAX);

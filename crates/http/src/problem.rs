@@ -105,7 +105,8 @@ fn status_of(error: &Error) -> StatusCode {
             Refusal::UnknownBatch(_)
             | Refusal::UnknownRun(_)
             | Refusal::UnknownNode(_)
-            | Refusal::UnknownDraft(_),
+            | Refusal::UnknownDraft(_)
+            | Refusal::UnknownTag(_),
         ) => StatusCode::NOT_FOUND,
         Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,
         Error::Refused(Refusal::Changed(_)) | Error::Unmet(_) => StatusCode::PRECONDITION_FAILED,
@@ -118,6 +119,7 @@ fn status_of(error: &Error) -> StatusCode {
         // A client would take 502 for a node's failure, and repeat the query on every other.
         Error::Query(QueryError::Service(_)) => StatusCode::FAILED_DEPENDENCY,
         Error::Query(_) | Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Error::Protected(_) => StatusCode::FORBIDDEN,
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::Gone(_) => StatusCode::GONE,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -14,7 +14,7 @@ use axum::{Extension, Json, Router};
 use futures::future::{Either, select};
 use tessera_api::{RunningQueries, RunningQuery};
 use tessera_node::Node;
-use tessera_read::{QueryOutput, QueryRequest, Reads, VersionReader};
+use tessera_read::{QueryOutput, QueryRequest, Reads, VersionName, VersionReader};
 
 use crate::metrics::QueryTimer;
 use crate::output::{body, etag, version_headers};
@@ -76,13 +76,16 @@ async fn answer_when_confirmed(
     parameters: &Parameters,
 ) -> Result<Response, Problem> {
     let answer = |reader| answer(reads, reader, head, text.to_owned(), parameters);
-    let mut confirmed = pin!(reads.versions.open(parameters.draft.wanted(parameters.version)));
+    let mut confirmed = pin!(reads.versions.open(parameters.draft.wanted(parameters.version.clone())));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
-    let is_plain =
-        parameters.draft.0.is_none() && !parameters.version.is_some_and(tessera_catalog::is_preview);
-    let local = (is_plain && node.consensus.is_ready()).then(|| node.consensus.local());
-    let Some(guess) = local.and_then(|catalog| reads.versions.open_in(&catalog, parameters.version).ok())
-    else {
+    let guess = |number| reads.versions.open_in(&node.consensus.local(), number).ok();
+    let guess = match parameters.version {
+        _ if parameters.draft.0.is_some() || !node.consensus.is_ready() => None,
+        None => guess(None),
+        Some(VersionName::Number(number)) if !tessera_catalog::is_preview(number) => guess(Some(number)),
+        Some(_) => None,
+    };
+    let Some(guess) = guess else {
         return answer(confirmed.await?).await;
     };
     let guessed = guess.version;

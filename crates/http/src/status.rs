@@ -93,9 +93,13 @@ pub(crate) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json
 
 pub(crate) async fn version(
     State(node): State<Arc<Node>>,
-    Path(number): Path<u64>,
+    Path(name): Path<String>,
 ) -> Result<Json<Version>, Problem> {
-    record(&*node.with_version(node.catalog().await?, number).await?, Some(number))
+    let number =
+        crate::InDraft::default().wanted(crate::tags::named(Some(&name), None)?).number(&node).await?;
+    let catalog = node.catalog().await?;
+    let number = number.unwrap_or(catalog.latest().version);
+    record(&*node.with_version(catalog, number).await?, Some(number))
 }
 
 pub(crate) fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
@@ -106,12 +110,8 @@ pub(crate) fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Vers
         withdrawn: version.withdrawn.clone(),
         rules: names(catalog.rules_of(version)),
         triples: version.triples,
-        published_at: None,
-        from_draft: version.draft.as_ref().map(|it| tessera_api::PublishedDraft {
-            draft: it.name.clone(),
-            published_by: it.published_by.clone(),
-            forced: it.forced,
-        }),
+        published_at: version.published_ms.map(crate::tags::date),
+        from_draft: version.draft.as_deref().map(Into::into),
     }))
 }
 

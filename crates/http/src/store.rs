@@ -21,6 +21,7 @@ use tessera_read::Reads;
 use crate::batches::{check_length, save_body};
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
+use crate::tags::named;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{InDraft, Problem, sparql};
 
@@ -28,7 +29,8 @@ use crate::{InDraft, Problem, sparql};
 pub(crate) struct ReadOptions {
     graph: Option<String>,
     default: Option<String>,
-    version: Option<u64>,
+    version: Option<String>,
+    at: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -59,7 +61,10 @@ pub(crate) async fn read(
         Parameters { time_limit: TIME_LIMIT_MAX, ..Default::default() },
     );
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
-    let reader = reads.versions.open(InDraft::of(&head).wanted(target.version)).await?;
+    let reader = reads
+        .versions
+        .open(InDraft::of(&head).wanted(named(target.version.as_deref(), target.at.as_deref())?))
+        .await?;
     let version = reader.version;
     if graph.is_some()
         && !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await?

@@ -13,9 +13,10 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::{Purpose, Refusal, ToDraft};
+use tessera_catalog::{Protection, Purpose, Refusal, ToDraft};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::planted;
+use tessera_ingest::protection::check_graph;
 use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node};
 use tessera_query::Footprint;
@@ -61,6 +62,8 @@ struct Update<'a> {
     sender: Principal,
     request: Arc<UpdateRequest>,
     outline: Outline,
+    /// The graphs that its deletions from every graph must not reach.
+    protection: Arc<Protection>,
 }
 
 pub(crate) async fn update(
@@ -79,9 +82,17 @@ pub(crate) async fn update(
     let reader = Arc::new(reads.versions.open(None).await?);
     let _stop = reader.stop_on_drop();
     let sender = Caller::of(head).principal();
-    let outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;
+    let mut outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;
+    let may_delete_anywhere =
+        outline.kind == BatchKind::Patch && !deletes_only_unnamed && write.draft.0.is_none();
+    let protection =
+        if may_delete_anywhere { node.catalog().await?.protection.clone() } else { Arc::default() };
+    if !protection.patterns.is_empty() {
+        // Whether it is refused depends on what the protected graphs hold at its place in the order.
+        outline.reads.get_or_insert_default();
+    }
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
-    let update = Update { node, reads, updates, write: &write, sender, request, outline };
+    let update = Update { node, reads, updates, write: &write, sender, request, outline, protection };
     let batch = if let Some(read) = &update.outline.reads {
         drop(reader);
         update.save_once(read).await?
@@ -106,8 +117,19 @@ impl Update<'_> {
         }
         let (_stop, scope) = (reader.stop_on_drop(), Scope::of_batch(&new.id));
         self.node.counters.update_evaluations.add(1);
-        let changes = self.reads.queries.changes(reader, self.request.clone(), self.sender.clone(), scope);
-        Ok(uploads.save_chunks(new, changes.await?).await?.1)
+        let changes =
+            self.reads.queries.changes(reader.clone(), self.request.clone(), self.sender.clone(), scope);
+        let (protection, reader) =
+            (self.protection.clone(), (!self.protection.patterns.is_empty()).then_some(reader));
+        let check = move |chunk| {
+            let reached = reader.as_ref().map(|reader| reader.graphs_reached_by(&chunk)).transpose()?;
+            reached
+                .iter()
+                .flatten()
+                .try_for_each(|graph| check_graph(&protection, graph.as_deref()))
+                .map(|()| chunk)
+        };
+        Ok(uploads.save_chunks(new, changes.await?.map(move |chunk| chunk.and_then(&check))).await?.1)
     }
 
     /// Saves an update that reads, unless an earlier try has.
@@ -221,6 +243,7 @@ impl Update<'_> {
         let (saving, held_and_tests) = (self.updates.saving.clone(), Mutex::new((None, 0)));
         let (shared, if_match) =
             (Arc::new((node, queries, read.clone(), saving, held_and_tests)), self.write.if_match);
+        let minds_drafts = !self.protection.patterns.is_empty();
         Condition::Passes(Box::new(move || {
             let shared = shared.clone();
             Box::pin(async move {
@@ -232,8 +255,10 @@ impl Update<'_> {
                 *tests += 1;
                 let catalog = node.consensus.local();
                 catalog.check_unchanged(if_match)?;
-                let has_changed =
-                    *tests > TESTS_MAX || queries.may_have_changed(&catalog, version, read).await;
+                let has_changed = *tests > TESTS_MAX
+                    || (minds_drafts
+                        && catalog.main.versions.range(version + 1..).any(|(_, it)| it.draft.is_some()))
+                    || queries.may_have_changed(&catalog, version, read).await;
                 if has_changed && !planted("stale-where") {
                     return Err(Refusal::Changed(version).into());
                 }

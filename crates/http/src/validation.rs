@@ -18,6 +18,7 @@ use crate::Problem;
 use crate::admin::{StatusAnswer, WithCaller, change};
 use crate::body::bytes_max;
 use crate::output::{body, version_headers};
+use crate::tags::named;
 
 const TURTLE: &str = "text/turtle; charset=utf-8";
 
@@ -32,7 +33,8 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ReportOptions {
-    version: Option<u64>,
+    version: Option<String>,
+    at: Option<String>,
     infer: Option<bool>,
 }
 
@@ -50,7 +52,8 @@ async fn report(
         false => standing(&*node.catalog().await?)?.clone(),
     };
     shapes.infer = options.infer.unwrap_or(shapes.infer);
-    let reader = reads.versions.open(draft.wanted(options.version)).await?;
+    let reader =
+        reads.versions.open(draft.wanted(named(options.version.as_deref(), options.at.as_deref())?)).await?;
     // The version's tag would not do for the report, which changes with the shapes.
     let mut names = version_headers(&reader.name);
     names.0.retain(|(name, _)| name != axum::http::header::ETAG);

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, Query};
+use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::output::{body, version_headers};
 use crate::parameters::TIME_LIMIT_MAX;
+use crate::tags::named;
 use crate::{InDraft, Problem};
 
 const SAMPLE: usize = 1000;
@@ -40,7 +41,8 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 struct ExportOptions {
     #[serde(default)]
     form: Form,
-    since: Option<u64>,
+    since: Option<String>,
+    at: Option<String>,
 }
 
 async fn triples(
@@ -50,28 +52,29 @@ async fn triples(
     draft: InDraft,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let (name, output) = reads.versions.export(draft.wanted(number_of(&version)?), options.form).await?;
+    let (name, output) = reads
+        .versions
+        .export(draft.wanted(named(Some(&version), options.at.as_deref())?), options.form)
+        .await?;
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
         .into_response())
 }
 
 async fn changes(
+    State(node): State<Arc<Node>>,
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
     draft: InDraft,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let (name, output) =
-        reads.versions.changes(options.since, draft.wanted(number_of(&version)?), options.form).await?;
+    let since = draft.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
+    let (name, output) = reads
+        .versions
+        .changes(since, draft.wanted(named(Some(&version), options.at.as_deref())?), options.form)
+        .await?;
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
-}
-
-/// `None` is the latest.
-fn number_of(version: &str) -> Result<Option<u64>, Problem> {
-    let unknown = |_| Problem::not_found(format!("{version} is neither a version number nor `latest`"));
-    (version != "latest").then(|| version.parse()).transpose().map_err(unknown)
 }
 
 #[derive(Deserialize)]
@@ -111,7 +114,8 @@ async fn verify(
 
 #[derive(Deserialize)]
 struct GraphsOptions {
-    version: Option<u64>,
+    version: Option<String>,
+    at: Option<String>,
     #[serde(default)]
     from: u64,
     limit: Option<usize>,
@@ -122,7 +126,8 @@ async fn graphs(
     Query(options): Query<GraphsOptions>,
     draft: InDraft,
 ) -> Result<Json<Graphs>, Problem> {
-    Ok(Json(reads.versions.graphs(draft.wanted(options.version), options.from, options.limit).await?))
+    let wanted = draft.wanted(named(options.version.as_deref(), options.at.as_deref())?);
+    Ok(Json(reads.versions.graphs(wanted, options.from, options.limit).await?))
 }
 
 #[derive(Deserialize)]
@@ -130,7 +135,8 @@ struct ExplainOptions {
     s: String,
     p: String,
     o: String,
-    version: Option<u64>,
+    version: Option<String>,
+    at: Option<String>,
 }
 
 async fn explain(
@@ -142,7 +148,10 @@ async fn explain(
 ) -> Result<Response, Problem> {
     let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let line = fact.join(" ");
-    let reader = reads.versions.open(draft.wanted(question.version)).await?;
+    let reader = reads
+        .versions
+        .open(draft.wanted(named(question.version.as_deref(), question.at.as_deref())?))
+        .await?;
     let name = reader.name.clone();
     let (media_type, format) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {
         true => ("text/plain; charset=utf-8", ProofFormat::Text),

@@ -45,6 +45,7 @@ pub fn describe_history<'a>(
         shapes: None,
         purges: Vec::new(),
         drafts: Vec::new(),
+        protected: Vec::new(),
         versions: versions.collect(),
         batches,
     }
@@ -57,7 +58,13 @@ pub(crate) fn describe_version(
     before: &mut Option<RulesId>,
 ) -> api::PastVersion {
     let rules = (before.replace(record.rules) != Some(record.rules)).then(|| rule_sets(rules));
-    api::PastVersion { version: record.version, rules, triples: record.triples }
+    api::PastVersion {
+        version: record.version,
+        rules,
+        triples: record.triples,
+        published_ms: record.published_ms,
+        from_draft: record.draft.as_deref().map(Into::into),
+    }
 }
 
 /// Adds the changes of rules and the purges, with the rules that are `known`.
@@ -172,7 +179,14 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
             rules = RulesId::of(&changed);
             rule_sets.push(changed);
         }
-        versions.push(Version { version: past.version, rules, triples: past.triples, ..Version::default() });
+        versions.push(Version {
+            version: past.version,
+            rules,
+            triples: past.triples,
+            published_ms: past.published_ms,
+            draft: past.from_draft.map(|it| Box::new(it.into())),
+            ..Version::default()
+        });
     }
     rule_sets.extend(history.rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
     let batches = history.batches.into_iter().map(|past| {

@@ -19,6 +19,7 @@ mod history;
 mod labels;
 mod packs;
 pub mod prefixes;
+pub mod protection;
 mod purge;
 mod record;
 mod refill;

@@ -61,6 +61,8 @@ pub(crate) struct UploadState {
     files_made: AtomicU64,
     /// The name of the draft that it goes to.
     pub draft: Option<String>,
+    /// The graphs that it must not change.
+    protection: Arc<tessera_catalog::Protection>,
 }
 
 /// A batch whose chunks have been written.
@@ -357,6 +359,12 @@ impl Uploads {
             }
             None
         };
+        let is_live = |new: &NewBatch| {
+            let is_erasure =
+                new.may_erase && new.kind == BatchKind::Patch && id.starts_with(tessera_api::ERASURE_PREFIX);
+            saved.is_none() && new.draft.is_none() && !is_erasure
+        };
+        let protection = if new.is_some_and(is_live) { catalog.protection.clone() } else { Arc::default() };
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let state = UploadState {
             content,
@@ -367,6 +375,7 @@ impl Uploads {
             unreadable,
             new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
             files_made: AtomicU64::new(0),
+            protection,
             draft,
         };
         Ok((turn, Arc::new(state)))
@@ -416,6 +425,7 @@ impl Uploads {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let (_place, upload) = (place, state.clone());
                     let admit = move |chunk| {
+                        crate::protection::check_rows(&state.protection, &chunk)?;
                         let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
                         Ok((hash, admit(&state.content, chunk)?))
                     };

@@ -44,6 +44,8 @@ pub struct Config {
     pub disk_reserve_bytes: Option<u64>,
     /// How long a node may be silent before its copies are made anew elsewhere.
     pub gone_after: Duration,
+    /// How long a version stays after a request has named it.
+    pub keep_named: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
     /// About how many records of batches or versions are sealed into one volume.

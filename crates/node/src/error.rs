@@ -43,6 +43,9 @@ pub enum Error {
     /// The request does not fit the state that the cluster is in.
     #[error("{0}")]
     Conflict(String),
+    /// A live change would reach the graph with this IRI.
+    #[error("nothing was changed, as <{0}> is protected: make the change in a draft, and publish that")]
+    Protected(String),
     /// A disk, the network or another node failed, or was busy. Trying again may help.
     #[error("{0}")]
     Unavailable(String),
@@ -76,7 +79,8 @@ impl Error {
             | Self::NotFound(_)
             | Self::Gone(_)
             | Self::Unmet(_)
-            | Self::Conflict(_) => true,
+            | Self::Conflict(_)
+            | Self::Protected(_) => true,
             Self::Query(error) => matches!(
                 error,
                 QueryError::BadQuery(_)

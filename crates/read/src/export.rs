@@ -91,10 +91,11 @@ impl Versions {
                 ChangeRoute { steps: Vec::new(), compared: Some((base, preview)) },
             ));
         }
+        let number = wanted.number(&self.node).await?;
         let catalog = self.node.catalog().await?;
-        let number = wanted.version.unwrap_or(catalog.latest().version);
+        let number = number.unwrap_or(catalog.latest().version);
         let catalog = self.node.with_version(catalog, number).await?;
-        let version = find_version(&catalog, wanted.version)?.version;
+        let version = find_version(&catalog, Some(number))?.version;
         let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
         let since = since.unwrap_or_else(before);
         find_version(&*self.node.with_version(catalog.clone(), since).await?, Some(since))?;

@@ -1,6 +1,6 @@
 //! Which graphs a version has, and what a batch did to them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
@@ -131,6 +131,20 @@ impl Versions {
 }
 
 impl VersionReader {
+    /// The graphs that hold any triple which `chunk` deletes from every graph. `None` is the unnamed one. It blocks.
+    pub fn graphs_reached_by(&self, chunk: &Chunk) -> Result<BTreeSet<Option<String>>, Error> {
+        let mut graphs = BTreeSet::new();
+        for (_, _, triples) in chunk.changes().filter(|(action, ..)| *action == Action::DeleteEverywhere) {
+            for some in triples.chunks(LISTED_MAX) {
+                let texts =
+                    Vec::from_iter(some.iter().map(|triple| triple.map(|at| chunk.terms.get(at as usize))));
+                graphs
+                    .extend(self.bounded().graphs_holding(&texts)?.into_iter().flatten().map(|it| it.graph));
+            }
+        }
+        Ok(graphs)
+    }
+
     /// Whether a named graph, or the unnamed one, holds anything.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
         let _permit = self.replicas.versions.admission.look_up(SenderId::default()).await?;

@@ -34,7 +34,9 @@ pub use self::{
     explain::ProofFormat,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
-    versions::{ClosureName, VersionReader, Versions, Wanted, find_version, start_draft_run, until_ended},
+    versions::{
+        ClosureName, VersionName, VersionReader, Versions, Wanted, find_version, start_draft_run, until_ended,
+    },
 };
 
 const RELEASE_EVERY: Duration = Duration::from_secs(1);

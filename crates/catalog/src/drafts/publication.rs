@@ -22,6 +22,21 @@ pub struct PublishedDraft {
     pub forced: bool,
 }
 
+impl From<&PublishedDraft> for tessera_api::PublishedDraft {
+    fn from(PublishedDraft { name, published_by, forced, .. }: &PublishedDraft) -> Self {
+        Self { draft: name.clone(), published_by: published_by.clone(), forced: *forced }
+    }
+}
+
+impl From<tessera_api::PublishedDraft> for PublishedDraft {
+    /// Its id meant something only in the cluster that was backed up.
+    fn from(
+        tessera_api::PublishedDraft { draft, published_by, forced }: tessera_api::PublishedDraft,
+    ) -> Self {
+        Self { name: draft, id: u64::MAX, published_by, forced }
+    }
+}
+
 impl Catalog {
     /// The job of the publication that live changes are waiting for, and its draft. One whose node is down holds up nobody.
     pub fn publication(&self) -> Option<(JobId, &String)> {

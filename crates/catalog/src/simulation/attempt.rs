@@ -12,20 +12,21 @@ use crate::{Bundle, Catalog, Change, Chunk, FileId, JobId, NodeId, Patch, Slot};
 pub const DEPTH: u32 = 3;
 
 /// Starts the members of every attempt. They stop only when they next wait for their coordinator in vain.
-pub async fn take_part(world: World) {
+pub async fn take_part(world: World, slot: Slot) {
     let mut last = None;
     loop {
         give_way().await;
         let start = world.catalog();
-        if let Some(attempt) = start.attempt(Slot::Live).filter(|attempt| Some(attempt.id) > last) {
+        if let Some(attempt) = start.attempt(slot).filter(|attempt| Some(attempt.id) > last) {
             last = Some(attempt.id);
             let members = Members {
                 world: world.clone(),
                 id: attempt.id,
                 members: attempt.participants.clone(),
-                lists: start.checkpointed(Slot::Live).partitions.clone(),
+                slot,
+                lists: start.checkpointed(slot).partitions.clone(),
                 bundled: Vec::new(),
-                round: start.next_round(Slot::Live),
+                round: start.next_round(slot),
                 next: Portion::default(),
                 sharings: BTreeMap::new(),
                 files_made: 0,
@@ -39,6 +40,7 @@ pub async fn take_part(world: World) {
 
 struct Members {
     world: World,
+    slot: Slot,
     id: JobId,
     members: Vec<NodeId>,
     start: Catalog,
@@ -65,18 +67,17 @@ impl Members {
         let world = self.world.clone();
         let read = |id| if world.can_read(id) { Ok(()) } else { Err(Fault::Lacks(id.to_string())) };
         let contents = |id: &FileId| world.state().contents[id].clone();
-        let bundles =
-            Vec::from_iter(self.start.checkpointed(Slot::Live).bundles.iter().map(|it| it.label.id));
+        let bundles = Vec::from_iter(self.start.checkpointed(self.slot).bundles.iter().map(|it| it.label.id));
         self.lists.iter().flatten().chain(&bundles).try_for_each(|id| read(*id))?;
         self.bundled = bundles.iter().flat_map(contents).collect();
         let facts = BTreeSet::from_iter(self.lists.iter().flatten().chain(&bundles).flat_map(contents));
-        let rules = self.start.checkpointed(Slot::Live).rules.len();
+        let rules = self.start.checkpointed(self.slot).rules.len();
         let pending = facts.iter().filter_map(deeper).filter(|fact| !facts.contains(fact));
         let mut delta: Vec<_> = pending.filter(|_| !planted("resume-without-delta")).collect();
         if world.has_faults() && world.one_in(8) {
             return Err(Fault::Stopped("for no reason".into()));
         }
-        let is_new = self.start.checkpointed(Slot::Live).header.is_empty();
+        let is_new = self.start.checkpointed(self.slot).header.is_empty();
         if is_new {
             let loaded = facts.iter().filter(|fact| fact.depth == 0);
             delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
@@ -85,7 +86,7 @@ impl Members {
         while let (is_first_changeset, Some((chunks, forgotten))) =
             (self.next.changeset == 0, self.next_portion().await)
         {
-            let catalog = world.whole();
+            let Some(catalog) = self.with_draft(world.whole()) else { return Ok(()) };
             let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
             self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
@@ -93,7 +94,8 @@ impl Members {
             for chunk in chunks {
                 read(chunk.file)?;
                 let catalog = world.catalog();
-                let catalog = world.state().with(&catalog, catalog.volumes_to_load(Slot::Live));
+                let catalog = world.state().with(&catalog, catalog.volumes_to_load(self.slot));
+                let Some(catalog) = self.with_draft(catalog) else { return Ok(()) };
                 let has_it = |id: &&String| catalog.chunks_to_load(id).contains(&chunk);
                 // A purge has taken the chunk from an attempt that is long over.
                 let Some(batch) = catalog.batches.keys().find(has_it) else { return Ok(()) };
@@ -102,7 +104,7 @@ impl Members {
                 if record.may_remove_in(&chunk) && !is_first {
                     return Err(Fault::NeedsRebuild);
                 }
-                if world.has_faults() && world.one_in(100) {
+                if self.slot == Slot::Live && world.has_faults() && world.one_in(100) {
                     world.state().exploding.insert(batch.clone());
                 }
                 if world.state().exploding.contains(batch) {
@@ -130,6 +132,19 @@ impl Members {
         Ok(())
     }
 
+    /// Adds the batches of the run's draft, under the numbers that they have in its closure. `None` if that run is over.
+    fn with_draft(&self, catalog: Catalog) -> Option<Catalog> {
+        let mut with_draft = catalog.clone();
+        if self.slot == Slot::Side {
+            catalog.open_attempt(self.id).ok()?;
+            for (id, batch) in catalog.running_draft().0.contents().batches {
+                let sequence = catalog.input(self.slot, id).0;
+                with_draft.batches.insert(id.clone(), crate::Batch { sequence, ..(**batch).clone() }.into());
+            }
+        }
+        Some(with_draft)
+    }
+
     /// A round that never ends, and takes ever more of each member's disk.
     async fn explode(&self) {
         let mut disk = DiskUse { run_bytes: 0, room_bytes: 1 << 30 };
@@ -151,7 +166,7 @@ impl Members {
             if let Share::Chunks { sealed, .. } = share.clone() {
                 let (catalog, mut own) =
                     (self.world.catalog(), SealedShare::new(&sealed, place, self.members.len()));
-                for volume in catalog.volumes_to_load(Slot::Live).iter().filter(|volume| sealed.needs(volume))
+                for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| sealed.needs(volume))
                 {
                     let page = catalog.page(volume.sequences(), &self.world.state().records_in(volume));
                     page.iter().for_each(|(_, batch)| own.offer(batch));
@@ -172,7 +187,7 @@ impl Members {
             }
         }
         // Here each portion takes effect at once, so only the first may forget.
-        let begun = self.start.attempt(Slot::Live)?.begun.filter(|_| portion.changeset == 0);
+        let begun = self.start.attempt(self.slot)?.begun.filter(|_| portion.changeset == 0);
         to_forget.retain(|_| portion.after.or(begun).is_none());
         Some((chunks, to_forget))
     }
@@ -181,7 +196,7 @@ impl Members {
     async fn round(&mut self, new: &[Fact]) -> bool {
         self.bundled.retain(|fact| !self.forgotten.contains(&fact.batch));
         self.bundled.extend_from_slice(new);
-        let is_first = self.round == 0 && self.start.checkpointed(Slot::Live).header.is_empty();
+        let is_first = self.round == 0 && self.start.checkpointed(self.slot).header.is_empty();
         let mut changed = BTreeSet::from_iter(self.bundled.iter().map(|fact| fact.partition));
         changed.retain(|_| new.is_empty() || self.world.one_in(2));
         changed.extend((0..self.lists.len()).filter(|_| is_first || !self.forgotten.is_empty()));
@@ -201,7 +216,8 @@ impl Members {
                 bundle,
                 lines: 0,
             };
-            self.world.spawn(None, save(self.world.clone(), self.id, saved, homes.unwrap_or_default()));
+            self.world
+                .spawn(None, save(self.world.clone(), self.slot, self.id, saved, homes.unwrap_or_default()));
         }
         self.round += 1;
         give_way().await;
@@ -238,12 +254,12 @@ impl Members {
     }
 
     fn homes(&self, partition: usize) -> &[NodeId] {
-        &self.start.layouts[&self.start.checkpointed(Slot::Live).layout].homes[partition]
+        &self.start.layouts[&self.start.checkpointed(self.slot).layout].homes[partition]
     }
 }
 
 /// Copies one member's files of a round, and reports that; perhaps more than once.
-async fn save(world: World, attempt: JobId, saved: Saved, bundle_homes: Vec<NodeId>) {
+async fn save(world: World, slot: Slot, attempt: JobId, saved: Saved, bundle_homes: Vec<NodeId>) {
     let segments = saved.changes.iter().map(|it| (&it.holders, it.segments[0].id));
     let files = segments.chain(saved.bundle.iter().map(|it| (&bundle_homes, it.label.id)));
     let mut copies = files.flat_map(|(homes, id)| homes.iter().map(move |home| (*home, id)));
@@ -252,7 +268,7 @@ async fn save(world: World, attempt: JobId, saved: Saved, bundle_homes: Vec<Node
             .await;
         return;
     }
-    let is_needed = |catalog: &Catalog| catalog.next_round(Slot::Live) <= saved.round + 1;
+    let is_needed = |catalog: &Catalog| catalog.next_round(slot) <= saved.round + 1;
     tell(&world, attempt, is_needed, |tracker| tracker.saved(saved.clone())).await;
 }
 

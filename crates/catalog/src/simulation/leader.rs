@@ -11,14 +11,19 @@ use crate::{Catalog, Command, JobId, NodeId, Slot};
 /// The coordinator of the latest term, with its copy of the catalog.
 pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 
-/// Its copy of the catalog lags, so it learns late that it has been replaced.
-pub async fn coordinate(world: World, term: u64) {
+pub async fn lead(world: World, term: u64) {
     world.apply(Command::Elected { term }).unwrap();
-    let coordinator = Coordinator::new(Slot::Live, term, Some(Duration::ZERO), world.now());
+    world.slots()[1..].iter().for_each(|slot| world.spawn(None, coordinate(world.clone(), *slot, term)));
+    coordinate(world, Slot::Live, term).await;
+}
+
+/// Its copy of the catalog lags, so it learns late that it has been replaced.
+async fn coordinate(world: World, slot: Slot, term: u64) {
+    let coordinator = Coordinator::new(slot, term, Some(Duration::ZERO), world.now());
     let coordinator = coordinator.with_portions_of(if term.is_multiple_of(2) { 0 } else { u64::MAX });
     let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
     if world.catalog().term == term {
-        world.state().coordinator = Some(handle.clone());
+        world.state().coordinators[slot as usize] = Some(handle.clone());
     }
     while handle.borrow().1.term == term {
         let step = {
@@ -63,8 +68,8 @@ pub async fn ask<T>(
     call: impl FnOnce(&mut AttemptTracker, &Catalog) -> T,
 ) -> Option<T> {
     loop {
-        let handle = world.state().coordinator.clone()?;
-        {
+        let handles = world.state().coordinators.clone();
+        for handle in handles.into_iter().flatten() {
             let (coordinator, view) = &mut *handle.borrow_mut();
             if let Some(tracker) = coordinator.tracker().filter(|tracker| tracker.attempt() == attempt) {
                 return Some(call(tracker, view));

@@ -126,6 +126,16 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
     }
     for (id, old) in &before.batches {
         let is_kept = now.batches.get(id).is_some_and(|new| {
+            // Withdrawing a lost batch gives up its chunks.
+            let is_given_up = old.withdrawn.is_none()
+                && new.withdrawn.is_some()
+                && old
+                    .chunks
+                    .iter()
+                    .any(|it| !before.files[&it.file].holders.iter().any(|node| before.is_up(*node)))
+                && new.replaces.is_some();
+            let old =
+                if is_given_up { &crate::Batch { chunks: Vec::new(), ..(**old).clone() } } else { &**old };
             (new.acknowledgement(id), new.content_hash) == (old.acknowledgement(id), old.content_hash)
                 && old.withdrawn.is_none_or(|version| new.withdrawn == Some(version))
                 && (new.purged.is_some(), new.purged_in()) >= (old.purged.is_some(), old.purged_in())

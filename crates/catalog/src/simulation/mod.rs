@@ -7,6 +7,7 @@
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
 mod attempt;
+mod drafts;
 mod leader;
 mod ledger;
 mod node;
@@ -66,6 +67,13 @@ fn no_order_of_events_with_kept_changes_breaks_a_promise() {
 #[test]
 fn no_order_of_events_with_sealed_records_breaks_a_promise() {
     explore(|seed| Sim::with_volumes(seed, seed % 2 == 0));
+}
+
+#[test]
+fn no_order_of_events_with_drafts_breaks_a_promise() {
+    explore(|seed| Sim::with_drafts(seed, seed % 2 == 0, seed % 3 == 0));
+    println!("{} drafts were published", drafts::PUBLISHED.get());
+    assert!(drafts::PUBLISHED.get() >= seeds().count() / 10, "drafts must get as far as being published");
 }
 
 #[test]

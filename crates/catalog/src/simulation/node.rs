@@ -32,6 +32,9 @@ pub fn start(world: &World, node: NodeId) {
         process.repeat(600, Process::reopen);
         process.repeat(150, Process::upload_group);
     }
+    if world.state().has_drafts {
+        process.repeat(40, Process::curate);
+    }
     if world.state().has_purges {
         process.repeat(20, Process::rewrite);
         process.repeat(6, Process::erase);
@@ -149,6 +152,9 @@ impl Process {
             let chunks = vec![self.new_chunk(FileId { job, number: 0 }).await];
             // Now and then a client repeats an id, with the same content or not.
             let batch = format!("{:04}", job.0 - self.world.one_in(8) as u64 * (job.0 % 16));
+            // Facts are known by their batch's id, so a draft's ids must not clash with others and be renamed.
+            let draft = super::drafts::choose(&self.world);
+            let batch = format!("{}{batch}", draft.as_ref().map_or("", |it| &it.name));
             let content_hash = [self.world.one_in(4).into(); 32];
             let kind = if job.0.is_multiple_of(7) { BatchKind::Patch } else { BatchKind::Add };
             let view = self.world.computer(self.me.node).view.clone();
@@ -165,7 +171,12 @@ impl Process {
                 ..Upload::default()
             }
             .into();
-            self.propose(Command::SaveBatch { job, batch, upload }).await
+            match draft {
+                Some(draft) => {
+                    self.propose(Command::SaveInDraft { job, draft, batch, upload, request: None }).await
+                }
+                None => self.propose(Command::SaveBatch { job, batch, upload }).await,
+            }
         };
         if self.world.has_clients() {
             self.with_job(Purpose::Write, work).await;

@@ -33,8 +33,8 @@ pub fn add_computer(world: &World, machine: usize) -> Profile {
 }
 
 pub fn start(world: &World) {
-    world.spawn(None, leader::coordinate(world.clone(), 1));
-    world.spawn(None, attempt::take_part(world.clone()));
+    world.spawn(None, leader::lead(world.clone(), 1));
+    world.slots().iter().for_each(|slot| world.spawn(None, attempt::take_part(world.clone(), *slot)));
     world.spawn(None, cause_faults(world.clone()));
     world.spawn(None, judge(world.clone()));
     world.spawn(None, operate(world.clone()));
@@ -51,7 +51,7 @@ async fn cause_faults(world: World) {
         match world.below(4) {
             0 => {
                 term += 1;
-                world.spawn(None, leader::coordinate(world.clone(), term));
+                world.spawn(None, leader::lead(world.clone(), term));
             }
             1 if world.computer(node).is_running => {
                 world.computer(node).is_running = false;

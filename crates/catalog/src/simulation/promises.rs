@@ -69,13 +69,26 @@ fn check_ends(before: &Catalog, now: &Catalog, command: &Command, was_accepted: 
 
 /// A version holds exactly what follows from the batches that the records list, less the withdrawn.
 fn check_exact(state: &State, version: u64) -> Result<(), Broken> {
+    let rules = state.catalog.rules_of(state.catalog.version(version).unwrap()).len();
+    check_facts(state, version, &held_by(state, version), rules)
+}
+
+pub fn held_by(state: &State, version: u64) -> BTreeSet<String> {
     let whole = state.whole(&state.catalog);
     let records = || whole.main.versions.values().take(version as usize + 1);
     let withdrawn: BTreeSet<_> = records().flat_map(|record| &record.withdrawn).collect();
-    let batches: BTreeSet<_> = records().flat_map(|record| &record.batches).collect();
-    let rules = state.catalog.rules_of(state.catalog.version(version).unwrap()).len();
-    for (partition, segments) in state.catalog.main.closures[&version].partitions.iter().enumerate() {
-        let touching = batches.difference(&withdrawn).filter(|batch| touches(batch, partition));
+    records().flat_map(|record| &record.batches).filter(|id| !withdrawn.contains(id)).cloned().collect()
+}
+
+/// `version` may be the number of a preview.
+pub fn check_facts(
+    state: &State,
+    version: u64,
+    batches: &BTreeSet<String>,
+    rules: usize,
+) -> Result<(), Broken> {
+    for (partition, segments) in state.catalog.closure(version).unwrap().partitions.iter().enumerate() {
+        let touching = batches.iter().filter(|batch| touches(batch, partition));
         let expected = touching.flat_map(|batch| {
             (0..DEPTH).map(|depth| Fact { batch: batch.to_string(), rules, partition, depth })
         });
@@ -122,7 +135,15 @@ fn check_records(state: &State) -> Result<(), Broken> {
         .iter()
         .chain(catalog.volumes_to_load(crate::Slot::Live))
         .flat_map(|it| it.files());
-    let used: BTreeSet<_> = segments.chain(bundles).chain(chunks).chain(rewritten).chain(sealed).collect();
+    let drafted = catalog.drafts.values().flat_map(|draft| draft.contents().batches);
+    let drafted = drafted.flat_map(|(_, batch)| &batch.chunks).chain(catalog.rewritten_in_drafts());
+    let used: BTreeSet<_> = segments
+        .chain(drafted.map(|chunk| chunk.file))
+        .chain(bundles)
+        .chain(chunks)
+        .chain(rewritten)
+        .chain(sealed)
+        .collect();
     ensure(catalog.files.keys().eq(&used), "records", || "the files differ from those in use".into())?;
     catalog.files.iter().try_for_each(|(id, file)| {
         let phantom = file.holders.iter().find(|node| catalog.is_up(**node) && !had(state, **node, *id));
@@ -148,6 +169,8 @@ pub fn is_settled(world: &World) -> bool {
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
     (catalog.main.run.is_none()
+        && catalog.drafts.is_empty()
+        && catalog.previews.is_empty()
         && catalog.jobs.is_empty()
         && !catalog.has_news()
         && catalog.next_step().is_none())

@@ -26,7 +26,7 @@ pub struct Purges {
 pub async fn request(world: World) {
     while world.has_faults() {
         world.idle(200).await;
-        world.propose(Command::Purge { at_ms: 0 }).await;
+        world.propose(Command::Purge { at_ms: 0, drop_tags: false }).await;
     }
 }
 
@@ -36,6 +36,15 @@ impl Process {
         let view = self.world.view(self.me.node);
         let purge = view.purge_to_rewrite()?;
         let work = async |job| {
+            if let Some((stamp, old)) = view.drafts_to_rewrite() {
+                let mut batches = Vec::new();
+                for (number, (key, _)) in
+                    (0..).zip(old.iter().filter(|it| it.1.source.kind == BatchKind::Patch))
+                {
+                    batches.push((*key, vec![Remaining::New(self.new_chunk(FileId { job, number }).await)]));
+                }
+                return self.propose(Command::RewriteDrafts { job, run: purge.run, stamp, batches }).await;
+            }
             let mut batches = BTreeMap::new();
             for (number, id) in (0..).zip(view.live_batches()) {
                 let batch = &view.batches[id];

@@ -57,7 +57,9 @@ pub struct State {
     pub has_volumes: bool,
     /// What is in every volume that was ever written.
     pub volumes: BTreeMap<FileId, std::sync::Arc<crate::Records>>,
-    pub coordinator: Option<CoordinatorHandle>,
+    /// By slot.
+    pub coordinators: [Option<CoordinatorHandle>; 2],
+    pub has_drafts: bool,
     spawned: Vec<Task>,
 }
 
@@ -133,6 +135,10 @@ impl World {
 
     pub fn now(&self) -> Instant {
         self.0.now.get()
+    }
+
+    pub fn slots(&self) -> &'static [Slot] {
+        if self.state().has_drafts { &Slot::ALL } else { &[Slot::Live] }
     }
 
     pub fn has_faults(&self) -> bool {
@@ -220,7 +226,9 @@ impl World {
         let checked =
             super::ledger::check_command(&state, &before, &state.whole(&state.catalog)).and_then(|()| {
                 let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
-                promises::check_command(&state, &before, &command, &result).and(purges)
+                promises::check_command(&state, &before, &command, &result)
+                    .and(purges)
+                    .and_then(|()| super::drafts::check_command(&state, &before, &command))
             });
         if let Err(broken) = checked {
             state.broken.get_or_insert(broken);
@@ -244,6 +252,10 @@ impl Sim {
 
     pub fn with_volumes(seed: u64, has_purges: bool) -> Self {
         Self::of(seed, State { has_purges, has_volumes: true, ..State::default() })
+    }
+
+    pub fn with_drafts(seed: u64, has_purges: bool, has_volumes: bool) -> Self {
+        Self::of(seed, State { has_purges, has_volumes, has_drafts: true, ..State::default() })
     }
 
     fn of(seed: u64, state: State) -> Self {

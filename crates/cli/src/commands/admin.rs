@@ -49,6 +49,17 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Have graphs change only by publishing a draft, and list those that are so protected
+    Protect {
+        /// The IRI of a graph, or the start of one followed by *
+        #[arg(value_name = "PATTERN")]
+        patterns: Vec<String>,
+        /// Lift the protection of these patterns
+        #[arg(long, requires = "patterns")]
+        remove: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Change the numbers of copies
     Copies {
         /// Copies of each batch
@@ -78,6 +89,9 @@ pub enum Args {
     /// Erase from every disk what has been withdrawn, deleted or replaced, and wait for that. It cannot be undone: earlier
     /// versions are dropped, and the batches so far can no longer be withdrawn
     Purge {
+        /// Drop tagged versions too, with their tags. Without this, a purge is refused while there are any
+        #[arg(long)]
+        drop_tags: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -115,6 +129,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 it.query(&[("infer", infer)]).body(shapes.clone())
             })?
         }
+        Args::Protect { patterns, remove, connection } => {
+            return protect(&connection.client()?, &patterns, remove);
+        }
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };
             connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?
@@ -127,9 +144,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .client()?
                 .call(Method::PUT, &["admin", "changes-kept"], |it| it.json(&time.as_secs()))?
         }
-        Args::Purge { connection } => {
+        Args::Purge { drop_tags, connection } => {
             let (client, progress) = (connection.client()?, Progress::start());
-            let report = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
+            let report = super::run::follow(&client, client.start_purge(drop_tags)?, &progress, |_| {})?;
             progress
                 .line(format!("purged as of version {}; every node that is up has erased", report.version));
             client.status()?
@@ -139,6 +156,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     print(super::status::describe(&status))
+}
+
+fn protect(client: &Client, patterns: &[String], remove: bool) -> anyhow::Result<()> {
+    let mut all = client.protected()?;
+    if let Some(unknown) = patterns.iter().find(|pattern| remove && !all.contains(pattern)) {
+        return Err(bad_input(format!("{unknown} is not one of the patterns; see `tessera admin protect`")));
+    }
+    if !patterns.is_empty() {
+        all.retain(|pattern| !patterns.contains(pattern));
+        all = client.protect(&[&all[..], if remove { &[] } else { patterns }].concat())?;
+    }
+    all.into_iter().try_for_each(print)
 }
 
 fn remove(client: &Client, name: &str) -> anyhow::Result<Status> {

@@ -38,6 +38,9 @@ pub struct Args {
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
+    /// Drop tagged versions too, with their tags. Without this, nothing is erased while there are any
+    #[arg(long)]
+    drop_tags: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -46,6 +49,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let prefixes = Prefixes(args.prefixes.into_iter().collect());
     let mut terms = args.terms.iter().map(|term| in_full(term, &prefixes)).collect::<Result<Vec<_>, _>>()?;
+    if let Some((tag, _)) = client.tags()?.pop_first().filter(|_| !args.drop_tags) {
+        return Err(bad_input(format!(
+            "nothing was erased, as a purge would drop tagged versions, such as {tag}. Say --drop-tags"
+        )));
+    }
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
     let mut found = mentions(&client, &terms)?;
@@ -87,7 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
     }
     let progress = Progress::start();
-    let purged = super::run::follow(&client, client.start_purge()?, &progress, |_| {})?;
+    let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
     let (aliases, too_long): (Vec<_>, _) =
         found.terms.into_iter().partition(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX);

@@ -9,6 +9,7 @@ use crate::connection::DraftConnection;
 use crate::exit::bad_input;
 use crate::output::Output;
 use crate::terminal::Harmless;
+use crate::which_version::WhichVersion;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,9 +24,8 @@ pub struct Args {
     /// A prefix beside the well-known ones and those of the ingested files; may be repeated
     #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
     prefixes: Vec<(String, String)>,
-    /// The version to ask [default: the latest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: WhichVersion,
     /// Write the proof as JSON
     #[arg(long)]
     json: bool,
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let term = |text| in_n_triples(text, &prefixes);
     let mut query =
         vec![("s", term(&args.subject)?), ("p", term(&args.predicate)?), ("o", term(&args.object)?)];
-    query.extend(args.version.map(|version| ("version", version.to_string())));
+    query.extend(args.version.number(&client)?.map(|version| ("version", version.to_string())));
     let accept = if args.json { "application/json" } else { "text/plain" };
     let mut proof =
         client.open(Method::GET, &["explain"], |request| request.query(&query).header("accept", accept))?;

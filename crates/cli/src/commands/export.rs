@@ -9,15 +9,15 @@ use crate::connection::DraftConnection;
 use crate::output::{Content, Output, can_be_taken_back};
 use crate::progress::Progress;
 use crate::units::size;
+use crate::which_version::WhichVersion;
 
 /// How often a file is begun. What has gone down a pipe cannot be taken back, so a pipe gets one try.
 const FILE_TRIES: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The version to write [default: the latest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: WhichVersion,
     /// Write each clique of equal terms as one member, not as all of them
     #[arg(long)]
     canonical: bool,
@@ -53,8 +53,8 @@ fn download(
     content.compression_in(&args.output)?;
     let client = args.connection.client()?;
     let version = match client.draft() {
-        Some(name) => args.version.unwrap_or(client.find_draft(name)?.base),
-        None => client.version(args.version)?.version,
+        Some(name) => args.version.number(&client)?.unwrap_or(client.find_draft(name)?.base),
+        None => client.version(args.version.number(&client)?)?.version,
     };
     let form = if args.canonical { Form::Canonical } else { Form::Expanded };
     let write = |show: &dyn Fn(u64)| {

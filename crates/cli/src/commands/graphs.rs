@@ -7,12 +7,12 @@ use crate::connection::DraftConnection;
 use crate::output::print;
 use crate::table::table;
 use crate::units::count;
+use crate::which_version::WhichVersion;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The version to look at [default: the latest]
-    #[arg(long)]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: WhichVersion,
     /// Print each graph as a line of JSON
     #[arg(long)]
     json: bool,
@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
-    let (mut version, mut next, mut graphs) = (args.version, Some(0), Vec::new());
+    let (mut version, mut next, mut graphs) = (args.version.number(&client)?, Some(0), Vec::new());
     while let Some(from) = next {
         let page = client.graphs(version, from)?;
         (version, next) = (Some(page.version), page.next);

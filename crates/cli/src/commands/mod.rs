@@ -27,6 +27,7 @@ mod report;
 mod run;
 mod search;
 mod status;
+mod tag;
 mod token;
 mod up;
 mod update;
@@ -73,6 +74,8 @@ pub enum Command {
     /// List, publish or discard drafts: changes that nobody else sees until they are published together
     #[command(subcommand)]
     Draft(draft::Args),
+    /// Give a version a name, and keep it until that is deleted; or list such tags
+    Tag(tag::Args),
     /// Find things by their labels and synonyms
     Search(search::Args),
     /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
@@ -134,6 +137,7 @@ impl Command {
             Self::Queries(args) => queries::run(args),
             Self::Update(args) => update::run(args),
             Self::Draft(args) => draft::run(args),
+            Self::Tag(args) => tag::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),
             Self::Export(args) => export::run(args),

@@ -86,6 +86,9 @@ pub struct Args {
     /// How long a node may be silent before its copies are made anew elsewhere
     #[arg(long, env = "TESSERA_GONE_AFTER", value_name = "TIME", default_value = "15s", value_parser = parse_duration)]
     gone_after: Duration,
+    /// How long a version stays after a read has named it
+    #[arg(long, env = "TESSERA_KEEP_NAMED", value_name = "TIME", default_value = "10m", value_parser = parse_duration)]
+    keep_named: Duration,
     /// How long a file stays after it has ceased to be needed, unless the disk is short of room
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
@@ -213,6 +216,7 @@ impl Args {
             allowed_services: self.allow_service,
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
+            keep_named: self.keep_named,
             collect_after: self.collect_after,
             volume_records: self.volume_records.get().into(),
             grid_from: self.grid_from,

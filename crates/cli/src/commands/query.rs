@@ -12,6 +12,7 @@ use crate::exit::bad_input;
 use crate::output::{Output, print};
 use crate::table::table;
 use crate::units::count;
+use crate::which_version::WhichVersion;
 
 pub const TSV: &str = "text/tab-separated-values";
 /// A long answer is shown as one table after another, so that it needs no more memory than this.
@@ -28,9 +29,8 @@ pub struct Args {
     /// [default: a table on a terminal; in a pipe tsv, or ntriples for CONSTRUCT and DESCRIBE]
     #[arg(long)]
     format: Option<Format>,
-    /// The version to ask [default: the latest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: WhichVersion,
     /// See only asserted triples
     #[arg(long)]
     no_infer: bool,
@@ -62,15 +62,15 @@ enum Format {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
     let query = Query {
         query: read_text(args.file.as_deref(), args.query)?,
-        version: args.version,
+        version: args.version.number(&client)?,
         infer: args.no_infer.then_some(false),
         same_as: args.canonical.then_some(Form::Canonical),
         plan: args.analyze.then_some(PlanDetail::Found).or(args.plan.then_some(PlanDetail::Expected)),
         timeout: args.timeout,
     };
-    let client = args.connection.client()?;
     let format = args.format.or_else(|| io::stdout().is_terminal().then_some(Format::Table));
     if format == Some(Format::Table) {
         show(&client, &query)

@@ -6,6 +6,7 @@ use tessera_client::{Form, Query};
 
 use super::query::{TSV, show_timed_from};
 use crate::connection::DraftConnection;
+use crate::which_version::WhichVersion;
 
 const CLOSEST_LABELS: u32 = 1000;
 
@@ -17,9 +18,8 @@ pub struct Args {
     /// How many to show, the closest first
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: u32,
-    /// The version to ask [default: the latest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: WhichVersion,
     #[command(flatten)]
     connection: DraftConnection,
 }
@@ -38,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          {{ SELECT DISTINCT ?name ?p ?rank {{ ?thing <urn:tessera:search> ({words} ?name ?p ?rank{closest}) }} }} \
          GROUP BY ?name ?rank ORDER BY ?rank STRLEN(?name) ?name LIMIT {limit}"
     );
-    let labels = client.query(&canonical(labels, args.version), TSV)?;
+    let labels = client.query(&canonical(labels, args.version.number(&client)?), TSV)?;
     let (version, mut things) = (labels.version(), Vec::new());
     for line in labels.lines().skip(1) {
         let line = line?;

@@ -25,7 +25,7 @@ const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').
 #[derive(clap::Args)]
 pub struct Args {
     /// Files of data, in any format that `reason` reads [default: the data of a cluster]
-    #[arg(value_name = "FILE", requires = "shapes", conflicts_with_all = ["version", "draft"])]
+    #[arg(value_name = "FILE", requires = "shapes", conflicts_with_all = ["version", "at", "draft"])]
     paths: Vec<PathBuf>,
     /// A file of SHACL shapes; may be repeated [default: the cluster's, from `admin shapes`]
     #[arg(long, value_name = "FILE")]
@@ -36,9 +36,8 @@ pub struct Args {
     /// The rules by which files are closed, as for `reason`; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst", requires = "infer", requires = "paths")]
     rules: Vec<String>,
-    /// The cluster's version to validate [default: the latest]
-    #[arg(long, value_name = "N")]
-    version: Option<u64>,
+    #[command(flatten)]
+    version: crate::which_version::WhichVersion,
     /// Where to write the report, as Turtle
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
@@ -57,7 +56,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.paths.is_empty() {
         let shapes = (!args.shapes.is_empty()).then(|| shapes::read(&args.shapes, &[])).transpose()?;
         let client = args.connection.client()?;
-        io::copy(&mut client.validation(args.version, args.infer, shapes.as_deref())?, &mut report)?;
+        io::copy(
+            &mut client.validation(args.version.number(&client)?, args.infer, shapes.as_deref())?,
+            &mut report,
+        )?;
     } else {
         validate_files(&args, workers, &mut report)?;
     }

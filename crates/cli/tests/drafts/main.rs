@@ -3,7 +3,9 @@
 mod histories;
 mod isolation;
 mod keeping;
+mod protection;
 mod publishing;
+mod tags;
 
 use std::collections::BTreeSet;
 use std::fs;

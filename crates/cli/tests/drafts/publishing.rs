@@ -134,3 +134,18 @@ fn only_a_new_contradiction_stops_a_draft_and_force_is_recorded() {
     site.ok("draft publish merge --force", "");
     assert_eq!(site.json("GET", "/versions/4")["from_draft"]["forced"], true);
 }
+
+#[test]
+fn only_a_new_violation_stops_a_draft() {
+    let site = Site::start(1);
+    let shapes = "PREFIX sh: <http://www.w3.org/ns/shacl#> :S sh:targetClass :Sample; sh:property [ sh:path :donor; sh:minCount 1 ] .";
+    site.ok("admin shapes", &site.file("shapes.ttl", shapes));
+    site.update("", "INSERT DATA { :old a :Sample }");
+    site.update("--draft fine", "INSERT DATA { :a a :Sample; :donor :d }");
+    site.update("--draft faulty", "INSERT DATA { :b a :Sample }");
+    site.ok("draft publish fine", "");
+    let refusal = site.ask("POST", "/drafts/faulty/publish", "", "");
+    assert!(refusal.status == 409 && refusal.text.contains("violation"), "{refusal:?}");
+    site.update("--draft faulty", "INSERT DATA { :b :donor :d }");
+    site.ok("draft publish faulty", "");
+}

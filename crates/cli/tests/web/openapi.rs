@@ -97,6 +97,13 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /runs?draft=edit", "", "", 202),
     ("get /versions/latest/changes?draft=edit", "", "", 200),
     ("get /drafts", "", "", 200),
+    ("put /tags/release", "", "", 200),
+    ("get /tags", "", "", 200),
+    ("get /versions/release", "", "", 200),
+    ("get /graphs?at=2999-01-01T00:00:00Z", "", "", 200),
+    ("delete /tags/release", "", "", 200),
+    ("put /admin/protected", JSON, r#"["x:ontology/*"]"#, 200),
+    ("get /admin/protected", "", "", 200),
     ("get /drafts/edit", "", "", 200),
     ("get /admin/backup", "", "", 200),
     ("post /drafts/edit/publish", "", "", 200),
@@ -290,6 +297,8 @@ fn every_operation_answers_as_described() {
             api.check_body(case, &operation["requestBody"], content_type, body);
         }
         let role = ROLES.iter().position(|role| operation["security"][0]["token"][0] == *role).unwrap_or(0);
+        // Only those who may write see drafts.
+        let role = role.max(query.contains("draft=").into());
         let answer = retried(|| api.send(method, target, &tokens[role], content_type, body));
         assert_eq!(answer.status, status, "{case}: {}", answer.text);
         api.check_answer(case, &operation["responses"][status.to_string()], &answer);

@@ -2,6 +2,7 @@
 
 mod cache;
 mod holds;
+mod names;
 mod owner;
 mod reader;
 mod replicas;
@@ -15,6 +16,7 @@ use tessera_node::Node;
 
 pub use self::{
     cache::Versions,
+    names::VersionName,
     reader::{ClosureName, VersionReader, find_version},
     wanted::{Wanted, start_draft_run, until_ended},
 };

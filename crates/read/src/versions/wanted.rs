@@ -8,6 +8,7 @@ use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, RunState};
 use tessera_node::{Error, Node, now_ms};
 use tokio::time::timeout;
 
+use super::names::{VersionName, keep};
 use super::reader::{dropped, find_version};
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
@@ -19,38 +20,49 @@ const RUNS_MAX: usize = 20;
 #[derive(Clone, Debug, Default)]
 pub struct Wanted {
     /// A version. With a draft, it must be the draft's base.
-    pub version: Option<u64>,
+    pub version: Option<VersionName>,
     /// A draft, with every change that it has had.
     pub draft: Option<String>,
 }
 
 impl From<Option<u64>> for Wanted {
     fn from(version: Option<u64>) -> Self {
-        Self { version, ..Self::default() }
+        Self { version: version.map(VersionName::Number), ..Self::default() }
     }
 }
 
 impl Wanted {
+    /// The number of the version that it names, if it names one.
+    pub async fn number(&self, node: &Node) -> Result<Option<u64>, Error> {
+        Ok(if let Some(name) = &self.version { Some(name.number(node).await?) } else { None })
+    }
+
     /// The number of its closure, and a catalog that has it.
     pub(crate) async fn find(&self, node: &Node) -> Result<(Arc<Catalog>, u64), Error> {
+        let version = self.number(node).await?;
         if let Some(name) = &self.draft {
             let (catalog, number) = closure_of_draft(node, name, None).boxed().await?;
             let base = catalog.base_of(number);
-            return match self.version.filter(|version| *version != base) {
+            return match version.filter(|version| *version != base) {
                 Some(other) => {
                     Err(Error::Conflict(format!("the base of draft {name} is version {base}, not {other}")))
                 }
                 None => Ok((catalog, number)),
             };
         }
-        let catalog = match self.version {
+        let catalog = match version {
             Some(_) => node.consensus.read().await?,
             None => node.consensus.read_latest_version().await?,
         };
         catalog.check_serving()?;
-        match find_version(&catalog, self.version)?.version {
-            number if self.version.is_some() && !catalog.is_readable(number) => Err(dropped(number)),
-            number => Ok((catalog, number)),
+        match find_version(&catalog, version)?.version {
+            number if version.is_some() && !catalog.is_readable(number) => Err(dropped(number)),
+            number => {
+                if version.is_some() && !matches!(self.version, Some(VersionName::Tag(_))) {
+                    keep(node, &catalog, number).await;
+                }
+                Ok((catalog, number))
+            }
         }
     }
 }

@@ -1,0 +1,111 @@
+//! Drafts: the curators who change, run, publish and discard them, and their promises.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessera_rules::RuleFile;
+
+use super::node::Process;
+use super::promises::{check_facts, ensure, held_by};
+use super::world::{Broken, State, World};
+use crate::{Catalog, Command, DraftChange, PublishedDraft, Purpose, ToDraft};
+
+thread_local! {
+    pub static PUBLISHED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A change goes to one of a few drafts, or else is live.
+pub fn choose(world: &World) -> Option<ToDraft> {
+    let has_drafts = world.state().has_drafts;
+    (has_drafts && world.one_in(2))
+        .then(|| ToDraft { name: (1 + world.below(3)).to_string(), ..ToDraft::default() })
+}
+
+impl Process {
+    pub async fn curate(self) -> Option<()> {
+        let (world, view) = (&self.world, self.world.view(self.me.node));
+        let (name, draft) = world.pick(&view.drafts)?;
+        let to = ToDraft { name: name.clone(), ..ToDraft::default() };
+        let run = |rebase, changes| Command::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 };
+        let command = match world.below(16) {
+            choice if choice == 0 || !world.has_clients() => {
+                Command::DiscardDraft { draft: name.clone(), id: draft.id }
+            }
+            1 | 2 => {
+                let own = draft.contents().batches.into_iter().map(|(id, _)| id);
+                Command::WithdrawInDraft {
+                    draft: to,
+                    batch: world.pick(view.batches.keys().chain(own))?.clone(),
+                }
+            }
+            3 if world.has_faults() => {
+                let file = RuleFile { name: String::new(), text: String::new() };
+                Command::SetRulesInDraft { draft: to, rules: Arc::new(vec![file; world.below(2)]) }
+            }
+            4..8 => return self.publish(name, run(true, None)).await,
+            8 => run(false, Some(world.below(draft.changes.len()))),
+            _ => run(world.one_in(3), None),
+        };
+        self.propose(command).await.map(drop)
+    }
+
+    async fn publish(&self, name: &str, run: Command) -> Option<()> {
+        let work = async |job| {
+            for _ in 0..20 {
+                self.propose(run.clone()).await;
+                self.world.idle(20).await;
+                let view = self.world.view(self.me.node);
+                let draft = view.draft(name).ok()?;
+                if let Some(preview) = view.closure_of_draft(draft, None) {
+                    let draft =
+                        PublishedDraft { name: name.to_owned(), id: draft.id, ..PublishedDraft::default() };
+                    self.propose(Command::PublishDraft { job, draft, preview, at_ms: 0 }).await;
+                }
+            }
+            None
+        };
+        self.with_job(Purpose::Publication(name.to_owned()), work).await
+    }
+}
+
+/// A preview holds exactly what follows from its base and its changes. A version lists all of a draft's batches, or none.
+pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Result<(), Broken> {
+    if before.drafts.is_empty() {
+        return Ok(());
+    }
+    let now = &state.whole(&state.catalog);
+    for (number, preview) in
+        now.previews.iter().filter(|(number, it)| before.previews.get(*number) != Some(it))
+    {
+        let Some(draft) = now.draft(&preview.draft).ok().filter(|it| it.id == preview.draft_id) else {
+            continue;
+        };
+        let (mut batches, mut rules) =
+            (held_by(state, preview.base), now.rules_of(now.version(preview.base).unwrap()));
+        for change in draft.changes.values().take(preview.changes) {
+            match &**change {
+                // A purge has erased it, so not even a closure from before its withdrawal may have it.
+                DraftChange::Batch { id, record, .. }
+                    if record.purged.is_some_and(|it| it.triples_left == 0)
+                        && draft.contents().withdrawn.contains(id) => {}
+                DraftChange::Batch { id, .. } => drop(batches.insert(id.clone())),
+                DraftChange::Withdrawal(id) if now.batches.get(id).is_some_and(|it| it.purged.is_some()) => {}
+                DraftChange::Withdrawal(id) => drop(batches.remove(id)),
+                DraftChange::Rules(own) => rules = own,
+            }
+        }
+        check_facts(state, *number, &batches, rules.len())?;
+    }
+    for (name, draft) in before.drafts.iter().filter(|(name, _)| !now.drafts.contains_key(*name)) {
+        let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));
+        let is_accounted_for = match command {
+            Command::PublishDraft { .. } => own == BTreeSet::from_iter(&now.latest().batches),
+            Command::DiscardDraft { .. } => now.batches == before.batches,
+            _ => false,
+        };
+        PUBLISHED.set(PUBLISHED.get() + usize::from(matches!(command, Command::PublishDraft { .. })));
+        ensure(is_accounted_for, "whole", || format!("{command:?} has ended {name}"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! `tessera tag`
+
+use serde::de::IgnoredAny;
+use tessera_client::Method;
+
+use crate::connection::Connection;
+use crate::output::print;
+use crate::table::table;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The tag. Without one, all tags are listed
+    name: Option<String>,
+    /// The version to keep [default: the latest]
+    #[arg(long, value_name = "N", requires = "name")]
+    version: Option<u64>,
+    /// Delete the tag, so that its version can be dropped
+    #[arg(long, requires = "name", conflicts_with = "version")]
+    delete: bool,
+    /// List the tags as JSON
+    #[arg(long, conflicts_with = "name")]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
+    match &args.name {
+        None if args.json => print(serde_json::to_string(&client.tags()?)?),
+        None => print(table(
+            &["tag", "version"],
+            client.tags()?.into_iter().map(|(tag, it)| vec![tag, it.to_string()]),
+        )),
+        Some(name) if args.delete => {
+            client.call::<IgnoredAny>(Method::DELETE, &["tags", name], |request| request)?;
+            print(format!("deleted tag {name}"))
+        }
+        Some(name) => {
+            // So that a retry means the same version.
+            let version = client.version(args.version)?.version;
+            client
+                .call::<IgnoredAny>(Method::PUT, &["tags", name], |it| it.query(&[("version", version)]))?;
+            print(format!("version {version} is kept as {name}"))
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! `/admin/protected`
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use tessera_catalog::Command;
+use tessera_node::Node;
+use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
+
+use crate::{Caller, Problem};
+
+const PATTERNS_BYTES_MAX: usize = 64 << 10;
+
+pub(crate) async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<String>>, Problem> {
+    Ok(Json(node.catalog().await?.protection.patterns.clone()))
+}
+
+pub(crate) async fn set(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Json(patterns): Json<BTreeSet<String>>,
+) -> Result<Json<Vec<String>>, Problem> {
+    if patterns.iter().map(String::len).sum::<usize>() > PATTERNS_BYTES_MAX {
+        return Err(Problem::bad_request(format!(
+            "the patterns have at most {} KiB",
+            PATTERNS_BYTES_MAX >> 10
+        )));
+    }
+    if let Some(bad) =
+        patterns.iter().find(|it| *it != "*" && oxrdf::NamedNodeRef::new(it.trim_end_matches('*')).is_err())
+    {
+        return Err(Problem::bad_request(format!(
+            "{bad} is neither the IRI of a graph, nor the start of one followed by *"
+        )));
+    }
+    let patterns =
+        patterns.into_iter().map(|it| if means_unnamed_graph(&it) { UNNAMED_GRAPH.to_owned() } else { it });
+    let patterns = Vec::from_iter(patterns);
+    caller.changes(patterns.join(" "));
+    node.propose(Command::Protect { patterns }).await?;
+    list(State(node)).await
+}

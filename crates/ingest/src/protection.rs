@@ -1,0 +1,44 @@
+//! Refuses the live changes that would reach a protected graph.
+
+use tessera_catalog::Protection;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+use tokio::task::spawn_blocking;
+
+/// For the graph with this IRI, or else the unnamed one.
+pub fn check_graph(protection: &Protection, iri: Option<&str>) -> Result<(), Error> {
+    let iri = iri.unwrap_or(UNNAMED_GRAPH);
+    if protection.covers(iri) { Err(Error::Protected(iri.to_owned())) } else { Ok(()) }
+}
+
+/// For the rows that name their graph. Only the data tells which graphs a deletion from every graph reaches.
+pub(crate) fn check_rows(protection: &Protection, chunk: &Chunk) -> Result<(), Error> {
+    let named = chunk.changes().filter(|(action, ..)| *action != Action::DeleteEverywhere);
+    named.take_while(|_| !protection.patterns.is_empty()).try_for_each(|(_, graph, _)| {
+        let term = chunk.graph(graph).map(String::from_utf8_lossy);
+        check_graph(protection, term.as_deref().map(|term| term.trim_matches(['<', '>'])))
+    })
+}
+
+/// Withdrawing a batch changes the graphs that it has changed.
+pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
+    let catalog = node.catalog_with_batch(id).await?;
+    let batch = catalog.batches.get(id).filter(|it| it.withdrawn.is_none() && it.purged.is_none());
+    let Some(batch) = batch.filter(|_| !catalog.protection.patterns.is_empty()) else { return Ok(()) };
+    let version = node.with_version(catalog.clone(), batch.version).await?;
+    let is_from_a_draft = version.version(batch.version).is_some_and(|record| record.draft.is_some());
+    // Any other was checked when it was saved.
+    for &chunk in
+        batch.chunks.iter().filter(|_| is_from_a_draft || batch.sequence <= catalog.protection.since)
+    {
+        let (bytes, protection) = (node.read_chunk(chunk).await?, catalog.protection.clone());
+        let check = move || {
+            let chunk = Chunk::decode(&bytes).map_err(Error::internal)?;
+            check_rows(&protection, &chunk)?;
+            let may_reach_any = chunk.changes().any(|(action, ..)| action == Action::DeleteEverywhere);
+            if may_reach_any { Err(Error::Protected(protection.patterns[0].clone())) } else { Ok(()) }
+        };
+        spawn_blocking(check).await.map_err(Error::internal)??;
+    }
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! The version that a number, a tag or a time stands for.
+
+use tessera_catalog::{Catalog, Command, Refusal};
+use tessera_node::{Error, Node, now_ms};
+
+/// How a client names a version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VersionName {
+    /// By its number.
+    Number(u64),
+    /// By a tag.
+    Tag(String),
+    /// As the last that was published by this Unix time, in milliseconds.
+    At(u64),
+}
+
+impl VersionName {
+    /// The number that it stands for. That version need not exist.
+    pub async fn number(&self, node: &Node) -> Result<u64, Error> {
+        match self {
+            Self::Number(number) => Ok(*number),
+            Self::Tag(tag) => {
+                Ok(*node.catalog().await?.tags.get(tag).ok_or_else(|| Refusal::UnknownTag(tag.clone()))?)
+            }
+            Self::At(time_ms) => Box::pin(published_by(node, *time_ms)).await,
+        }
+    }
+}
+
+/// Only a version that is kept can be read, so it is enough to find the last of those, and to look at the date of the one after it.
+async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
+    let catalog = node.catalog().await?;
+    let date = |catalog: &Catalog, version| catalog.version(version).and_then(|record| record.published_ms);
+    let is_earlier = |version: &&u64| date(&catalog, **version).is_some_and(|published| published <= time_ms);
+    let version = catalog.main.closures.keys().rfind(is_earlier).copied().unwrap_or(0);
+    let is_latest = version == catalog.latest().version && !catalog.is_restoring();
+    if is_latest || date(&*node.with_version(catalog, version + 1).await?, version + 1) > Some(time_ms) {
+        return Ok(version);
+    }
+    Err(Error::Gone("the version that was the latest at that time has been dropped, or has no date".into()))
+}
+
+/// Has a version kept for a while, since a request has named it. Each command asks for a tenth more than is due, so that few are needed.
+pub(super) async fn keep(node: &Node, catalog: &Catalog, version: u64) {
+    let kept_ms = node.config.keep_named.as_millis() as u64;
+    if version > 0 && kept_ms > 0 && catalog.named_until(version) < now_ms() + kept_ms {
+        // The read itself does not depend on it.
+        drop(
+            Box::pin(
+                node.propose(Command::KeepNamed { version, until_ms: now_ms() + kept_ms + kept_ms / 10 }),
+            )
+            .await,
+        );
+    }
+}
