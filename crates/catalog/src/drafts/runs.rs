@@ -117,7 +117,11 @@ impl Catalog {
         let contents = draft.contents_after(changes);
         // A live batch that came after the base may have the number of one of the draft's.
         let is_of_base = |batch: &Batch| batch.is_held_by(draft.base);
-        let withdrawn = contents.withdrawn.iter().filter_map(|id| self.batches.get(*id));
+        // A batch that a purge has made final stays, so nothing is to be loaded again for it.
+        let withdrawn = contents
+            .withdrawn
+            .iter()
+            .filter_map(|id| self.batches.get(*id).filter(|it| contents.withdraws(id, it)));
         let held = withdrawn.filter(|batch| is_of_base(batch) && closure.batches.contains(batch.sequence));
         let live = self.ledger.live.without(&self.ledger.live.from(draft.base_sequence + 1));
         let sealed = crate::SealedChanges::of(&live, closure, held.clone().map(Arc::as_ref));

@@ -173,3 +173,17 @@ fn changes_of_drafts_that_old_disks_lack_raise_the_alarm_and_are_taken_back() {
         ["a b", "c"]
     );
 }
+
+#[test]
+fn a_draft_can_be_read_after_a_purge_has_overruled_its_withdrawal_among_sealed_batches() {
+    let mut site = Site(tessera_testkit::cluster::Cluster::stopped(crate::TESSERA, 1));
+    site.environment.push(("TESSERA_VOLUME_RECORDS".into(), "3".into()));
+    site.start_all();
+    site.init();
+    site.ask("PUT", "/batches/first?replace=true&graph=x:g", "text/turtle", "<x:a> <x:is> <x:old> .");
+    (0..12).for_each(|number| drop(site.update("", &format!("INSERT DATA {{ :b :is {number} }}"))));
+    site.ok("withdraw --draft edit first", "");
+    assert_eq!(site.select("--draft edit", ":a :is ?x"), "");
+    site.ok("admin purge", "");
+    assert_eq!(site.select("--draft edit", ":a :is ?x"), "old");
+}

@@ -19,7 +19,7 @@ pub(super) fn parts(history: &History, records: usize) -> Vec<(RestorePart, Hist
     let mut rules = None;
     let versions = BTreeMap::from_iter(history.versions.iter().map(|past| {
         rules = past.rules.as_ref().or(rules);
-        (past.version, (past.triples, rules))
+        (past.version, (past, rules))
     }));
     // For each batch, the first version that lists it or a later one.
     let mut first_listing = Vec::from_iter(batches.iter().map(|batch| batch.version).chain([u64::MAX]));
@@ -45,9 +45,9 @@ pub(super) fn parts(history: &History, records: usize) -> Vec<(RestorePart, Hist
         );
         let mut before = None;
         let described = named.into_iter().filter_map(|version| {
-            let &(triples, rules) = versions.get(&version)?;
+            let &(record, rules) = versions.get(&version)?;
             let rules = rules.filter(|_| std::mem::replace(&mut before, rules) != rules).cloned();
-            Some(PastVersion { version, rules, triples })
+            Some(PastVersion { rules, from_draft: record.from_draft.clone(), ..*record })
         });
         let (versions, batches_of_part) = (described.collect(), own.iter().copied().cloned().collect());
         let is_last = sent == batches.len() && complete >= last;
