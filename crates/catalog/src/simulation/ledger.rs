@@ -126,14 +126,7 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
     }
     for (id, old) in &before.batches {
         let is_kept = now.batches.get(id).is_some_and(|new| {
-            // Withdrawing a lost batch gives up its chunks.
-            let is_given_up = old.withdrawn.is_none()
-                && new.withdrawn.is_some()
-                && old
-                    .chunks
-                    .iter()
-                    .any(|it| !before.files[&it.file].holders.iter().any(|node| before.is_up(*node)))
-                && new.replaces.is_some();
+            let is_given_up = is_given_up(before, old, new);
             let old =
                 if is_given_up { &crate::Batch { chunks: Vec::new(), ..(**old).clone() } } else { &**old };
             (new.acknowledgement(id), new.content_hash) == (old.acknowledgement(id), old.content_hash)
@@ -155,4 +148,13 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
     Vec::from_iter(new).into_iter().try_for_each(|id| {
         ensure(machines_with(state, &[id]) >= 3, "copies", || format!("{id} was recorded early"))
     })
+}
+
+/// Whether a batch that was lost has just been withdrawn, which gives up its chunks.
+pub fn is_given_up(before: &Catalog, old: &crate::Batch, new: &crate::Batch) -> bool {
+    let is_away = |it: &crate::Chunk| !before.files[&it.file].holders.iter().any(|node| before.is_up(*node));
+    old.withdrawn.is_none()
+        && new.withdrawn.is_some()
+        && new.chunks.is_empty()
+        && old.chunks.iter().any(is_away)
 }

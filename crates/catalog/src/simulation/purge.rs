@@ -113,8 +113,10 @@ pub fn check_command(
     if now.last_purge != before.last_purge {
         check_publication(state, before)?;
     } else if !matches!(command, Command::Seal { .. }) {
-        let is_kept =
-            |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| now.batches[id].chunks == batch.chunks;
+        let is_kept = |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| {
+            now.batches[id].chunks == batch.chunks
+                || super::ledger::is_given_up(before, batch, &now.batches[id])
+        };
         ensure(before.batches.iter().all(is_kept), "remains", || format!("{command:?} changed a batch"))?;
     }
     check_erased(state)
