@@ -16,7 +16,7 @@ use crate::shapes::Shapes;
 const CHANGES_PER_JOB: usize = 1 << 18;
 const KEYS_PER_JOB: usize = 1 << 14;
 /// Fewer if their results are wanted, which take room.
-const SUSPECTS_PER_JOB: usize = 1024;
+const WATCHED_PER_JOB: usize = 1024;
 /// A job that is too large is cut into so many.
 const PARTS: usize = 8;
 
@@ -54,7 +54,7 @@ impl Threads<'_> {
     /// The validation that they carry out.
     pub fn validation(&self) -> Validation<'_> {
         let partitions = self.closure.layout().partitions;
-        Validation { workers: self, partitions, suspects_max: usize::MAX, outputs_max: 4 * self.threads }
+        Validation { workers: self, partitions, watched_max: usize::MAX, outputs_max: 4 * self.threads }
     }
 
     /// Validates the whole version, and finishes the `report` of that.
@@ -75,7 +75,7 @@ pub struct Validation<'a> {
     /// How many the version has.
     pub partitions: usize,
     /// How many ids it may hold.
-    pub suspects_max: usize,
+    pub watched_max: usize,
     /// How many jobs' results it may hold.
     pub outputs_max: usize,
 }
@@ -111,7 +111,7 @@ impl Validation<'_> {
                     groups.extend(group.chunks(group.len().div_ceil(PARTS)).map(<[usize]>::to_vec));
                 }
                 reached.extend(output.keys);
-                if reached.len() > self.suspects_max {
+                if reached.len() > self.watched_max {
                     self.add(&mut failing, self.failing_among(&distinct(reached.drain(..)))?)?;
                 }
                 is_everything = output.is_too_large && group.len() == 1;
@@ -136,26 +136,26 @@ impl Validation<'_> {
 
     fn add(self, failing: &mut Vec<Id>, more: Vec<Id>) -> Result<()> {
         failing.extend(more);
-        if failing.len() > self.suspects_max {
+        if failing.len() > self.watched_max {
             *failing = distinct(failing.drain(..));
         }
-        if failing.len() > self.suspects_max {
+        if failing.len() > self.watched_max {
             return Err(Error::OverLimit(format!(
                 "over {} focus nodes have results: mend the shapes, or give the nodes more --memory",
-                self.suspects_max
+                self.watched_max
             )));
         }
         Ok(())
     }
 
-    /// Hands `take` the results of the distinct `suspects`, and of the named focus nodes that the version lacks, some at a time.
+    /// Hands `take` the results of the distinct `watched` nodes, and of the named focus nodes that the version lacks, some at a time.
     pub fn results(
         self,
-        suspects: &[Id],
+        watched: &[Id],
         take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
     ) -> Result<()> {
         self.results_in(
-            [vec![Scope::Named { are_stored: false }], scopes_of(suspects, SUSPECTS_PER_JOB)].concat(),
+            [vec![Scope::Named { are_stored: false }], scopes_of(watched, WATCHED_PER_JOB)].concat(),
             take,
         )
     }
@@ -189,10 +189,10 @@ impl Validation<'_> {
     pub fn violations_beyond(
         self,
         earlier: Validation,
-        suspects: &[Id],
+        watched: &[Id],
         take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
     ) -> Result<()> {
-        self.results(suspects, &mut |mut results| {
+        self.results(watched, &mut |mut results| {
             results.retain(ValidationResult::is_violation);
             let targets = distinct(results.iter().map(|it| it.target.clone()));
             earlier.results_in(

@@ -27,7 +27,7 @@ const READING_TIME_MAX: Duration = Duration::from_secs(30);
 const JOBS_TIME_MAX: Duration = Duration::from_secs(3600);
 const OUTPUTS_HELD_MAX: usize = 4;
 /// What one id comes to, with the lists that are kept and their copies.
-const BYTES_PER_SUSPECT: usize = 64;
+const BYTES_PER_WATCHED_NODE: usize = 64;
 
 impl Queries {
     /// Checks a shapes graph in Turtle, and packs it. The result has no number, and is for what is asserted.
@@ -120,7 +120,7 @@ impl ClusterWorkers {
         Validation {
             workers: self,
             partitions: self.reader.closure.layout().partitions,
-            suspects_max: self.queries.versions.admission.query_memory_bytes / BYTES_PER_SUSPECT,
+            watched_max: self.queries.versions.admission.query_memory_bytes / BYTES_PER_WATCHED_NODE,
             outputs_max: OUTPUTS_HELD_MAX,
         }
     }

@@ -14,7 +14,7 @@ pub struct Queries {
     pub(crate) leases: Arc<Leases>,
     pub(super) services: Services,
     pub(super) influences: Influences,
-    pub(crate) suspects: crate::validation::KeptSuspects,
+    pub(crate) watched: crate::validation::KeptWatched,
     /// Those that are being evaluated.
     pub running: Arc<Running>,
 }
@@ -27,7 +27,7 @@ impl Queries {
             leases: Leases::start(node),
             services,
             influences: Influences::default(),
-            suspects: Default::default(),
+            watched: Default::default(),
             running: Running::start(node),
         }
     }

@@ -1,6 +1,6 @@
 //! Validates versions against shapes. A report is made when it is asked for, from the version itself, so no node keeps any term of one.
 
-mod suspects;
+mod watched;
 
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use tessera_node::Error;
 use tessera_query::Error as QueryError;
 use tessera_shacl::{ReportWriter, ValidationResult};
 
-pub(crate) use self::suspects::{KeptSuspects, start};
-use self::suspects::{can_follow_changes, with_workers};
+pub(crate) use self::watched::{KeptWatched, start};
+use self::watched::{can_follow_changes, with_workers};
 use crate::admission::QUEUE_TIME_MAX;
 use crate::batches::Senders;
 use crate::gate::SenderId;
@@ -28,14 +28,14 @@ impl Queries {
         shapes: StandingShapes,
     ) -> Result<Output, Error> {
         let turn = self.versions.admission.export().await?;
-        let suspects = self.suspects_from_leader(reader.version, &shapes).await?;
+        let watched = self.watched_from_leader(reader.version, &shapes).await?;
         let (catalog, workers) = (self.versions.node.consensus.local(), self.workers(reader, &shapes));
         let with_batches = self.naming_batches(catalog, workers.reader.version);
         let written = output(workers.reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, validation) = (turn, workers.validation());
-            let suspects = suspects.map_or_else(|| validation.failing(), Ok)?;
+            let watched = watched.map_or_else(|| validation.failing(), Ok)?;
             let mut report = ReportWriter::start(out).map_err(QueryError::from)?;
-            validation.results(&suspects, &mut |results| {
+            validation.results(&watched, &mut |results| {
                 Ok(with_batches(results)?.iter().try_for_each(|result| report.write(result))?)
             })?;
             Ok(report.finish().map_err(QueryError::from)?)
@@ -60,9 +60,9 @@ impl Queries {
             } else {
                 None
             };
-            let suspects = changed.map_or_else(|| validation.failing(), Ok)?;
+            let watched = changed.map_or_else(|| validation.failing(), Ok)?;
             let (mut count, mut lines) = (0, String::new());
-            validation.violations_beyond(before.validation(), &suspects, &mut |results| {
+            validation.violations_beyond(before.validation(), &watched, &mut |results| {
                 let wanted = VIOLATIONS_LISTED.saturating_sub(count);
                 count += results.len();
                 let listed = with_batches(results.into_iter().take(wanted).collect())?;

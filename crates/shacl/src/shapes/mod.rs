@@ -157,7 +157,7 @@ impl Shapes {
         !self.targets.is_empty()
     }
 
-    /// Whether the results follow from the triples near each focus node, so that suspects can be carried to the next version.
+    /// Whether the results follow from the triples near each focus node, so that watched nodes can be carried to the next version.
     pub fn are_steady(&self) -> bool {
         let mut constraints = self.shapes.iter().flat_map(|shape| &shape.constraints);
         !constraints.any(|(_, it)| matches!(it, Constraint::Sparql(sparql) if sparql.reads.is_none()))

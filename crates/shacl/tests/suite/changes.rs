@@ -24,7 +24,7 @@ fn check_history(seed: u64, view: View) -> usize {
         (shapes(&turtle).unwrap(), Versions::new("owl-horst", [4, 1000][seed as usize % 2]));
     let mut triples = Vec::from_iter((0..35).map(|_| generator.triple()));
     let mut earlier = versions.change("", &triples.concat());
-    let (mut suspects, mut followed) = (threads(&shapes, &earlier, view).validation().failing().unwrap(), 0);
+    let (mut watched, mut followed) = (threads(&shapes, &earlier, view).validation().failing().unwrap(), 0);
     for since in 1..=12 {
         let deleted = triples.swap_remove(generator.random.usize(..triples.len()));
         triples.push(match generator.random.usize(..24) {
@@ -43,8 +43,8 @@ fn check_history(seed: u64, view: View) -> usize {
         let (validation, [old, fresh]) = (after.validation(), [&before, &after].map(|it| results(it, None)));
         let changed = validation.failing_since(since).unwrap().inspect(|_| followed += 1);
         let changed = changed.unwrap_or_else(|| validation.failing().unwrap());
-        suspects = validation.failing_among(&[&suspects[..], &changed].concat()).unwrap();
-        assert_eq!(results(&after, Some(&suspects)), fresh, "{case}");
+        watched = validation.failing_among(&[&watched[..], &changed].concat()).unwrap();
+        assert_eq!(results(&after, Some(&watched)), fresh, "{case}");
 
         let identities = |results: Vec<ValidationResult>| {
             BTreeSet::from_iter(
@@ -107,7 +107,7 @@ fn changes_that_one_job_cannot_hold_are_shared_out_or_else_given_up() {
     let later = versions.change("", &String::from_iter((0..900).map(|it| format!(":n{it} :p {it} ."))));
     for (memory_bytes, expected) in [(32 << 10, Some(7)), (8 << 10, None)] {
         let threads = Threads { memory_bytes, ..threads(&shapes, &later, View::Asserted) };
-        let failing = Validation { suspects_max: 100, ..threads.validation() }.failing_since(1).unwrap();
+        let failing = Validation { watched_max: 100, ..threads.validation() }.failing_since(1).unwrap();
         assert_eq!(failing.map(|it| it.len()), expected);
     }
 }

@@ -87,15 +87,15 @@ pub fn threads<'a>(shapes: &'a Shapes, closure: &'a Closure, view: View) -> Thre
     Threads { shapes, closure, view, threads: 1, memory_bytes: 1 << 30 }
 }
 
-/// The sorted results of some `suspects`, or of everything.
-pub fn results(threads: &Threads, suspects: Option<&[Id]>) -> Vec<ValidationResult> {
+/// The sorted results of some `watched` nodes, or of everything.
+pub fn results(threads: &Threads, watched: Option<&[Id]>) -> Vec<ValidationResult> {
     let (validation, mut all) = (threads.validation(), Vec::new());
-    let suspects = suspects.map_or_else(|| validation.failing().unwrap(), <[Id]>::to_vec);
+    let watched = watched.map_or_else(|| validation.failing().unwrap(), <[Id]>::to_vec);
     let mut take = |results| {
         all.extend(results);
         Ok(())
     };
-    validation.results(&suspects, &mut take).unwrap();
+    validation.results(&watched, &mut take).unwrap();
     all.sort();
     all
 }

@@ -1,4 +1,4 @@
-//! The leader keeps the suspects of the latest versions: ids, among which are those of all focus nodes that have results.
+//! The leader keeps the watched nodes of the latest versions: ids, among which are those of all focus nodes that have results.
 //!
 //! It finds each version's from the changes since the one before, after the run, so no run waits. They are only in its memory. A new
 //! leader validates the latest version whole, and so does any node that cannot reach the leader.
@@ -20,14 +20,14 @@ use tokio::time::sleep;
 use crate::queries::{ClusterWorkers, Queries};
 
 const VERSIONS_KEPT: usize = 3;
-/// Suspects that no longer fail are sorted out when the list has doubled, but not while it is shorter than this.
+/// Watched nodes that no longer fail are sorted out when the list has doubled, but not while it is shorter than this.
 const UNSORTED_MAX: usize = 1024;
 /// After each try, so that a stream of small updates is validated some versions at a time.
 const PAUSE: Duration = Duration::from_secs(1);
 const LEADER_TIME_MAX: Duration = Duration::from_secs(2 * 3600);
 
 #[derive(Clone)]
-struct Suspects {
+struct Watched {
     keys: Arc<[Id]>,
     /// How many there were when all of them were last known to fail.
     confirmed: usize,
@@ -35,21 +35,21 @@ struct Suspects {
 
 /// What one node knows, by the number of the shapes and that of the version.
 #[derive(Default)]
-pub(crate) struct KeptSuspects {
-    known: Mutex<BTreeMap<(u64, u64), Suspects>>,
+pub(crate) struct KeptWatched {
+    known: Mutex<BTreeMap<(u64, u64), Watched>>,
     /// Held while a newer version is validated, so that all who want it wait for one validation.
     advancing: tokio::sync::Mutex<()>,
 }
 
-/// Asks the leader for the suspects of a version under the shapes of some number.
+/// Asks the leader for the watched nodes of a version under the shapes of some number.
 #[derive(Serialize, Deserialize)]
-struct WantSuspects {
+struct WantWatched {
     shapes: u64,
     version: u64,
 }
 
-impl tessera_peer::Call for WantSuspects {
-    const NAME: &'static str = "read.suspects";
+impl tessera_peer::Call for WantWatched {
+    const NAME: &'static str = "read.watched";
     /// `None` if it cannot tell now. An error would come about on any node.
     type Reply = Result<Option<Vec<Id>>, QueryError>;
 }
@@ -81,7 +81,7 @@ async fn keep_up(queries: Arc<Queries>) {
             Some((shapes, version)) => {
                 let hold =
                     async { queries.versions.open_in(&catalog, Some(version))?.hold_now().await }.await;
-                match answer(queries.clone(), WantSuspects { shapes, version }).await {
+                match answer(queries.clone(), WantWatched { shapes, version }).await {
                     Ok(None) => continue,
                     Ok(Some(_)) => {}
                     Err(problem) => tracing::warn!(version, %problem, "cannot validate a version"),
@@ -92,14 +92,14 @@ async fn keep_up(queries: Arc<Queries>) {
     }
 }
 
-async fn answer(queries: Arc<Queries>, wanted: WantSuspects) -> Result<Option<Vec<Id>>, QueryError> {
-    let suspects = if is_preview(wanted.version) {
-        queries.suspects_of_draft(wanted).await
+async fn answer(queries: Arc<Queries>, wanted: WantWatched) -> Result<Option<Vec<Id>>, QueryError> {
+    let watched = if is_preview(wanted.version) {
+        queries.watched_of_draft(wanted).await
     } else {
-        queries.suspects(wanted).await
+        queries.watched(wanted).await
     };
-    match suspects {
-        Ok(suspects) => Ok(Some(suspects.keys.to_vec())),
+    match watched {
+        Ok(watched) => Ok(Some(watched.keys.to_vec())),
         Err(Error::Query(error @ (QueryError::BadQuery(_) | QueryError::OverLimit(_)))) => Err(error),
         Err(error) => {
             tracing::debug!(%error, "cannot yet validate a version");
@@ -124,12 +124,12 @@ pub(super) async fn with_workers<T: Send + 'static>(
 
 impl Queries {
     /// `None` unless `shapes` are the standing ones, and the leader can tell.
-    pub(super) async fn suspects_from_leader(
+    pub(super) async fn watched_from_leader(
         self: &Arc<Self>,
         version: u64,
         shapes: &StandingShapes,
     ) -> Result<Option<Vec<Id>>, QueryError> {
-        let (node, wanted) = (&self.versions.node, WantSuspects { shapes: shapes.number, version });
+        let (node, wanted) = (&self.versions.node, WantWatched { shapes: shapes.number, version });
         let Some(leader) = node
             .consensus
             .leader_addressee()
@@ -151,74 +151,73 @@ impl Queries {
         }
     }
 
-    async fn suspects(
+    async fn watched(
         self: &Arc<Self>,
-        WantSuspects { shapes: number, version }: WantSuspects,
-    ) -> Result<Suspects, Error> {
-        let (KeptSuspects { known, advancing }, key) = (&self.suspects, (number, version));
+        WantWatched { shapes: number, version }: WantWatched,
+    ) -> Result<Watched, Error> {
+        let (KeptWatched { known, advancing }, key) = (&self.watched, (number, version));
         let is_newest = known.lock().range(key..).next().is_none();
         let _advancing = if is_newest { Some(advancing.lock().await) } else { None };
         let before = known.lock().range((number, 0)..=key).next_back().map(|(key, it)| (key.1, it.clone()));
         if let Some((_, own)) = before.as_ref().filter(|(since, _)| *since == version) {
             return Ok(own.clone());
         }
-        let suspects = self.suspects_after(before, WantSuspects { shapes: number, version }).await?;
+        let watched = self.watched_after(before, WantWatched { shapes: number, version }).await?;
         let mut known = known.lock();
-        known.insert(key, suspects.clone());
+        known.insert(key, watched.clone());
         if known.len() > VERSIONS_KEPT {
             known.pop_first();
         }
-        Ok(suspects)
+        Ok(watched)
     }
 
     /// Those of a draft's closure follow from those of its base. They are not kept, since no later version builds on them.
-    async fn suspects_of_draft(self: &Arc<Self>, wanted: WantSuspects) -> Result<Suspects, Error> {
+    async fn watched_of_draft(self: &Arc<Self>, wanted: WantWatched) -> Result<Watched, Error> {
         let catalog = self.versions.node.consensus.local();
         let base = catalog.base_of(wanted.version);
         let before = match can_follow_changes(&catalog, base, wanted.version) {
-            true => Some((base, self.suspects(WantSuspects { version: base, ..wanted }).await?)),
+            true => Some((base, self.watched(WantWatched { version: base, ..wanted }).await?)),
             false => None,
         };
-        self.suspects_after(before, wanted).await
+        self.watched_after(before, wanted).await
     }
 
     /// Validates the changes since the version `before` if it can, and otherwise everything.
-    async fn suspects_after(
+    async fn watched_after(
         self: &Arc<Self>,
-        before: Option<(u64, Suspects)>,
-        WantSuspects { shapes: number, version }: WantSuspects,
-    ) -> Result<Suspects, Error> {
+        before: Option<(u64, Watched)>,
+        WantWatched { shapes: number, version }: WantWatched,
+    ) -> Result<Watched, Error> {
         let catalog = self.versions.node.consensus.local();
         let shapes = catalog.standing_shapes().filter(|it| it.number == number);
         let shapes = shapes.ok_or_else(|| Error::unavailable("the shapes have changed"))?;
         let workers = self.workers(self.versions.open_in(&catalog, Some(version))?, shapes);
         let before = before.filter(|(since, _)| can_follow_changes(&catalog, *since, version));
-        let (suspects, since) = with_workers(workers, move |validation| find(validation, before)).await?;
-        tracing::debug!(version, since, suspects = suspects.keys.len(), "validated a version");
+        let (watched, since) = with_workers(workers, move |validation| find(validation, before)).await?;
+        tracing::debug!(version, since, watched = watched.keys.len(), "validated a version");
         let counters = &self.versions.node.counters;
         if since.is_some() { &counters.validations_of_changes } else { &counters.whole_validations }.add(1);
-        Ok(suspects)
+        Ok(watched)
     }
 }
 
 /// Also gives the number of the version `before`, if it was enough to follow the changes since that.
 fn find(
     validation: Validation,
-    before: Option<(u64, Suspects)>,
-) -> Result<(Suspects, Option<u64>), QueryError> {
-    let confirmed = |keys: Vec<Id>| Suspects { confirmed: keys.len(), keys: keys.into() };
+    before: Option<(u64, Watched)>,
+) -> Result<(Watched, Option<u64>), QueryError> {
+    let confirmed = |keys: Vec<Id>| Watched { confirmed: keys.len(), keys: keys.into() };
     if let Some((since, before)) = before
         && let Some(mut keys) = validation.failing_since(since)?
     {
         keys.extend(before.keys.iter());
         keys.sort();
         keys.dedup();
-        let suspects = match keys.len() > UNSORTED_MAX.max(2 * before.confirmed).min(validation.suspects_max)
-        {
+        let watched = match keys.len() > UNSORTED_MAX.max(2 * before.confirmed).min(validation.watched_max) {
             true => confirmed(validation.failing_among(&keys)?),
-            false => Suspects { keys: keys.into(), ..before },
+            false => Watched { keys: keys.into(), ..before },
         };
-        return Ok((suspects, Some(since)));
+        return Ok((watched, Some(since)));
     }
     Ok((confirmed(validation.failing()?), None))
 }
