@@ -21,7 +21,7 @@ pub struct History {
     /// The purges of its cluster. A backup made by 0.2 has none.
     #[serde(default)]
     pub purges: Vec<PastPurge>,
-    /// The standing shapes, unless they have never been set. A salvage has none.
+    /// The standing shapes, unless they have never been set.
     #[serde(default)]
     pub shapes: Option<PastShapes>,
     /// The patterns of its protected graphs. A salvage has none.

@@ -103,6 +103,7 @@ impl Catalog {
         require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
         if self.has_lost_history() {
             self.take_back_rules(&old, changes);
+            self.settle_lost_shapes(changes);
             // The batches of these are taken from the backup, since they count as versions that were lost. Drafts follow later.
             let purges =
                 changes.iter().filter(|event| matches!(event, Event::Purged { .. } | Event::Drafted { .. }));

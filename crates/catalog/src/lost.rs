@@ -45,6 +45,8 @@ pub enum Event {
     Claimed { job: JobId },
     /// A draft got the change at this position. If that was a batch, it was saved at this time.
     Drafted { draft: String, id: u64, position: usize, saved_ms: u64 },
+    /// The standing shapes were set or cleared. A change with a higher number overrules it.
+    ShapesSet { number: u64 },
 }
 
 /// What nodes have reported.
@@ -110,6 +112,7 @@ impl fmt::Display for Event {
             Self::Drafted { draft, position, .. } => {
                 write!(formatter, "change {} of draft {draft}", position + 1)
             }
+            Self::ShapesSet { .. } => write!(formatter, "a change of shapes"),
             Self::RulesChanged { .. } => write!(formatter, "a change of rules"),
             Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
             Self::Rewritten { batch, .. } => write!(formatter, "what a purge left of {batch}"),
@@ -158,6 +161,7 @@ impl Catalog {
             Event::Drafted { draft, id, position, saved_ms } => {
                 self.knows_drafted(draft, *id, *position, *saved_ms)
             }
+            Event::ShapesSet { number } => *number <= self.shapes.number,
             Event::RulesChanged { .. } | Event::Purged { .. } => false,
         };
         !is_known && !self.lost.settled.contains(event)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Refusal};
+use crate::{Catalog, Event, Refusal};
 
 /// The SHACL shapes against which a cluster validates its versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,14 @@ impl Catalog {
     /// The standing shapes, if there are any.
     pub fn standing_shapes(&self) -> Option<&StandingShapes> {
         Some(&self.shapes).filter(|it| !it.packed.is_empty())
+    }
+
+    /// The shapes of a backup that tells of these `changes` follow its restore, and make up for every lost change up to theirs.
+    pub(crate) fn settle_lost_shapes(&mut self, changes: &[Event]) {
+        let is_of_shapes = |event: &&Event| matches!(event, Event::ShapesSet { .. });
+        let restored = changes.iter().find(is_of_shapes);
+        let overruled = self.lost.events.iter().filter(is_of_shapes).filter(|lost| Some(*lost) <= restored);
+        Vec::from_iter(overruled.cloned()).into_iter().for_each(|event| self.settle(event));
     }
 
     pub(crate) fn set_shapes(&mut self, shapes: &StandingShapes, is_restored: bool) -> Result<(), Refusal> {

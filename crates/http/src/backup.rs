@@ -39,7 +39,7 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
-    let shapes = validation::to_back_up(&catalog);
+    let shapes = validation::past_shapes(&catalog.shapes);
     let parts =
         backup::history_in_json(node, catalog, |history| history.shapes = shapes).map_err(io::Error::other);
     Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)))
@@ -92,9 +92,9 @@ async fn begin_restore(
     let mut room = HistoryRoom::new(rooms, node.clone());
     let read = spawn_blocking(move || room.read(body).map(|restore| (restore, room)));
     let (restore, room) = read.await.map_err(Problem::internal)??;
-    let api::Restore { backup, last_seen, mut history, accept_data_loss, keep_lost_batches, part, rules } =
+    let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, part, rules } =
         restore;
-    let restore_shapes = validation::to_restore(&reads, history.shapes.take()).await?;
+    let restore_shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
     let (history, mut room) = records.await.map_err(Problem::internal)??;

@@ -61,6 +61,7 @@ pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;
 pub use self::role::Role;
 pub use self::server::{serve, tls_acceptor};
+pub use validation::past_shapes;
 
 fn open_routes() -> Router<Arc<Node>> {
     Router::new()

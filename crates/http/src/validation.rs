@@ -117,9 +117,9 @@ async fn shapes_in(reads: &Reads, request: Request) -> Result<StandingShapes, Pr
 }
 
 /// The shapes for a backup, unless they have never been set.
-pub(crate) fn to_back_up(catalog: &Catalog) -> Option<api::PastShapes> {
-    let &StandingShapes { number, infer, .. } = &catalog.shapes;
-    (number > 0).then(|| api::PastShapes { number, infer, graph: unpack_shapes(&catalog.shapes) })
+pub fn past_shapes(shapes: &StandingShapes) -> Option<api::PastShapes> {
+    let &StandingShapes { number, infer, .. } = shapes;
+    (number > 0).then(|| api::PastShapes { number, infer, graph: unpack_shapes(shapes) })
 }
 
 /// The command that restores the shapes of a backup, if it has any.

@@ -94,7 +94,8 @@ pub fn changes_of(history: &api::History) -> Vec<Event> {
     });
     let purges =
         history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
-    of_rules.chain(purges).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
+    let shapes = history.shapes.iter().map(|it| Event::ShapesSet { number: it.number });
+    of_rules.chain(purges).chain(shapes).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
 }
 
 /// One of those records.

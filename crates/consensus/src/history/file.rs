@@ -9,7 +9,8 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Batch, Catalog, DraftIds, DraftRecord, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId, Version,
+    Batch, Catalog, DraftIds, DraftRecord, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId,
+    StandingShapes, Version,
 };
 
 use super::end::End;
@@ -38,6 +39,8 @@ pub enum Item {
     Draft(Box<DraftRecord>),
     /// Tells of the drafts that have ended.
     Drafts(DraftIds),
+    /// The standing shapes, whenever they are set or cleared.
+    Shapes(StandingShapes),
 }
 
 /// What a history file consists of.
@@ -273,6 +276,7 @@ impl Item {
             Self::Change(event) => !catalog.lacks(event),
             Self::Draft(record) => !catalog.lacks(&record.event()),
             Self::Drafts(_) => true,
+            Self::Shapes(shapes) => shapes.number <= catalog.shapes.number,
             Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
         }
     }
@@ -299,6 +303,7 @@ impl Item {
             }
             Self::Change(event) => vec![event.clone()],
             Self::Draft(record) => vec![record.event()],
+            Self::Shapes(shapes) => vec![Event::ShapesSet { number: shapes.number }],
             Self::Rules(_) | Self::RuleSet(_) | Self::Drafts(_) | Self::Ledger(_) => Vec::new(),
         }
     }
@@ -317,7 +322,8 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
         .then(|| Item::Rules(now.main.rules.clone()));
     let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
     let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
-    let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules);
+    let shapes = (before.shapes.number != now.shapes.number).then(|| Item::Shapes(now.shapes.clone()));
+    let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules).chain(shapes);
     let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));
     let items = items.chain(drafts).chain(now.draft_ids_since(before).map(Item::Drafts));
     items.map(|item| Record { at, item }).collect()

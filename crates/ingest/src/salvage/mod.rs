@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tessera_api as api;
-use tessera_catalog::{Batch, Event, Label, RuleSets, Rules, RulesId, Version};
+use tessera_catalog::{Batch, Event, Label, RuleSets, Rules, RulesId, StandingShapes, Version};
 use tessera_consensus::history;
 use tessera_consensus::history::Item;
 use tessera_consensus::recovery::{Epoch, Rank};
@@ -45,6 +45,8 @@ pub struct Disks {
     after_purge: BTreeSet<(u64, Rank)>,
     /// The groups of voters that nodes with lost history have joined, and so those of the cluster that has gone on.
     joined: BTreeSet<Epoch>,
+    /// The shapes that were set last, on any side of a fork.
+    pub shapes: StandingShapes,
     /// What is damaged or missing in the history files. The chunks of a directory without one are still used.
     pub gaps: Vec<Gap>,
     /// The ids that stand for two contents, each with a directory that knows the one that was passed over.
@@ -98,6 +100,8 @@ impl Disks {
                     Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
                     Item::Draft(record) => disks.drafts.note(at, *record),
                     Item::Drafts(ids) => disks.drafts.ids.push(ids),
+                    Item::Shapes(shapes) if shapes.number > disks.shapes.number => disks.shapes = shapes,
+                    Item::Shapes(_) => {}
                     Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }

@@ -78,6 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let (mut history, count) = (disks.history(&copied)?, copied.len());
+    history.shapes = tessera_http::past_shapes(&disks.shapes);
     let mut chunks = BTreeMap::from_iter(copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)));
     for (draft, its_chunks) in drafts {
         history.drafts.push(draft);
