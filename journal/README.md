@@ -27,6 +27,14 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A segment that opens in constant time, and can grow](segment-container.md)
 - [Writing a segment once](writing-once.md)
 - [A report that costs what the run changed](report-costs.md)
+- [Quads that borrow their triples](borrowed-triples.md)
+- [New terms are numbered by kind and frame](ids-by-frame.md)
+- [The client parses, and sends chunks](sending-chunks.md)
+- [Loading in portions](portions.md)
+- [Tuples as words](tuples-as-words.md)
+- [How many partitions](partition-count.md)
+- [What a night reads when the closure outgrows the memory](night-reads.md)
+- [One cache that evicts](one-cache.md)
 
 ## The engine
 - [Where joins happen, and what to do about hubs](joins-and-hubs.md)
@@ -56,6 +64,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A stored index of periods and prefixes](range-indexes.md)
 - [The engine's rooms, its ports, and why it is not smaller](ports-and-rooms.md)
 - [The upper layer: where its facts lie, and how it follows a change](upper-layer.md)
+- [Searching for reasons, against counting derivations](reasons.md)
+- [Changing the rules without a rebuild](rule-changes.md)
 
 ## Input and rules
 - [Parsing: from text to chunks](parsing.md)
@@ -107,6 +117,9 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [How many nodes](many-nodes.md)
 - [What operators asked for](operators.md)
 - [A million updates](long-histories.md)
+- [Sealing old records, so that a cluster never fills up](sealed-records.md)
+- [Saving small batches in groups](saving-in-groups.md)
+- [Drafts](drafts.md)
 
 ## Reading
 - [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
@@ -130,6 +143,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Saying what a run changed](what-changed.md)
 - [A patch between two versions](diff.md)
 - [Changes that outlast their versions](kept-changes.md)
+- [SHACL: look-ups and queries over a version, and no stored report](shapes.md)
 - [tessera from Python](python.md)
 
 ## The code
