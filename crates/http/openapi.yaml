@@ -569,7 +569,7 @@ paths:
   /admin/rules:
     parameters: [$ref: "#/components/parameters/Turn", $ref: "#/components/parameters/Draft"]
     put:
-      summary: Change the rules from the next version on, which makes the next run a rebuild
+      summary: Change the rules from the next version on
       security: [token: [admin]]
       requestBody:
         required: true

@@ -81,7 +81,7 @@ pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
 pub use rule_sets::{RuleSets, Rules, RulesId};
-pub use runs::{Attempt, Run};
+pub use runs::{Attempt, EarlierRules, Run};
 pub use sequences::Sequences;
 pub use setbacks::Guard;
 pub use shapes::StandingShapes;

@@ -2,7 +2,7 @@
 //!
 //! Invariants: a run has at most one open attempt, and only that can record anything. It ends as soon as one of its
 //! nodes restarts or falls silent. A new leader takes it over, and only that one is heeded. The run's checkpoint follows the current
-//! rules, so any attempt may go on from it. Its first changeset takes back the withdrawn batches.
+//! rules or is on its way to them, so any attempt may go on from it. Its first changeset takes back the withdrawn batches.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use crate::Slot::{Live, Side};
 use crate::refusal::require;
 use crate::{
     AttemptReport, Catalog, Changeset, ClosureFiles, JobId, LayoutId, Loaded, Loading, NodeId, Placement,
-    Refusal, Report, RunState, Slot, planted,
+    Refusal, Report, Rules, RunState, Slot, planted,
 };
 
 /// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
@@ -36,6 +36,19 @@ pub struct Run {
     pub guarded: bool,
     /// The open attempt.
     pub attempt: Option<Arc<Attempt>>,
+    /// If it extends a closure that follows other rules.
+    #[serde(default)]
+    pub earlier_rules: Option<EarlierRules>,
+}
+
+/// What the engine must know of a closure, to take it from its rules to others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierRules {
+    /// The closure's rules.
+    pub rules: Rules,
+    /// The closure's header.
+    #[serde(with = "crate::stored::shared_bytes")]
+    pub header: Arc<[u8]>,
 }
 
 /// One try at finishing a run, on a fixed set of nodes.
@@ -63,7 +76,16 @@ pub struct Attempt {
 
 impl Run {
     pub(crate) fn new(id: u64) -> Self {
-        Self { id, closure: None, round: None, loading: None, setbacks: 0, guarded: false, attempt: None }
+        Self {
+            id,
+            closure: None,
+            round: None,
+            loading: None,
+            setbacks: 0,
+            guarded: false,
+            attempt: None,
+            earlier_rules: None,
+        }
     }
 }
 
@@ -221,15 +243,9 @@ impl Catalog {
         }
     }
 
-    /// What a run can take over from the version that it builds on.
+    /// The closure of the version that a run builds on, whatever its rules.
     pub(crate) fn start_from_version(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
-        self.extensible_version(slot).or_else(|| self.terms_and_quads(slot))
-    }
-
-    /// The closure of that version, unless it follows other rules.
-    pub(crate) fn extensible_version(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
-        let closure = self.main.closures.get(&self.version_to_build_on(slot));
-        closure.filter(|closure| closure.rules == *self.rules_to_apply(slot)).cloned()
+        self.main.closures.get(&self.version_to_build_on(slot)).cloned()
     }
 
     /// What a rebuild can start from in place of the batches: that version without a header. Not if the cluster has
@@ -256,7 +272,10 @@ impl Catalog {
         if slot == Live && (attempt.changesets.len() > 1 || self.next_round(slot) > 0) {
             self.note_setback();
         }
-        self.end_attempt(slot, "a rebuild is cheaper than the deletion, or is due after an upgrade");
+        self.end_attempt(
+            slot,
+            "a rebuild is cheaper than the deletion, or is due after an upgrade or a change of rules",
+        );
         self.restart_as_rebuild(slot);
         Ok(())
     }
@@ -268,7 +287,13 @@ impl Catalog {
     }
 
     /// Throws away what the run has done. Without a `start` it builds from the batches.
-    pub(crate) fn go_back_to(&mut self, slot: Slot, start: Option<Arc<ClosureFiles>>) {
+    pub(crate) fn go_back_to(&mut self, slot: Slot, mut start: Option<Arc<ClosureFiles>>) {
+        let rules = self.rules_to_apply(slot).clone();
+        self.run_mut(slot).earlier_rules =
+            start.as_mut().filter(|it| it.rules != rules).map(|closure| EarlierRules {
+                header: closure.header.clone(),
+                rules: std::mem::replace(&mut Arc::make_mut(closure).rules, rules),
+            });
         let report = self.report_mut(slot);
         (report.rebuild, report.from_batches) =
             (start.as_ref().is_none_or(|it| !it.fixpoint), start.is_none());

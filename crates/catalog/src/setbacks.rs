@@ -38,12 +38,17 @@ impl Catalog {
         if is_lost || (is_held && run.attempt.is_some()) || is_loaded {
             self.set_back("a batch was withdrawn")?;
         }
-        match is_lost {
-            true if self.report_mut(Live).rebuild => self.restart_as_rebuild(Live),
-            true => self.go_back_to(Live, self.extensible_version(Live)),
-            false => {}
+        if is_lost {
+            self.restart();
         }
         Ok(())
+    }
+
+    fn restart(&mut self) {
+        match self.report_mut(Live).rebuild {
+            true => self.restart_as_rebuild(Live),
+            false => self.go_back_to(Live, self.start_from_version(Live)),
+        }
     }
 
     pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
@@ -55,7 +60,7 @@ impl Catalog {
             .is_some_and(|it| it.rules != self.main.rules)
         {
             self.set_back("the rules were changed")?;
-            self.restart_as_rebuild(Live);
+            self.restart();
         }
         Ok(())
     }

@@ -580,21 +580,43 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
         at_ms: 0,
     };
     let run = |rebuild| StartRun { rebuild, at_ms: 0 };
-    let cases = [(16, run(false), false), (8, run(false), true), (16, run(true), true)];
-    for (partitions, start, from_batches) in cases {
+    // (partitions, how the run is started, whether the engine asks for a rebuild, whether that is from the batches)
+    let cases = [
+        (8, run(false), false, false),
+        (16, run(false), true, false),
+        (8, run(false), true, true),
+        (16, run(true), false, true),
+    ];
+    for (partitions, start, gives_way, from_batches) in cases {
         let mut catalog = running();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]; partitions] };
         let attempt =
             |run, afresh| StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 };
         let publish = Publish { term: 0, attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 };
         let version = [attempt(1, true), checkpoint_of(JobId(4), true, &[0, 1]), publish];
-        // The second change sets the run back.
-        for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false), set_rules("b")]) {
+        for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false)]) {
             catalog.apply(&command).unwrap();
         }
+        if gives_way {
+            catalog
+                .apply(&TurnToRebuild { term: 0, attempt: catalog.attempt(Slot::Live).unwrap().id })
+                .unwrap();
+            catalog.apply(&attempt(2, false)).unwrap();
+        }
+        // The second change sets the run back.
+        catalog.apply(&set_rules("b")).unwrap();
+        let (is_rebuild, earlier) =
+            (gives_way || from_batches, catalog.run(Slot::Live).unwrap().earlier_rules.clone());
+        assert_eq!(
+            earlier.map(|it| it.rules),
+            (!is_rebuild).then(|| catalog.rules_of(catalog.latest()).clone())
+        );
         let (report, has_start) =
             (&catalog.reports[&2], catalog.main.run.as_ref().unwrap().closure.is_some());
-        assert_eq!((report.rebuild, report.from_batches, has_start), (true, from_batches, !from_batches));
+        assert_eq!(
+            (report.rebuild, report.from_batches, has_start),
+            (is_rebuild, from_batches, !from_batches)
+        );
     }
 }
 

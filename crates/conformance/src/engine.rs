@@ -8,7 +8,8 @@ use std::thread;
 
 use fastrand::Rng;
 use tessera_engine::{
-    Changeset, Execution, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd, Statistics, Tuning,
+    Changeset, EarlierRules, Execution, Grid, Header, Host, HostError, Neighbour, Peers, RoundEnd,
+    Statistics, Tuning,
 };
 use tessera_query::{Closure, Form};
 use tessera_rdf::{Chunk, PackedChunk};
@@ -28,6 +29,8 @@ pub struct Checkpoint {
     pub changesets: usize,
     /// What the round that it ends did.
     pub statistics: Statistics,
+    /// The rules that the closure followed when the run began, if they have been changed.
+    pub earlier_rules: Option<EarlierRules>,
 }
 
 impl Checkpoint {
@@ -38,6 +41,16 @@ impl Checkpoint {
             partitions: (0..partitions).map(|index| Partition::new(index, Vec::new())).collect(),
             changesets: 0,
             statistics: Statistics::default(),
+            earlier_rules: None,
+        }
+    }
+
+    /// This finished closure, which follows the `rules`, as the start of a run under others.
+    #[must_use]
+    pub fn leaving(&self, rules: RuleSet) -> Self {
+        Self {
+            earlier_rules: Some(EarlierRules { rules, generation: self.header.generation }),
+            ..self.clone()
         }
     }
 
@@ -141,6 +154,7 @@ impl Setting {
         let mut rng = Rng::with_seed(self.placement);
         let execution = Execution {
             rules: rules.clone(),
+            earlier_rules: start.earlier_rules.clone(),
             start: start.header.clone(),
             first_round: 1,
             workers: self.workers / self.processes,
@@ -163,6 +177,7 @@ impl Setting {
                 partitions,
                 changesets: *changesets,
                 statistics,
+                earlier_rules: start.earlier_rules.clone(),
             });
         }
         Ok(checkpoints)

@@ -11,6 +11,8 @@ mod limits;
 mod ontology;
 #[path = "graphs/reports.rs"]
 mod reports;
+#[path = "graphs/rule_changes.rs"]
+mod rule_changes;
 #[path = "graphs/upper.rs"]
 mod upper;
 #[path = "graphs/waiting.rs"]
@@ -90,19 +92,8 @@ fn check_nights_under(
         }
         let earlier = Some(closure.clone()).filter(|it| it.header.generation > 0);
         let asserted = Case { increments: vec![Vec::from_iter(union(&history.replay()))], ..case.clone() };
-        let mut changesets = in_portions(history.changeset(), case.seed + night as u64);
-        let setting = loop {
-            let setting = draw(case, &mut rng);
-            let mut checkpoints = setting.run_changesets(&rules, &closure, &changesets)?;
-            let last = checkpoints.len() - 1;
-            let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
-            closure = checkpoints.swap_remove(kept);
-            changesets.drain(..closure.changesets);
-            if kept == last {
-                break setting;
-            }
-        };
-        merge_some_segments(&mut closure, &mut rng);
+        let changesets = in_portions(history.changeset(), case.seed + night as u64);
+        let setting = run_night(&rules, &mut closure, changesets, |rng| draw(case, rng), &mut rng)?;
         assert_eq!(dataset(&closure), history.replay(), "night {night}");
         check(&asserted, &setting, &closure).map_err(|error| format!("night {night}: {error}"))?;
         match earlier {
@@ -123,6 +114,28 @@ fn in_portions((changeset, mut chunks): (Changeset, Vec<Chunk>), seed: u64) -> V
     }
     portions.push((changeset, chunks));
     portions
+}
+
+/// Takes the `closure` through the `changesets`, in executions that may end after any round. Returns the last one's setting.
+fn run_night(
+    rules: &RuleSet,
+    closure: &mut Checkpoint,
+    mut changesets: Vec<(Changeset, Vec<Chunk>)>,
+    draw: impl Fn(&mut Rng) -> Setting,
+    rng: &mut Rng,
+) -> Result<Setting, String> {
+    loop {
+        let setting = draw(rng);
+        let mut checkpoints = setting.run_changesets(rules, closure, &changesets)?;
+        let last = checkpoints.len() - 1;
+        let kept = if rng.u8(..3) == 0 { rng.usize(..=last) } else { last };
+        *closure = checkpoints.swap_remove(kept);
+        changesets.drain(..closure.changesets);
+        if kept == last {
+            merge_some_segments(closure, rng);
+            return Ok(setting);
+        }
+    }
 }
 
 fn check_history(case: &Case) -> Result<(), String> {

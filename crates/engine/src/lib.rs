@@ -31,8 +31,8 @@ mod worker;
 
 pub use dataflow::{Grid, Hop, Neighbour};
 pub use execution::{
-    Changeset, Error, Execution, Header, Host, HostError, Phases, RoundEnd, RuleStatistics, Statistics,
-    Tuning, UpperProgress,
+    Changeset, EarlierRules, Error, Execution, Header, Host, HostError, Phases, RoundEnd, RuleStatistics,
+    Statistics, Tuning, UpperProgress,
 };
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;

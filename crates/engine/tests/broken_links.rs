@@ -79,6 +79,7 @@ fn a_process_whose_row_and_column_both_break_at_the_end_does_not_abort() {
         }
     }
     let execution = &Execution {
+        earlier_rules: None,
         rules: Default::default(),
         start: Header::empty(4),
         first_round: 0,

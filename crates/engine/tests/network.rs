@@ -85,6 +85,7 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
         sockets[b].insert((Hop::Column, a), ends.1);
     }
     let execution = &Execution {
+        earlier_rules: None,
         rules: owl_horst(),
         start: Header::empty(PARTITIONS),
         first_round: 0,
@@ -161,6 +162,7 @@ fn a_process_that_fails_tells_why_and_leaves_its_transport_running() {
         print(panic);
     }));
     let execution = Execution {
+        earlier_rules: None,
         rules: owl_horst(),
         start: Header::empty(PARTITIONS),
         first_round: 0,

@@ -81,16 +81,23 @@ pub struct RuleSet {
 
 impl RuleSet {
     /// Statistics name rules by position: first the lower layer's `rules`, then the upper layer's, and last its `DATA`, which
-    /// has this one.
+    /// has this one. Beyond it are the rules that a run takes out of the closure.
     pub fn position_of_data(&self) -> usize {
         self.rules.len() + self.upper.strata.iter().map(Vec::len).sum::<usize>()
     }
 
     /// The name of the rule at a [position](Self::position_of_data).
     pub fn name(&self, position: usize) -> &str {
+        let other = || if position > self.position_of_data() { "removed rules" } else { "DATA" };
         let upper =
-            || self.upper.rules().nth(position - self.rules.len()).map_or("DATA", |(_, rule)| &rule.name);
+            || self.upper.rules().nth(position - self.rules.len()).map_or_else(other, |(_, rule)| &rule.name);
         self.rules.get(position).map_or_else(upper, |rule| &rule.name)
+    }
+
+    /// Whether loading and merging store the same triples under both. Only then can a closure go from one to the other without a rebuild.
+    pub fn stores_like(&self, other: &Self) -> bool {
+        let traits = |rules: &Self| (rules.equality, rules.reads_asserted(), rules.equal_iris());
+        traits(self) == traits(other)
     }
 
     /// Whether the relation [`ASSERTED`](crate::ASSERTED) must be filled. That is never so with `equality`.

@@ -1,7 +1,8 @@
 //! The engine's header as the catalog keeps it.
 //!
 //! A night takes it for granted that the closure it extends is what this build would have made. So the header ends with the edition
-//! of the reasoning, and a closure of another edition is rebuilt instead. Release 0.2 wrote none.
+//! of the reasoning, and a closure of another edition is rebuilt instead. Release 0.2 wrote none. The fields that release 0.3 lacked
+//! follow the edition.
 
 use tessera_engine::Header;
 
@@ -11,12 +12,17 @@ use crate::calls::Fault;
 const EDITION: u8 = 2;
 
 pub fn encode(header: &Header) -> Vec<u8> {
-    postcard::to_stdvec(&(header, EDITION)).expect("a vector takes any header")
+    postcard::to_stdvec(&(header, EDITION, &header.upper.relations)).expect("a vector takes any header")
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Header, Fault> {
-    match postcard::take_from_bytes(bytes) {
+    match postcard::take_from_bytes::<Header>(bytes) {
         Ok((header, [EDITION])) => Ok(header),
+        Ok((mut header, [EDITION, relations @ ..])) => {
+            header.upper.relations =
+                postcard::from_bytes(relations).map_err(|it| Fault::Stopped(it.to_string()))?;
+            Ok(header)
+        }
         Ok(_) => Err(Fault::NeedsRebuild),
         Err(error) => Err(Fault::Stopped(error.to_string())),
     }
@@ -24,7 +30,9 @@ pub fn decode(bytes: &[u8]) -> Result<Header, Fault> {
 
 #[test]
 fn a_closure_of_release_0_2_is_not_extended() {
-    let header = Header::empty(3);
+    let mut header = Header::empty(3);
+    assert_eq!(decode(&postcard::to_stdvec(&(&header, EDITION)).unwrap()), Ok(header.clone()));
+    header.upper.relations = vec![4, 0, 7];
     assert_eq!(decode(&encode(&header)), Ok(header.clone()));
     assert_eq!(decode(&postcard::to_stdvec(&header).unwrap()), Err(Fault::NeedsRebuild));
 }

@@ -30,6 +30,8 @@ pub struct AttemptSpec {
     /// The position of this process in `members`.
     pub process: usize,
     pub rules: Rules,
+    /// As in the engine's [`EarlierRules`](tessera_engine::EarlierRules).
+    pub earlier_rules: Option<(Rules, u64)>,
     pub start: Header,
     pub first_round: u32,
     /// Whether the run computes its closure anew, in this attempt or since an earlier one.

@@ -56,6 +56,10 @@ pub struct UpperProgress {
     pub aliases: Vec<(usize, Id)>,
     /// Where it is, while the lower layer is complete and this one is not.
     pub next: Option<UpperPosition>,
+    /// The numbers under which its internal relations are stored, if a change of rules has moved them. Further relations count on
+    /// from the last of these. It is newer than the header's encoding, so whoever stores a header writes it afterwards.
+    #[serde(skip)]
+    pub relations: Vec<u32>,
 }
 
 /// What the upper layer does next.

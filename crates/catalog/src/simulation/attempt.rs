@@ -77,7 +77,10 @@ impl Members {
         if world.has_faults() && world.one_in(8) {
             return Err(Fault::Stopped("for no reason".into()));
         }
-        let is_new = self.start.checkpointed(self.slot).header.is_empty();
+        if self.changes_rules() && world.one_in(3) {
+            return Err(Fault::NeedsRebuild);
+        }
+        let is_new = self.changes_rules() || self.start.checkpointed(self.slot).header.is_empty();
         if is_new {
             let loaded = facts.iter().filter(|fact| fact.depth == 0);
             delta = loaded.map(|fact| Fact { rules, ..fact.clone() }).collect();
@@ -145,6 +148,11 @@ impl Members {
         Some(with_draft)
     }
 
+    /// Whether the next round does. It is as if every change of rules touched every fact.
+    fn changes_rules(&self) -> bool {
+        self.round == 0 && self.start.run(self.slot).unwrap().earlier_rules.is_some()
+    }
+
     /// A round that never ends, and takes ever more of each member's disk.
     async fn explode(&self) {
         let mut disk = DiskUse { run_bytes: 0, room_bytes: 1 << 30 };
@@ -199,7 +207,9 @@ impl Members {
         let is_first = self.round == 0 && self.start.checkpointed(self.slot).header.is_empty();
         let mut changed = BTreeSet::from_iter(self.bundled.iter().map(|fact| fact.partition));
         changed.retain(|_| new.is_empty() || self.world.one_in(2));
-        changed.extend((0..self.lists.len()).filter(|_| is_first || !self.forgotten.is_empty()));
+        changed.extend(
+            (0..self.lists.len()).filter(|_| is_first || self.changes_rules() || !self.forgotten.is_empty()),
+        );
         let changes = Vec::from_iter(changed.into_iter().map(|partition| self.write(partition)));
         self.forgotten.clear();
         for member in self.members.clone() {

@@ -27,7 +27,7 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Change the rules from the next version on, which makes its run a rebuild
+    /// Change the rules from the next version on
     Rules {
         /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or .n3 or .srl files
         #[arg(required = true)]

@@ -68,6 +68,46 @@ fn a_crash_in_the_middle_of_a_deletion_costs_few_rounds() {
     }
 }
 
+/// Each layer has a rule that spreads a class along a path, a step in each round. The change turns both round.
+#[test]
+fn a_change_of_rules_needs_no_rebuild_whichever_round_a_node_crashes_in() {
+    let (mut site, mut ends) = (Site::start(3), ["?x", "?y"]);
+    let path = (0..6).map(|it| format!("<e:{it}> <e:to> <e:{}> .\n", it + 1));
+    let input = String::from_iter(path.chain([format!("<e:3> {TYPE} <e:On> .\n")]));
+    let files = ["input.nt", "lower.n3", "upper.srl"].map(|it| site.copy_of("rules").with_file_name(it));
+    let [data, lower, upper] = files.each_ref().map(|it| it.to_str().unwrap());
+    fs::write(data, &input).unwrap();
+    site.save("base", input.as_bytes());
+    for (version, round) in (1..).zip([None, Some(2), Some(5), None]) {
+        ends.reverse();
+        let [from, to] = ends;
+        fs::write(lower, format!("{{ {from} a <e:On> . ?x <e:to> ?y }} => {{ {to} a <e:On> }} .")).unwrap();
+        let rules = format!(
+            "RULE {{ {from} a <e:Last> }} WHERE {{ {from} a <e:On> NOT {{ ?x <e:to> ?y }} }}
+             RULE {{ <e:all> <e:last> ?n }} WHERE {{ GROUP {{ ?x a <e:On> }} [ ?n := MAX(?x) ] }}"
+        );
+        fs::write(upper, rules).unwrap();
+        site.tessera(&["admin", "rules", "owl-horst", lower, upper]);
+        round
+            .iter()
+            .for_each(|it| _ = restart_a_member(&mut site, (FAILPOINTS, &format!("round-{it}=crash"))));
+        let run = site.start_run(false);
+        if round.is_some() {
+            let crashed = await_failpoint(&site);
+            site.wait_for_exit(crashed);
+            site.start_all();
+        }
+        let report = site.await_publication(run);
+        assert!(version == 1 || (!report.rebuild && report.rounds[0].retired > 0), "{report:?}");
+        let sets = ["--rules", "owl-horst", "--rules", lower, "--rules", upper];
+        let expected = site.tessera(&[&["reference", "--canonical", data], &sets[..]].concat());
+        assert_eq!(site.export(version), sorted_lines(&expected), "version {version}");
+        site.wait_ready();
+    }
+    site.await_full_copies();
+    site.tessera(&["verify"]);
+}
+
 /// All 2,000 things lose 300 classes with one link.
 #[test]
 fn a_deletion_that_takes_most_of_the_closure_turns_to_a_rebuild() {

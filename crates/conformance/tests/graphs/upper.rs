@@ -12,7 +12,7 @@ fn the_upper_layer_follows_a_history() {
 }
 
 /// Rules that are seldom drawn, on the same data.
-fn seldom_stratified(seed: u64) -> Case {
+pub fn seldom_stratified(seed: u64) -> Case {
     let (mut case, mut rng) = (Case::random_stratified(seed), Rng::with_seed(seed));
     let rules = [
         "?x <p:l1> ?y } WHERE { ?x <p:l0> ?y",
@@ -40,7 +40,7 @@ fn the_upper_layer_follows_a_history_under_seldom_rules() {
 }
 
 /// The rules of a tangle, as far as they can be, in the upper layer. Some edges count only while a node is not on.
-fn tangled_above(seed: u64) -> Case {
+pub fn tangled_above(seed: u64) -> Case {
     let mut case = tangled(seed);
     case.rules.retain(|rule| !rule.contains("helper:a") && !rule.contains("?x = ?y"));
     for (number, rule) in case.rules.iter_mut().enumerate() {
@@ -67,7 +67,7 @@ fn check_restless_history(case: &Case) -> Result<(), String> {
 }
 
 /// A tangle under rules that conclude the same few predicates in several strata, some of them by recursion.
-fn with_shared_conclusions(seed: u64) -> Case {
+pub fn with_shared_conclusions(seed: u64) -> Case {
     let (mut case, mut rng) = (tangled(seed), Rng::with_seed(!seed));
     case.rules.retain(|rule| rule == "equality");
     // Whoever negates the first of these is in the second stratum at least, and so on.
@@ -171,7 +171,7 @@ fn a_group_counts_each_member_once_among_hubs() {
 }
 
 /// The data equates the blank nodes that rules make with each other, and with constants that rules of lower strata name.
-fn with_named_nodes(seed: u64) -> Case {
+pub fn with_named_nodes(seed: u64) -> Case {
     let (mut case, mut rng) = (tangled(seed), Rng::with_seed(!seed));
     let rules = [
         "?x a <t:Keyed> } WHERE { ?x <t:by> ?y",

@@ -22,8 +22,10 @@ pub use self::{
 /// `tuning`.
 #[derive(Clone, Debug)]
 pub struct Execution {
-    /// The rules, which must be those that the closure was begun with.
+    /// The rules that the closure is to follow.
     pub rules: RuleSet,
+    /// If its last fixpoint before this run followed others. Every execution of that run must be given the same.
+    pub earlier_rules: Option<EarlierRules>,
     /// Where to start: nothing, a finished closure, or a checkpoint.
     pub start: Header,
     /// What to call the first round.
@@ -34,6 +36,15 @@ pub struct Execution {
     pub owners: Vec<usize>,
     /// Limits that change the speed and the memory needed, but never the closure.
     pub tuning: Tuning,
+}
+
+/// The rules that a closure followed before they were changed.
+#[derive(Clone, Debug)]
+pub struct EarlierRules {
+    /// Those rules.
+    pub rules: RuleSet,
+    /// The generation of the last fixpoint under them.
+    pub generation: u64,
 }
 
 /// One worker's share of the memory.
@@ -75,6 +86,12 @@ const SCHEMA_ENTRY_BYTES: u64 = 256;
 const LINK_BYTES: u64 = 256;
 
 impl Execution {
+    /// How many [positions](RuleSet::position_of_data) its rules have, with those that it removes.
+    pub(crate) fn rule_positions(&self) -> usize {
+        let sets = self.earlier_rules.iter().map(|it| &it.rules).chain([&self.rules]);
+        sets.map(|rules| rules.position_of_data() + 1).sum()
+    }
+
     pub(crate) fn partitions_of(&self, worker: usize) -> impl Iterator<Item = usize> {
         (0..self.owners.len()).filter(move |&partition| self.owners[partition] == worker)
     }

@@ -48,6 +48,26 @@ impl Constants {
         positions.into_iter().filter(|&it| self.is_alias(it)).map(|it| (it, self.ids[it])).collect()
     }
 
+    /// Makes these `texts` constants too, from the next numbering on.
+    pub fn extend<'t>(&mut self, texts: impl IntoIterator<Item = &'t str>) {
+        texts.into_iter().for_each(|text| _ = self.position(text));
+    }
+
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        self.texts.iter().map(String::as_str)
+    }
+
+    /// The position here of the constant that `other` has at this one.
+    pub fn translate(&self, position: usize, other: &Self) -> Option<usize> {
+        self.positions.get(other.texts.get(position)?).copied()
+    }
+
+    /// Takes the ids and the representatives from `other`, which has all these constants.
+    pub fn set_as_in(&mut self, other: &Self) {
+        let positions = self.texts.iter().map(|text| other.positions[text]);
+        self.set(positions.map(|it| (other.written[it], other.ids[it])).collect());
+    }
+
     pub fn terms(&self) -> Terms {
         let mut terms = Terms::default();
         self.texts.iter().for_each(|text| terms.push(text.as_bytes()));

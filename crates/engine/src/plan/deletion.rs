@@ -19,11 +19,21 @@ impl Joins {
     ///
     /// They leave out tests that two terms differ. Terms that differed when the rule fired may have been merged since.
     pub fn overdeleting(program: &Program) -> Self {
+        Self::lenient(program, None)
+    }
+
+    /// The same for the rules that are being removed. These joins are to be run over all triples.
+    pub fn of_removed_rules(program: &Program) -> Self {
+        Self::lenient(program, Some(&program.removed))
+    }
+
+    fn lenient(program: &Program, only: Option<&BTreeSet<usize>>) -> Self {
         let mut joins = Self::default();
         for (template, mut rows) in program.tables() {
+            rows.retain(|row| only.is_none_or(|rules| rules.contains(&table::rule_of(row))));
             let mut lenient = Template { shape: Shape::Plain, ..template.clone() };
             lenient.conditions.retain(|condition| !matches!(condition, Condition::Different(..)));
-            if !template.schema.is_empty() && !rows.is_empty() {
+            if only.is_none() && !template.schema.is_empty() && !rows.is_empty() {
                 let constants = template.constant_rows(&program.constants).map(Row::from).collect();
                 let schema = template.data.len()..template.data.len() + template.schema.len();
                 joins.push(lenient.without_schema(), vec![(constants, Strategy::Plain)], schema);
@@ -67,6 +77,7 @@ impl Joins {
         let mut joins = Self::default();
         (joins.limits_births, joins.takes_younger) = (true, true);
         for (position, (template, mut rows)) in program.tables().enumerate() {
+            rows.retain(|row| !program.removed.contains(&table::rule_of(row)));
             let (all, has_alias) = (rows.len(), template.mentions_an_alias(&program.constants));
             rows.retain(|row| !has_alias && table::is_asserted(&template, row, schema));
             left_out.extend(

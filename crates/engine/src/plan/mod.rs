@@ -9,6 +9,7 @@
 //!
 //! Every worker has the same broadcast tables, counts and degrees, and so makes the same plans.
 
+mod change;
 mod compile;
 mod constants;
 mod deletion;
@@ -25,6 +26,7 @@ mod template;
 mod upper;
 
 pub(crate) use self::{
+    change::RuleChange,
     constants::Constants,
     joins::{Joins, Task},
     planner::{Planner, questions_for},

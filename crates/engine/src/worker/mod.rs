@@ -8,6 +8,7 @@
 //! Each decision here rests on data that is the same on all workers, so all take the same path.
 
 mod launch;
+mod rule_change;
 mod solo;
 mod steps;
 mod tables;
@@ -15,7 +16,7 @@ mod waiting;
 
 use std::{mem, sync::Mutex, time::Instant};
 
-use tessera_store::Id;
+use tessera_store::{Id, SortedRun};
 
 use self::tables::Tables;
 pub use self::{
@@ -69,6 +70,7 @@ pub(crate) struct Worker<'a> {
     store: Store<'a>,
     replicated: Replicated,
     program: Program,
+    pending: Option<rule_change::PendingChange>,
     degrees: Degrees,
     doubling: Doubling,
     run_ahead: RunAhead,
@@ -102,9 +104,15 @@ impl<'a> Worker<'a> {
         let whole = Store::open(execution, exchange.index(), host)?;
         // While a deletion retires triples, the rules keep to the closure as it was before.
         let store = whole.as_of(whole.deleting_from.unwrap_or(whole.generation));
+        let kept = kept.filter(|_| execution.earlier_rules.is_none());
         let lacks_rows = whole.generation > 0 && kept.is_none();
-        let Tables { replicated, program, degrees, sent } =
-            kept.unwrap_or_else(|| Tables::new(&store, &mut exchange));
+        let (Tables { replicated, program, degrees, sent }, pending) = match kept {
+            Some(tables) => (tables, None),
+            None => {
+                let (program, pending) = rule_change::first_program(execution)?;
+                (Tables::new(program, &store, &mut exchange), pending)
+            }
+        };
         let first_triples = replicated.cardinalities.total.all();
         let allowance = Allowance::new(InputSize::default(), &store, &replicated.cardinalities);
         let (doubling, run_ahead, statistics) = Default::default();
@@ -117,6 +125,7 @@ impl<'a> Worker<'a> {
             store,
             replicated,
             program,
+            pending,
             degrees,
             doubling,
             run_ahead,
@@ -149,26 +158,25 @@ impl<'a> Worker<'a> {
 
     /// Runs rounds until there is a fixpoint and no more input.
     fn run_changesets(&mut self) -> Result<(), Error> {
+        self.pending.iter().for_each(|it| it.lend_constants(&mut self.program));
         self.resume()?;
         for number in 0.. {
             let changeset = self.shared.open_changeset(number, self.host)?;
             // Even with no input, a new closure needs a first round: rules may have empty bodies.
-            if changeset.is_none() && self.store.generation > 0 {
+            if changeset.is_none() && self.store.generation > 0 && self.pending.is_none() {
                 break;
             }
             self.started = Instant::now();
             let candidates = match self.timed(LOAD, |worker| worker.load(changeset))? {
-                Loaded::Gained(candidates) => candidates,
                 Loaded::Partly => {
                     self.end_round(false)?;
                     continue;
                 }
-                Loaded::Lost { triples, on_all_workers } => {
-                    let deletion =
-                        self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
-                    let lost = self.lend(LOAD, |it| deletion.start(&triples, it))?;
-                    self.retract(deletion, lost)?
+                Loaded::Gained(candidates) if self.program.removed.is_empty() => candidates,
+                Loaded::Gained(_) => {
+                    self.delete(&Vec::from_iter(self.store.stored().map(|_| SortedRun::default())), 0)?
                 }
+                Loaded::Lost { triples, on_all_workers } => self.delete(&triples, on_all_workers)?,
             };
             self.derive(candidates)?;
             self.is_first_changeset = false;
@@ -191,6 +199,14 @@ impl<'a> Worker<'a> {
         self.derive(candidates)
     }
 
+    /// Takes back the `lost` triples of each partition, and the rules that are being removed.
+    fn delete(&mut self, lost: &[SortedRun], on_all_workers: u64) -> Result<Candidates, Error> {
+        let columns = self.pending.as_ref().map_or(Vec::new(), |it| it.change.lost_columns.clone());
+        let mut deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
+        let first = self.lend(LOAD, |it| deletion.start(&columns, lost, it))?;
+        self.retract(deletion, first)
+    }
+
     /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again.
     fn retract(&mut self, mut deletion: Deletion, mut next: Retirements) -> Result<Candidates, Error> {
         loop {
@@ -208,6 +224,7 @@ impl<'a> Worker<'a> {
 
     /// Rounds that add triples, until the fixpoint.
     fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
+        self.timed(UPKEEP, Self::change_rules);
         loop {
             self.begin_delta();
             let inserted = self.timed(INSERT, |it| it.insert(candidates));
@@ -225,7 +242,9 @@ impl<'a> Worker<'a> {
 
     /// Brings the upper layer up to date, if there is one, and ends the last round. Steps that change little share a round.
     fn follow_with_upper_layer(&mut self) -> Result<(), Error> {
-        if !self.execution.rules.upper.is_empty() {
+        if !self.execution.rules.upper.is_empty()
+            || Upper::earlier_rules(&self.upper, self.execution).is_some()
+        {
             let (mut progress, mut saved) =
                 (mem::take(&mut self.upper), self.replicated.cardinalities.total.all());
             let may_give_way = self.is_first_changeset;

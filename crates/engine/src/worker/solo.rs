@@ -54,6 +54,7 @@ impl StoredClosure {
         let owners = (0..self.partitions.len()).map(|partition| partition % workers).collect();
         let execution = Execution {
             rules: rules.clone(),
+            earlier_rules: None,
             start: self.header.clone(),
             first_round: 0,
             workers,

@@ -25,9 +25,14 @@ impl Worker<'_> {
         drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
         self.program.forget_schema();
         self.update_program();
-        let closed = self.program.equivalences().into_iter().filter(|it| it.was_closed);
-        self.program.set_closed(closed.map(|it| it.predicate).collect());
+        self.keep_closed(self.program.closed().to_vec());
         Ok(())
+    }
+
+    /// Of the predicates that were `closed`, those stay so that are still equivalences.
+    pub(super) fn keep_closed(&mut self, closed: Vec<Id>) {
+        let equivalences = self.program.equivalences().into_iter().map(|it| it.predicate);
+        self.program.set_closed(equivalences.filter(|it| closed.contains(it)).collect());
     }
 
     /// Returns the candidates that the rules derive from the delta.

@@ -20,7 +20,7 @@ pub(super) struct Tables {
 
 impl Tables {
     /// Counts the closure. The rules' tables have no rows yet.
-    pub fn new(store: &Store, exchange: &mut Exchange) -> Self {
+    pub fn new(program: Program, store: &Store, exchange: &mut Exchange) -> Self {
         let execution = store.execution;
         let cardinalities = match store.generation {
             0 => Cardinalities::default(),
@@ -28,7 +28,7 @@ impl Tables {
         };
         Self {
             replicated: Replicated { cardinalities, broadcast: Broadcast::new(execution) },
-            program: Program::new(&execution.rules, execution.owners.len()),
+            program,
             degrees: Degrees::default(),
             sent: SentFilter::default(),
         }

@@ -105,6 +105,7 @@ impl Resident<'_> {
         tessera_store::set_cache_room(spec.cache_bytes());
         let execution = Execution {
             rules: self.rules.clone(),
+            earlier_rules: earlier_rules(&spec, &self.rules)?,
             start: spec.start.clone(),
             first_round: spec.first_round,
             workers: spec.workers,
@@ -141,6 +142,13 @@ impl Resident<'_> {
         };
         self.prepare(spec).unwrap_or_else(|fault| fail(self.parent, fault))
     }
+}
+
+/// The earlier rules may be some that only an earlier release accepted.
+fn earlier_rules(spec: &AttemptSpec, later: &RuleSet) -> Result<Option<tessera_engine::EarlierRules>, Fault> {
+    let Some((files, generation)) = spec.earlier_rules.clone() else { return Ok(None) };
+    let rules = RuleSet::parse(&files).ok().filter(|it| it.stores_like(later)).ok_or(Fault::NeedsRebuild)?;
+    Ok(Some(tessera_engine::EarlierRules { rules, generation }))
 }
 
 fn reason(spec: AttemptSpec, parent: &Parent) -> Result<(), Fault> {

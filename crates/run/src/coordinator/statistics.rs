@@ -28,7 +28,7 @@ pub struct AttemptStatistics {
     /// If an earlier leader has recorded checkpoints of the attempt: the last round of those, and how many members will report it
     /// with their costs so far.
     inherited: Option<(u32, usize)>,
-    /// The names of the rules, as the engine numbers them.
+    /// The names of the rules, as the engine numbers them. The last is for all that are being removed.
     rules: Vec<String>,
     waiting: BTreeMap<u32, BTreeMap<NodeId, Costs>>,
     /// The last round that was accounted for, whose checkpoint may have to be proposed again.
@@ -55,7 +55,7 @@ impl AttemptStatistics {
             names: Names::new(),
             efforts: BTreeMap::new(),
             started: Instant::now(),
-            rules: (0..=rules.position_of_data()).map(|rule| rules.name(rule).to_owned()).collect(),
+            rules: (0..=rules.position_of_data() + 1).map(|rule| rules.name(rule).to_owned()).collect(),
             waiting: BTreeMap::new(),
             last: None,
             work: BTreeMap::new(),
@@ -102,7 +102,8 @@ impl AttemptStatistics {
         let counts = |(rule, RuleStatistics { derived, work, seconds }): (&str, _)| {
             (rule.to_owned(), RuleCounts { derived, work, micros: (seconds * 1e6) as u64 })
         };
-        checkpoint.by_rule = statistics.by_rule(|rule| &self.rules[rule]).map(counts).collect();
+        checkpoint.by_rule =
+            statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts).collect();
         (self.last, self.straggler) = (Some((round, statistics)), self.find_straggler());
     }
 

@@ -40,6 +40,10 @@ pub fn prepare(
         header => crate::header::decode(header)?,
     };
     start.fixpoint |= planted("resume-without-delta");
+    let earlier_rules = match catalog.run(slot).and_then(|run| run.earlier_rules.as_ref()) {
+        Some(earlier) => Some((earlier.rules.clone(), crate::header::decode(&earlier.header)?.generation)),
+        None => None,
+    };
     Ok(AttemptSpec {
         config: node.config.clone(),
         memory_bytes,
@@ -53,6 +57,7 @@ pub fn prepare(
             .collect(),
         process: process_of(member),
         rules: closure.rules.clone(),
+        earlier_rules,
         start,
         first_round: catalog.next_round(slot),
         is_rebuild: catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild),

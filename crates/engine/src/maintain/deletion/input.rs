@@ -26,8 +26,13 @@ const SUBJECTS: Channel<Vec<(Id, Id)>> = Channel::new("subjects of retired tripl
 /// Predicates, each with a subject, whose asserted triples are wanted.
 const WRITTEN: Channel<Vec<(Id, Id)>> = Channel::new("terms as they may have been written");
 
-/// The retirements of the triples that each of this worker's partitions found to be `lost`.
-pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
+/// Adds to the `retirements` the triples that each of this worker's partitions found to be `lost`, and all those of some `columns`.
+pub(super) fn retract(
+    lost: &[SortedRun],
+    columns: &[Id],
+    retirements: &mut Retirements,
+    worker: &mut Context,
+) {
     let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|it| Outbox::new(it, worker.exchange));
     let (lost, layout) = (Vec::from_iter(lost.iter().map(std::slice::from_ref)), worker.store.layout.clone());
     with_representatives(&lost, worker, |[subject, predicate, object], exchange| {
@@ -38,11 +43,13 @@ pub(super) fn retract(lost: &[SortedRun], worker: &mut Context) -> Retirements {
             as_stored.push(exchange, layout.decider(stored), stored);
         }
     });
+    for mut reader in worker.store.stored().map(|stored| stored.stored_reader(Order::BySubject)) {
+        let mut send = |it: Entry| as_written.push(worker.exchange, layout.decider(it), it.bare());
+        columns.iter().for_each(|&column| reader.for_each(Span::predicate(column), &mut send));
+    }
     let (lost, unspared) = worker.exchange.complete((as_written, as_stored));
-    let mut retirements = Retirements::none(worker.store);
     retirements.receive(unspared, worker);
     retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
-    retirements
 }
 
 /// Adds to the `candidates` the asserted triples that the `retired` ones stood for in the closure `before`, and what the

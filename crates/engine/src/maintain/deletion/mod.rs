@@ -1,6 +1,6 @@
-//! Takes back what followed from the triples that have left the input, by deleting too much and rederiving.
+//! Takes back what followed from the triples that have left the input, and from removed rules, by deleting too much and rederiving.
 //!
-//! 1. The changeset's first round retires the triples that lost their last graph.
+//! 1. The changeset's first round retires the triples that lost their last graph, and judges all that removed rules derive.
 //! 2. Each further round joins what the last one retired with the closure as it was before the changeset. What that derives is
 //!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care.
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
@@ -21,7 +21,7 @@ mod terms;
 use std::mem;
 
 use tessera_failpoints::planted;
-use tessera_store::SortedRun;
+use tessera_store::{Id, SortedRun};
 
 use self::{
     cliques::Dissolved,
@@ -72,10 +72,30 @@ impl<'a> Deletion<'a> {
         }
     }
 
-    /// What has to go first: the triples that each of this worker's partitions found to be `lost`.
-    pub fn start(&self, lost: &[SortedRun], worker: &mut Context) -> Result<Retirements, Error> {
+    /// What has to go first: the triples that each of this worker's partitions found to be `lost`, and what rested on removed rules.
+    pub fn start(
+        &mut self,
+        lost_columns: &[Id],
+        lost: &[SortedRun],
+        worker: &mut Context,
+    ) -> Result<Retirements, Error> {
         worker.afford(lost.iter().map(SortedRun::len).sum())?;
-        Ok(input::retract(lost, worker))
+        let mut retirements = match self.derived_by_removed_rules(worker)? {
+            Some(derived) => self.judge(derived, Retirements::none(worker.store), worker)?,
+            None => Retirements::none(worker.store),
+        };
+        input::retract(lost, lost_columns, &mut retirements, worker);
+        Ok(retirements)
+    }
+
+    fn derived_by_removed_rules(&mut self, worker: &mut Context) -> Result<Option<Candidates>, Error> {
+        if worker.program.removed.is_empty() {
+            return Ok(None);
+        }
+        let joins = Joins::of_removed_rules(worker.program);
+        let plans =
+            worker.plan_tasks(joins.tasks_for_all(&worker.replicated.cardinalities), Some(&mut self.before));
+        worker.join(&plans, &Triples::none(worker.store), Some(&self.before)).map(Some)
     }
 
     /// All that it has retired, in this execution and in earlier ones. Takes an exchange.
@@ -88,7 +108,9 @@ impl<'a> Deletion<'a> {
         if planted("resume-without-suspects") {
             return Ok(Retirements::none(worker.store));
         }
-        self.consequences(&self.retired(worker), worker)
+        let retirements = self.consequences(&self.retired(worker), worker)?;
+        let Some(derived) = self.derived_by_removed_rules(worker)? else { return Ok(retirements) };
+        self.judge(derived, retirements, worker)
     }
 
     /// What has to go because these triples were `retired`.
@@ -96,7 +118,17 @@ impl<'a> Deletion<'a> {
         worker.allowance.spend_on_round();
         let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
         let derived = worker.join(&plans, retired, Some(&self.before))?;
-        let mut retirements = self.dissolved.extend(retired, &self.before.store, worker);
+        let retirements = self.dissolved.extend(retired, &self.before.store, worker);
+        self.judge(derived, retirements, worker)
+    }
+
+    /// Adds to the `retirements` those of the `derived` triples that are live and cannot be spared.
+    fn judge(
+        &mut self,
+        derived: Candidates,
+        mut retirements: Retirements,
+        worker: &mut Context,
+    ) -> Result<Retirements, Error> {
         let mut gone = Triples::since(self.before.store.generation + 1, worker.store);
         gone.extend([retirements.all.share()]);
         let Suspects { asserted, derived, hopeless } =

@@ -101,8 +101,8 @@ type Changes = (Pile<(Id, GroupState)>, (Pile<(Id, GroupState)>, Pile<(Id, Depar
 impl State {
     pub(super) fn aggregate(&mut self, groups: &Groups, worker: &mut Context) -> Result<(), Error> {
         let mut results = Vec::new();
-        if self.complete_in.is_none() {
-            let members = self.join_all(&groups.clauses, worker);
+        if !self.has_met(groups) {
+            let members = self.join_all(groups.clauses.iter(), worker);
             let mut parts = self.reduce(members, groups, worker);
             let own_key = groups.only_key.filter(|key| worker.store.partition(key.partition()).is_some());
             parts.items.extend(worker.exchange, own_key.map(|key| (key, GroupState::new(groups))));
@@ -116,7 +116,7 @@ impl State {
                 });
                 departures = departures.into_owners(worker.exchange);
             }
-            let gained = self.gained(&groups.clauses, &changes, worker);
+            let gained = self.gained(groups.clauses.iter(), &changes, worker);
             let mut arrivals = self.reduce(gained, groups, worker);
             let (bytes, mut keys) = (arrivals.bytes + departures.bytes, Pile::default());
             if bytes == 0 {
@@ -139,6 +139,11 @@ impl State {
             self.file(results, worker);
         }
         Ok(())
+    }
+
+    /// Whether the `groups` were aggregated in an earlier pass.
+    fn has_met(&self, groups: &Groups) -> bool {
+        self.complete_in.is_some() && !groups.clauses[0].is_fresh
     }
 
     /// The parts of the new states of the groups that have changed.
@@ -188,8 +193,7 @@ impl State {
         for parts in parts.into_buckets(buckets, worker.exchange) {
             let mut states = Vec::from_iter(merged(parts));
             states.sort_unstable_by_key(|&(key, _)| (key.partition(), key));
-            let old_keys =
-                Vec::from_iter(states.iter().map(|it| it.0).filter(|_| self.complete_in.is_some()));
+            let old_keys = Vec::from_iter(states.iter().map(|it| it.0).filter(|_| self.has_met(groups)));
             results.push(replace(&old_keys, states, buckets.total, groups, worker));
         }
     }

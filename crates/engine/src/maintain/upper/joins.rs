@@ -18,7 +18,11 @@ const PAIRS_AT_ONCE: usize = 1 << 14;
 
 impl State {
     /// Applies `clauses` to all triples.
-    pub(super) fn join_all(&mut self, clauses: &[Clause], worker: &mut Context) -> Option<Candidates> {
+    pub(super) fn join_all<'c>(
+        &mut self,
+        clauses: impl Iterator<Item = &'c Clause>,
+        worker: &mut Context,
+    ) -> Option<Candidates> {
         let (mut plain, mut found) = (Vec::new(), Vec::new());
         let join = |clauses: &[&Clause], worker: &mut Context| {
             let counts = &worker.replicated.cardinalities;
@@ -42,16 +46,16 @@ impl State {
     }
 
     /// The conclusions of the matches that the `changes` have brought about.
-    pub(super) fn gained(
+    pub(super) fn gained<'c>(
         &mut self,
-        clauses: &[Clause],
+        clauses: impl Iterator<Item = &'c Clause> + Clone,
         changes: &NetChange,
         worker: &mut Context,
     ) -> Option<Candidates> {
         let found =
             [(Start::Atoms, &changes.added), (Start::Negations, &changes.removed)].map(|(start, given)| {
                 let counts = &worker.replicated.cardinalities;
-                let joins = Joins::of_clauses(clauses, &[start, Start::Replacements], counts);
+                let joins = Joins::of_clauses(clauses.clone(), &[start, Start::Replacements], counts);
                 run(joins.tasks(counts, &given.counts), Some(given), &mut None, worker)
             });
         found.into_iter().flatten().reduce(Candidates::with)
@@ -76,7 +80,22 @@ impl State {
         generation: u64,
         worker: &mut Context,
     ) -> Result<Option<Candidates>, Error> {
-        let tasks = joins.tasks(&worker.replicated.cardinalities, &given.counts);
+        self.run_earlier(
+            joins.tasks(&worker.replicated.cardinalities, &given.counts),
+            given,
+            generation,
+            worker,
+        )
+    }
+
+    /// The same for any `tasks`.
+    pub(super) fn run_earlier(
+        &mut self,
+        tasks: Vec<Task>,
+        given: &Triples,
+        generation: u64,
+        worker: &mut Context,
+    ) -> Result<Option<Candidates>, Error> {
         if tasks.is_empty() {
             return Ok(None);
         }

@@ -14,6 +14,9 @@
 //! and the closure is rebuilt. But that must not throw away what a run has done before this changeset, or a stream of
 //! additions could keep the run from ending. In that case the layer alone starts from nothing.
 //!
+//! After a change of rules, the pass first retires all that the removed rules have concluded. That is a net change like any
+//! other. The clauses of added rules take no part in retiring, and then meet all triples.
+//!
 //! The closure as it was consists of the segments up to some generation, and each step leaves its result in new segments.
 //! So a checkpoint needs only the [`UpperProgress`].
 
@@ -26,7 +29,7 @@ use std::{collections::BTreeMap, mem};
 
 use tessera_failpoints::planted;
 use tessera_rdf::Kind;
-use tessera_rules::MADE_NODE_PREFIX;
+use tessera_rules::{MADE_NODE_PREFIX, RuleSet};
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span, Table};
 
 use self::changes::NetChange;
@@ -34,7 +37,7 @@ use super::deletion::unsupported;
 use crate::{
     algorithms::Tallies,
     dataflow::Any,
-    execution::{Error, UpperPhase, UpperPosition, UpperProgress},
+    execution::{Error, Execution, UpperPhase, UpperPosition, UpperProgress},
     maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates, SentFilter, insert},
     plan::{Clause, Component, Joins, Start, UpperProgram},
@@ -66,6 +69,12 @@ struct State {
 }
 
 impl Upper {
+    /// The rules that the layer followed when it was last complete, if those were others.
+    pub fn earlier_rules<'e>(progress: &UpperProgress, execution: &'e Execution) -> Option<&'e RuleSet> {
+        let earlier = execution.earlier_rules.as_ref()?;
+        (progress.complete_in? <= earlier.generation).then_some(&earlier.rules)
+    }
+
     /// Begins a pass, or takes up the one that is under way.
     pub fn begin(
         progress: &mut UpperProgress,
@@ -77,9 +86,24 @@ impl Upper {
         let reads_named_nodes = worker.has_aliases()
             && UpperProgram::may_read_named_nodes(rules, constants)
             && worker.exchange.complete(Any(worker.store.stored().any(has_named_node)));
-        let program = UpperProgram::new(rules, constants, reads_named_nodes);
-        let mut aliases = constants.upper_aliases(&rules.upper);
-        aliases.extend(reads_named_nodes.then_some(UpperProgress::NAMED_NODES));
+        let lower = |rules, relations: &[u32], first| {
+            UpperProgram::new(rules, constants, reads_named_nodes, relations, first)
+        };
+        let aliases_of = |rules: &RuleSet| {
+            let named_nodes = reads_named_nodes.then_some(UpperProgress::NAMED_NODES);
+            Vec::from_iter(constants.upper_aliases(&rules.upper).into_iter().chain(named_nodes))
+        };
+        let (mut program, aliases) = (lower(rules, &progress.relations, 0), aliases_of(rules));
+        let (earlier_rules, mut change) = (Self::earlier_rules(progress, worker.store.execution), None);
+        if let Some(earlier) =
+            earlier_rules.map(|it| lower(it, &progress.relations, rules.position_of_data() + 1))
+        {
+            if !progress.is_under_way() {
+                let found = program.change_from(&earlier, &progress.relations).ok_or(Error::NeedsRebuild)?;
+                program = lower(rules, &change.insert(found).relations, 0);
+            }
+            program.mark_fresh(&earlier);
+        }
         let since =
             progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
         let mut state = State {
@@ -93,15 +117,22 @@ impl Upper {
             progress.next = None;
         }
         if !progress.is_under_way() {
-            if state.complete_in.is_some() && (program.reads_ahead || aliases != progress.aliases) {
+            let has_other_aliases = aliases_of(earlier_rules.unwrap_or(rules)) != progress.aliases;
+            let has_read_ahead = change.as_ref().is_some_and(|it| it.has_read_ahead);
+            if state.complete_in.is_some() && (program.reads_ahead || has_read_ahead || has_other_aliases) {
                 if may_give_way {
                     let count = |it: &Partition| it.stored_reader(Order::BySubject).count(Span::UPPER_LAYER);
                     worker.afford(worker.store.stored().map(count).sum())?;
                 }
                 state.forget_all(worker);
             }
+            if let Some(change) = change {
+                state.remove_rules(&change.removed, &change.lost_relations, worker)?;
+                progress.relations = change.relations;
+            }
             state.yield_to_lower_layer(worker);
-            *progress = UpperProgress { complete_in: state.complete_in, aliases, next: Some(FIRST) };
+            (progress.complete_in, progress.aliases, progress.next) =
+                (state.complete_in, aliases, Some(FIRST));
         }
         Ok(Self { program, state, may_give_way })
     }
@@ -168,9 +199,11 @@ impl State {
             let counts = &worker.replicated.cardinalities;
             Joins::of_clauses(clauses.iter().filter(keep), &[Start::Atoms], counts)
         };
+        let [settled, fresh] =
+            [false, true].map(|it| clauses.iter().filter(move |clause| clause.is_fresh == it));
         let (suspects, began) = match phase {
             UpperPhase::Starting if self.complete_in.is_none() => {
-                let candidates = self.join_all(clauses, worker);
+                let candidates = self.join_all(clauses.iter(), worker);
                 return Ok(self.derive(candidates, worker));
             }
             UpperPhase::Deriving => {
@@ -179,15 +212,20 @@ impl State {
                 return Ok(self.derive(candidates, worker));
             }
             UpperPhase::Starting => {
-                let Some(changes) = self.changes(clauses, worker) else { return Ok(None) };
-                let retracting = clauses.iter().filter(|clause| clause.retracts);
+                let Some(changes) = self.changes(clauses, worker) else {
+                    let candidates = self.join_all(fresh, worker);
+                    return Ok(self.derive(candidates, worker));
+                };
+                let retracting = settled.clone().filter(|clause| clause.retracts);
                 (self.lost(retracting, &changes, worker)?, worker.store.generation)
             }
             // Join with the closure as it was when this component began, and not with the last complete one. A triple may
             // have been spared for a reason that has come since then.
             UpperPhase::Retiring(began) => {
-                let repeated =
-                    self.repeated.take().unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts));
+                let repeated = self
+                    .repeated
+                    .take()
+                    .unwrap_or_else(|| joins(worker, |it| it.repeats && it.retracts && !it.is_fresh));
                 let suspects = self.join_earlier(&repeated, &Triples::delta(worker), began, worker)?;
                 self.repeated = Some(repeated);
                 (suspects, began)
@@ -207,8 +245,9 @@ impl State {
         }
         if let Some(changes) = self.changes(clauses, worker) {
             found.extend(self.rederive(clauses, &changes.removed, worker)?);
-            found.extend(self.gained(clauses, &changes, worker));
+            found.extend(self.gained(settled, &changes, worker));
         }
+        found.extend(self.join_all(fresh, worker));
         Ok(self.derive(found.into_iter().reduce(Candidates::with), worker))
     }
 
@@ -219,7 +258,7 @@ impl State {
         retired: &Triples,
         worker: &mut Context,
     ) -> Result<Option<Candidates>, Error> {
-        let retracting = clauses.iter().filter(|clause| clause.retracts);
+        let retracting = clauses.iter().filter(|clause| clause.retracts && !clause.is_fresh);
         let heads = Joins::of_clauses(retracting, &[Start::Heads], &worker.replicated.cardinalities);
         self.join_again(&heads, retired, worker)
     }
@@ -233,16 +272,14 @@ impl State {
     /// that generation. Returns whether any was retired.
     fn retire(
         &mut self,
-        mut suspects: Candidates,
+        suspects: Candidates,
         clauses: &[Clause],
         began: u64,
         worker: &mut Context,
     ) -> Result<bool, Error> {
         worker.store.keep_apart(began);
         if !clauses.iter().any(Clause::reads_own_component) {
-            let count = suspects.reduce(worker.store, true, worker.exchange, &mut worker.statistics.work);
-            worker.afford(count as u64)?;
-            return Ok(self.file(suspects, worker));
+            return self.retire_all(suspects, worker);
         }
         worker.allowance.spend_on_round();
         let reasons = Joins::of_reasons(clauses, &worker.replicated.cardinalities);
@@ -296,10 +333,41 @@ impl State {
     /// Retires all that the layer has.
     fn forget_all(&mut self, worker: &mut Context) {
         self.complete_in = None;
+        self.forget(&[Span::UPPER_LAYER], worker);
+    }
+
+    /// Retires what the `clauses` of removed rules concluded when the layer was last complete, and their `relations`.
+    fn remove_rules(
+        &mut self,
+        clauses: &[Clause],
+        relations: &[Id],
+        worker: &mut Context,
+    ) -> Result<(), Error> {
+        let Some(complete_in) = self.complete_in else { return Ok(()) };
+        let joins = Joins::of_clauses(clauses, &[Start::Nothing], &worker.replicated.cardinalities);
+        let (tasks, nothing) =
+            (joins.tasks_for_all(&worker.replicated.cardinalities), Triples::none(worker.store));
+        if let Some(facts) = self.run_earlier(tasks, &nothing, complete_in, worker)? {
+            self.retire_all(facts, worker)?;
+        }
+        self.forget(&Vec::from_iter(relations.iter().copied().map(Span::predicate)), worker);
+        Ok(())
+    }
+
+    /// Files the retired `facts`, unless they are more than the allowance is enough for. Returns whether any was live.
+    fn retire_all(&mut self, mut facts: Candidates, worker: &mut Context) -> Result<bool, Error> {
+        let count = facts.reduce(worker.store, true, worker.exchange, &mut worker.statistics.work);
+        worker.afford(count as u64)?;
+        Ok(self.file(facts, worker))
+    }
+
+    fn forget(&mut self, spans: &[Span], worker: &mut Context) {
         self.file_each(worker, |partitions, propose| {
             for mut reader in partitions.iter().map(|owned| owned.stored.stored_reader(Order::BySubject)) {
                 let retire = |entry: Entry| entry.is_live().then(|| entry.bare().with(Flags::RETIRED));
-                reader.for_each(Span::UPPER_LAYER, |entry| retire(entry).into_iter().for_each(&mut *propose));
+                for &span in spans {
+                    reader.for_each(span, |entry| retire(entry).into_iter().for_each(&mut *propose));
+                }
             }
         });
     }

@@ -63,7 +63,7 @@ impl<'a> Derivations<'a> {
             products: ProductOutbox::new(exchange),
             set_members_min: store.execution.tuning.set_members_min,
             total: 0,
-            derived: vec![0; store.execution.rules.position_of_data() + 1],
+            derived: vec![0; store.execution.rule_positions()],
         }
     }
 

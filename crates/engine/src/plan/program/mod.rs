@@ -14,7 +14,7 @@ mod waiting;
 
 use std::{collections::BTreeSet, mem, rc::Rc};
 
-use tessera_rules::RuleSet;
+use tessera_rules::{LoweredRule, RuleSet};
 use tessera_store::Id;
 
 pub(crate) use self::shapes::{Equivalence, Functional};
@@ -67,6 +67,9 @@ struct TemplateState {
 #[derive(Default)]
 pub(crate) struct Program {
     pub constants: Constants,
+    /// The positions of the rules that are being removed. They keep their rows until the schema is [forgotten](Self::forget_schema).
+    pub removed: BTreeSet<usize>,
+    without_rows: BTreeSet<usize>,
     states: Vec<TemplateState>,
     /// Positions among `states`.
     with_schema: Vec<usize>,
@@ -85,9 +88,13 @@ pub(crate) struct Program {
 
 impl Program {
     pub fn new(rules: &RuleSet, partitions: usize) -> Self {
+        Self::of_lowered(rules, &rules.lowered(Id::packed_relations_max(partitions)))
+    }
+
+    pub fn of_lowered(rules: &RuleSet, lowered: &[LoweredRule]) -> Self {
         let mut program = Self { constants: Constants::new(rules), ..Self::default() };
         for (position, template) in
-            templates(rules, partitions, &mut program.constants).into_iter().enumerate()
+            templates(lowered, rules.equality, &mut program.constants).into_iter().enumerate()
         {
             program.with_schema.extend((!template.schema.is_empty()).then_some(position));
             program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
@@ -101,7 +108,7 @@ impl Program {
                 ..TemplateState::default()
             });
         }
-        rules.upper.constants().for_each(|text| _ = program.constants.position(text));
+        program.constants.extend(rules.upper.constants());
         program
     }
 
@@ -150,7 +157,7 @@ impl Program {
         self.constants.changed = false;
         let (mut shapes_changed, mut copies_changed) = (false, false);
         for position in due {
-            if self.states[position].update(&self.constants, broadcast) {
+            if self.states[position].update(&self.constants, &self.without_rows, broadcast) {
                 self.with_stale_instances.insert(position);
                 self.with_fresh_rows.insert(position);
                 shapes_changed |= self.states[position].written.shape != Shape::Plain;
@@ -168,6 +175,7 @@ impl Program {
 
     /// Has the next [update](Program::update) make every table anew, because the broadcast tables have been replaced.
     pub fn forget_schema(&mut self) {
+        self.without_rows.append(&mut self.removed);
         self.constants.changed = true;
     }
 
@@ -289,7 +297,12 @@ impl TemplateState {
     }
 
     /// Returns whether the table has changed.
-    fn update(&mut self, constants: &Constants, broadcast: &Broadcast) -> bool {
+    fn update(
+        &mut self,
+        constants: &Constants,
+        without_rows: &BTreeSet<usize>,
+        broadcast: &Broadcast,
+    ) -> bool {
         let rows = Vec::from_iter(self.template.constant_rows(constants));
         // A chain gets plans for each row.
         let rows_max =
@@ -303,7 +316,7 @@ impl TemplateState {
             self.use_schema(SchemaUse::Data);
         }
         let mut table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
-        table.retain(|row| self.template.can_match(row));
+        table.retain(|row| self.template.can_match(row) && !without_rows.contains(&table::rule_of(row)));
         if table == self.table {
             return false;
         }

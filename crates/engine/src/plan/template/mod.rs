@@ -11,7 +11,7 @@ mod shape;
 
 use hashbrown::HashMap;
 use tessera_rdf::Kind;
-use tessera_rules::{LoweredRule, Rule, RuleSet, SAME_AS, Slot, Test};
+use tessera_rules::{LoweredRule, Rule, SAME_AS, Slot, Test};
 use tessera_store::Id;
 
 pub(crate) use self::{
@@ -58,15 +58,13 @@ pub(super) struct Template {
     pub shape: Shape,
 }
 
-/// The templates of all `rules`.
-pub(super) fn templates(rules: &RuleSet, partitions: usize, constants: &mut Constants) -> Vec<Template> {
+/// The templates of `all` rules.
+pub(super) fn templates(all: &[LoweredRule], equality: bool, constants: &mut Constants) -> Vec<Template> {
     let (mut templates, mut alike) = (Vec::<Template>::new(), HashMap::new());
-    let all = rules.lowered(Id::packed_relations_max(partitions));
     for (lowered, head) in all.iter().flat_map(|it| heads(&it.rule).map(move |head| (it, head))) {
         let Some(mut template) = Template::of(lowered, head, constants) else { continue };
         template.separate_schema();
-        template
-            .recognise_shape(rules.equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
+        template.recognise_shape(equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
         if template.shape != Shape::Plain || !template.schema.is_empty() || !template.tail.is_empty() {
             templates.push(template);
             continue;

@@ -200,7 +200,9 @@ impl Joins {
     pub fn of_reasons(clauses: &[Clause], cardinalities: &Cardinalities) -> Self {
         let is_given = |clause: &&Clause| {
             let mut head = clause.head.iter().flat_map(|head| head.atom.registers());
-            clause.retracts && head.all(|register| clause.body.computing(register).is_none())
+            clause.retracts
+                && !clause.is_fresh
+                && head.all(|register| clause.body.computing(register).is_none())
         };
         let mut joins = Self::of_clauses(clauses.iter().filter(is_given), &[Start::Heads], cardinalities);
         joins.limits_births = true;

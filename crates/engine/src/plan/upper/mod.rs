@@ -6,6 +6,7 @@
 //! any computed value that is joined on. So a change to any of them is a change of stored triples, from which a join can
 //! start.
 
+mod change;
 mod joins;
 mod lowering;
 mod scope;
@@ -17,7 +18,11 @@ use tessera_rules::RuleSet;
 use tessera_store::Id;
 
 pub(crate) use self::joins::{PairTests, Start};
-use self::{lowering::Lowering, scope::Scope};
+use self::{
+    change::{Numbering, Part},
+    lowering::Lowering,
+    scope::Scope,
+};
 use super::{
     Constants, Operator,
     template::{Atom, Comparison, Condition, Register},
@@ -28,6 +33,7 @@ pub(crate) struct UpperProgram {
     /// Whether equality has made an atom match what a later stratum concludes, which it must not read. A stored triple does
     /// not say which stratum concluded it. So the layer then has to start from nothing each time.
     pub reads_ahead: bool,
+    parts: Vec<Part>,
 }
 
 pub(crate) enum Component {
@@ -64,6 +70,10 @@ pub(crate) struct Clause {
     pub repeats: bool,
     /// Whether it takes back its conclusions when they no longer follow.
     pub retracts: bool,
+    /// The position of the [`Part`] that it comes from.
+    part: usize,
+    /// Whether a change of rules has brought it, so that it has yet to meet all triples.
+    pub is_fresh: bool,
 }
 
 #[derive(Clone, Default)]
@@ -117,11 +127,18 @@ impl Groups {
 impl UpperProgram {
     /// The result is the same in every execution, down to the numbers of its relations, for as long as the `constants` keep
     /// their representatives, and it stays the same whether a rule [reads a named node](Self::may_read_named_nodes).
-    pub fn new(rules: &RuleSet, constants: &Constants, reads_named_nodes: bool) -> Self {
+    /// Its `relations` are as in the [`UpperProgress`](crate::execution::UpperProgress), and the positions of its rules count from the `first_position`.
+    pub fn new(
+        rules: &RuleSet,
+        constants: &Constants,
+        reads_named_nodes: bool,
+        relations: &[u32],
+        first_position: usize,
+    ) -> Self {
         let reads_ahead = reads_named_nodes
             || (!constants.upper_aliases(&rules.upper).is_empty()
                 && reads_too_early(rules, constants, false));
-        Self { components: Lowering::of(rules, constants, reads_ahead), reads_ahead }
+        Lowering::of(rules, constants, reads_ahead, Numbering(relations.into()), first_position)
     }
 
     /// Whether a rule would read ahead if the data equated a node that a rule makes with another term.

@@ -22,7 +22,10 @@ use tessera_rdf::Kind;
 use tessera_rules::{BuiltIn, Element, Expression, Reads, RuleSet, SAME_AS, Slot, UpperRule, ValueTest};
 use tessera_store::Id;
 
-use super::{Body, Clause, Component, Groups, Relation, Scope, Timing};
+use super::{
+    Body, Clause, Component, Groups, Relation, Scope, Timing, UpperProgram,
+    change::{Numbering, Part, Source},
+};
 use crate::plan::{
     Computation, Constants, Evaluation, Operator, Reduction,
     compile::inputs,
@@ -49,8 +52,12 @@ pub(super) struct Lowering {
     reads_ahead: bool,
     components: Vec<Component>,
     /// How many internal relations there are, and the one from representatives to canonical members.
-    relations: u32,
+    relations: usize,
     canonical_members: Option<Id>,
+    numbering: Numbering,
+    /// The parts so far, and the position of the present one.
+    parts: Vec<Part>,
+    part: usize,
     /// The present stratum and its clauses, and those of all earlier ones that conclude facts.
     stratum: Option<usize>,
     clauses: Vec<Clause>,
@@ -64,7 +71,13 @@ pub(super) struct Lowering {
 }
 
 impl Lowering {
-    pub fn of(rules: &RuleSet, constants: &Constants, reads_ahead: bool) -> Vec<Component> {
+    pub fn of(
+        rules: &RuleSet,
+        constants: &Constants,
+        reads_ahead: bool,
+        numbering: Numbering,
+        first_position: usize,
+    ) -> UpperProgram {
         let data = Vec::from_iter(rules.upper.data.iter().map(|triple| triple.clone().map(Slot::Constant)));
         let ids =
             |atom: &[Slot; 3]| atom.each_ref().map(|slot| Some(constants.representative(slot.constant()?)));
@@ -75,19 +88,31 @@ impl Lowering {
         let heads = data.iter().map(|fact| (None, ids(fact))).chain(of_rules).collect();
         let all = rules.upper.constants().chain([SAME_AS]);
         let constants = all.map(|text| (text.to_owned(), constants.representative(text))).collect();
-        let mut this = Self { constants, equality: rules.equality, heads, reads_ahead, ..Self::default() };
-        let mut positions = rules.rules.len()..;
-        for fact in &data {
-            this.scope = Scope::new(rules.position_of_data(), &[]);
+        let mut this =
+            Self { constants, equality: rules.equality, heads, reads_ahead, numbering, ..Self::default() };
+        let mut positions = first_position + rules.rules.len()..;
+        for (fact, written) in data.iter().zip(&rules.upper.data) {
+            this.begin_part(Source::Data(written.clone()));
+            this.scope = Scope::new(first_position + rules.position_of_data(), &[]);
             this.conclude(fact, Body::default(), false);
         }
         this.end_stratum();
         for (stratum, rules) in rules.upper.strata.iter().enumerate() {
             this.stratum = Some(stratum);
-            rules.iter().zip(&mut positions).for_each(|(rule, position)| this.rule(rule, position));
+            for (rule, position) in rules.iter().zip(&mut positions) {
+                let nameless = Box::new(UpperRule { name: String::new(), ..rule.clone() });
+                this.begin_part(Source::Rule { rule: nameless, stratum });
+                this.rule(rule, position);
+            }
             this.end_stratum();
         }
-        this.components
+        UpperProgram { components: this.components, reads_ahead, parts: this.parts }
+    }
+
+    /// Returns the part that was the present one.
+    fn begin_part(&mut self, source: Source) -> usize {
+        self.parts.push(Part { source, reads: Vec::new(), relations: Vec::new() });
+        mem::replace(&mut self.part, self.parts.len() - 1)
     }
 
     fn end_stratum(&mut self) {
@@ -151,7 +176,8 @@ impl Lowering {
 
     fn clause(&mut self, head: Option<&Relation>, mut body: Body) -> Clause {
         body.tail.extend(head.and_then(|head| self.scope.make_tuple(head)).map(|it| vec![it]));
-        Clause { scope: self.scope.clone(), body, head: head.cloned(), repeats: true, retracts: true }
+        let (scope, head) = (self.scope.clone(), head.cloned());
+        Clause { scope, body, head, repeats: true, retracts: true, part: self.part, is_fresh: false }
     }
 
     fn element(&mut self, element: &Element, reads: Reads, body: &mut Body) {
@@ -174,9 +200,12 @@ impl Lowering {
         let last = self.heads.iter().filter(|head| may_match(head.1, ids)).map(|head| head.0).max();
         let mut own = Body { atoms: vec![vec![atom]], ..Body::default() };
         own.conditions.extend(ids[1].is_none().then_some(Condition::Kind(atom.predicate, Kind::Iri)));
-        if last.is_some() && reads != Reads::Base {
+        let reads_upper = last.is_some() && reads != Reads::Base;
+        let is_in_stratum = reads == Reads::OwnStratum && last >= Some(self.stratum);
+        self.parts[self.part].reads.push([reads_upper, is_in_stratum]);
+        if reads_upper {
             own.atoms[0].push(Atom { kind: UPPER, ..atom });
-            if reads == Reads::OwnStratum && last >= Some(self.stratum) {
+            if is_in_stratum {
                 (own.timing, body.timing) = (Timing::InStratum, Timing::InStratum);
             }
             let are_many = body.atoms.iter().filter(|it| it.len() > 1).count() >= ATOMS_OF_BOTH_LAYERS_MAX;
@@ -251,6 +280,7 @@ impl Lowering {
         if let Some(relation) = self.canonical_members {
             return relation;
         }
+        let interrupted = self.begin_part(Source::CanonicalMembers);
         let [alias, key] = [(); 2].map(|()| self.scope.variable());
         let atom = self.internal_atom(alias, Id::ALIAS_OF, key);
         let clause = |(value, condition)| {
@@ -270,6 +300,7 @@ impl Lowering {
         let groups = Groups { are_cliques: true, ..self.groups(clauses, (key, &[]), Function::Min) };
         self.canonical_members = Some(groups.results);
         self.components.push(Component::Groups(groups.into()));
+        self.part = interrupted;
         self.canonical_members()
     }
 
@@ -340,8 +371,9 @@ impl Lowering {
     }
 
     fn new_relation(&mut self) -> Id {
+        self.parts[self.part].relations.push(self.relations);
         self.relations += 1;
-        Id::internal(self.relations - 1)
+        Id::internal(self.numbering.of(self.relations - 1))
     }
 
     fn new_atom(&mut self, subject: Register, object: Register) -> Atom {
