@@ -4,6 +4,7 @@
 //! of the reasoning, and a closure of another edition is rebuilt instead. Release 0.2 wrote none. The fields that release 0.3 lacked
 //! follow the edition.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tessera_engine::Header;
 
 use crate::calls::Fault;
@@ -26,6 +27,15 @@ pub fn decode(bytes: &[u8]) -> Result<Header, Fault> {
         Ok(_) => Err(Fault::NeedsRebuild),
         Err(error) => Err(Fault::Stopped(error.to_string())),
     }
+}
+
+/// For a header within a message, which would otherwise lose the later fields.
+pub fn serialize<S: Serializer>(header: &Header, serializer: S) -> Result<S::Ok, S::Error> {
+    encode(header).serialize(serializer)
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Header, D::Error> {
+    decode(&Vec::<u8>::deserialize(deserializer)?).map_err(|fault| D::Error::custom(format!("{fault:?}")))
 }
 
 #[test]

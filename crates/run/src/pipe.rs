@@ -32,6 +32,7 @@ pub struct AttemptSpec {
     pub rules: Rules,
     /// As in the engine's [`EarlierRules`](tessera_engine::EarlierRules).
     pub earlier_rules: Option<(Rules, u64)>,
+    #[serde(with = "crate::header")]
     pub start: Header,
     pub first_round: u32,
     /// Whether the run computes its closure anew, in this attempt or since an earlier one.
