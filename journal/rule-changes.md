@@ -26,7 +26,9 @@ Equality, `tessera:asserted` and `owl-el`'s relation of equal IRIs are filled by
 - **A rule that moves to another stratum counts as changed.** Its facts may be younger than what a recursive rule of its new stratum derived from them, and the two would then seem to support each other. This is an argument; no test has shown it.
 - **Statistics go by a rule's position,** and the earlier rules ran past the end of the list. The random histories found that at once. Kept rules now have their new positions from the start, and the others are reported as "removed rules".
 - **A deletion that resumes reads its constants from the old closure,** which lacks the new rules' terms. The histories found that too.
-- They also found a fault that has nothing to do with rules. An execution that resumed between two portions merged segments that it had inherited, and panicked.
+- **A pass that takes out the layer's last rules was not resumed,** if it had begun by forgetting everything. Only the longer histories found that.
+- **The numbers of the relations were lost on the way to the reasoning process,** so the second change of an upper rule gave a wrong answer. The histories never encode a header; the test on real nodes found it.
+- The histories also found a fault that has nothing to do with rules. An execution that resumed between two portions merged segments that it had inherited, and panicked.
 
 ## What it costs
 `engine/tests/rule_change_costs.rs` has 80,000 triples under `owl-rl`, with a count and a negation over all of them. Building takes 1,180,000 units of work.
@@ -37,6 +39,9 @@ Equality, `tessera:asserted` and `owl-el`'s relation of equal IRIs are filled by
 | fills a helper relation with arguments | 2,766 | 6,036 |
 | negates, and has the head of a large rule | 958 | 2,290 |
 | counts | 810 | 410 |
+
+On four nodes with 12 million triples (`benchmarks/deleting.py`, six shapes, three runs), adding or removing a rule about the classes of some 60,000 subjects took 0.13 to 0.32 s, and a rebuild 4.4 to 7.2.
+On the flood, whose subjects have 35 classes each, the upper layer's rule took 0.44 to 0.58 s. The chains' rebuild was not timed.
 
 A rule costs its join, however little it concludes. One that has to read a giant class to find ten facts reads that class, and does so again when it is removed.
 The report of such a run still compares the two versions by their text.

@@ -243,6 +243,7 @@ impl<'a> Worker<'a> {
     /// Brings the upper layer up to date, if there is one, and ends the last round. Steps that change little share a round.
     fn follow_with_upper_layer(&mut self) -> Result<(), Error> {
         if !self.execution.rules.upper.is_empty()
+            || self.upper.is_under_way()
             || Upper::earlier_rules(&self.upper, self.execution).is_some()
         {
             let (mut progress, mut saved) =
