@@ -199,6 +199,10 @@ pub enum Command {
     CancelRun { run: u64, at_ms: u64 },
     /// Ends the run of this attempt, which is about to fill the disks.
     StopRunaway { term: u64, attempt: JobId, reason: String, at_ms: u64 },
+
+    /// Applies commands in turn for the price of one commit, until one is refused. It yields what the last that was accepted does,
+    /// and is refused only if the first is. Each must be safe to apply late.
+    InTurn(Vec<Command>),
 }
 
 impl Command {
@@ -219,6 +223,9 @@ impl Command {
 
     /// Whether it brings changes or text for a report, which may quote terms.
     pub fn may_quote_terms(&self) -> bool {
+        if let Self::InTurn(commands) = self {
+            return commands.iter().any(Self::may_quote_terms);
+        }
         matches!(
             self,
             Self::RecordStep { .. }

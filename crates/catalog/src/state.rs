@@ -264,6 +264,11 @@ impl Catalog {
             C::TurnToRebuild { attempt, .. } => self.turn_to_rebuild(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),
             C::EndAttempt { attempt, reason, .. } => self.give_up(*attempt, reason)?,
+            C::InTurn(commands) => {
+                let mut outcomes = commands.iter().map(|command| self.apply(command));
+                let first = outcomes.next().unwrap_or(Ok(Outcome::Done))?;
+                return Ok(outcomes.map_while(Result::ok).last().unwrap_or(first));
+            }
             C::NoteRound { attempt, round } => self.note_round(*attempt, *round),
             C::Publish { attempt, triples, details, at_ms, .. } => {
                 return self.publish(*attempt, *triples, details, *at_ms);

@@ -451,6 +451,7 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
         for (member, sharing, changes) in [(0, 7, whole.changes), (1, sharing, Vec::new())] {
             assert!(matches!(coordinator.next(&catalog, &observed), Step::Wait(_)));
             coordinator.tracker().unwrap().saved(Saved {
+                is_passed_over: false,
                 member: NodeId(member),
                 round: 0,
                 changesets_taken: 1,

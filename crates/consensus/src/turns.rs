@@ -138,6 +138,7 @@ impl Ordering {
             | C::StartAttempt { .. }
             | C::NextChangeset { .. }
             | C::Checkpoint { .. }
+            | C::InTurn(_)
             | C::TurnToRebuild { .. }
             | C::LiftGuard { .. }
             | C::EndAttempt { .. }

@@ -13,7 +13,7 @@ use tessera_catalog::{Catalog, Refusal};
 use tessera_ingest::{Condition, NewBatch, Uploads, check_id};
 use tessera_node::{Error, Node};
 use tessera_read::Reads;
-use tessera_run::start_run;
+use tessera_run::join_run;
 use tokio::time::timeout;
 
 use crate::if_match::if_match;
@@ -138,7 +138,8 @@ async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
     if is_published(&node.consensus.local()) {
         return Ok(true);
     }
-    let (run, mut catalogs) = (start_run(node, false).await?, node.consensus.watch());
+    let Some(run) = join_run(node, version).await? else { return Ok(true) };
+    let mut catalogs = node.consensus.watch();
     let is_over = |catalog: &Arc<Catalog>| {
         is_published(catalog) || catalog.main.run.as_ref().is_none_or(|it| it.id != run)
     };

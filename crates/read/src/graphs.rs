@@ -79,10 +79,17 @@ impl Versions {
         let record = catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
         let reader = self.open_in(&catalog, Some(version)).ok()?;
         let effect = self.count_effect(reader, record, sequence).await?;
-        let (proposer, command) =
-            (self.node.clone(), Command::NoteEffect { batch: batch.batch.clone(), effect });
-        self.node.spawn("noting an effect", async move { drop(proposer.propose(command).await) });
+        self.unnoted_effects
+            .send_modify(|it| it.push(Command::NoteEffect { batch: batch.batch.clone(), effect }));
         Some(effect)
+    }
+
+    /// All the effects that have gathered during one commit share the next.
+    pub(crate) async fn keep_noting_effects(self: Arc<Self>) {
+        let mut unnoted = self.unnoted_effects.subscribe();
+        while unnoted.wait_for(|effects| !effects.is_empty()).await.is_ok() {
+            drop(self.node.propose(Command::InTurn(self.unnoted_effects.send_replace(Vec::new()))).await);
+        }
     }
 
     /// What the batch `id` of a draft did in the closure of `reader`.

@@ -34,6 +34,7 @@ pub struct SavedRound {
 /// What all workers must agree on after a round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundState {
+    pub is_passed_over: bool,
     pub header: Patch,
     pub fixpoint: bool,
     pub changesets_taken: u32,

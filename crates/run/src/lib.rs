@@ -33,6 +33,9 @@ use self::segment_files::{file_error, stage};
 /// After this long a report goes out without the statistics that only the coordinator has.
 const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 
+/// A write waits no longer for another to start its run.
+const ASKING_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// Starts this node's part in runs.
 pub fn start(node: &Arc<Node>) {
     node.network.handle(async |_: calls::Ping| ());
@@ -47,6 +50,18 @@ pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
         Outcome::Run(run) => Ok(run),
         other => Err(Error::internal(format!("starting a run yielded {other:?}"))),
+    }
+}
+
+/// The run that is to publish `version`, unless that is published. Of the many writes that may wait here, only one asks the leader.
+pub async fn join_run(node: &Node, version: u64) -> Result<Option<u64>, Error> {
+    static ASKING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let _asking = tokio::time::timeout(ASKING_TIME_MAX, ASKING.lock()).await;
+    let catalog = node.consensus.local();
+    match &catalog.main.run {
+        _ if catalog.latest().version >= version => Ok(None),
+        Some(run) => Ok(Some(run.id)),
+        None => start_run(node, false).await.map(Some),
     }
 }
 

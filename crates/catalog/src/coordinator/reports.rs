@@ -11,6 +11,8 @@ pub struct Saved {
     pub member: NodeId,
     /// The round.
     pub round: u32,
+    /// Whether the round gets no checkpoint of its own. Nothing of it has been saved, and the next checkpoint includes it.
+    pub is_passed_over: bool,
     /// How many of the attempt's changesets it includes.
     pub changesets_taken: u32,
     /// How much it has of the changeset after those, if any.
@@ -32,8 +34,8 @@ pub struct Saved {
 
 impl Saved {
     pub(super) fn agrees_with(&self, other: &Self) -> bool {
-        (self.changesets_taken, self.loaded, self.fixpoint, &self.header)
-            == (other.changesets_taken, other.loaded, other.fixpoint, &other.header)
+        (self.is_passed_over, self.changesets_taken, self.loaded, self.fixpoint, &self.header)
+            == (other.is_passed_over, other.changesets_taken, other.loaded, other.fixpoint, &other.header)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Takes one attempt from its start to publication, or to its end.
 //!
-//! Invariant: a round becomes a checkpoint only when every member has saved it and all rounds before it,
+//! Invariant: a round becomes a checkpoint only when every member has saved it and has reported all rounds before it,
 //! and all agree on its header and on how its input was shared out. Reports may come twice, and in any order. An earlier leader may have
 //! begun the attempt. Its members then repeat their reports, from that of the last checkpoint on.
 //!
@@ -228,7 +228,7 @@ impl AttemptTracker {
             return Ok(Step::Propose(Command::FailRun { term, run, reason, at_ms: observed.at_ms }));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
-            return Ok(Step::Propose(Command::Checkpoint { term, attempt, checkpoint }));
+            return Ok(Step::Propose(self.record(checkpoint, open, observed.at_ms)));
         }
         let closure = catalog.checkpointed(self.slot);
         let is_finished =
@@ -263,7 +263,12 @@ impl AttemptTracker {
         let round = catalog.next_round(self.slot);
         self.waiting = self.waiting.split_off(&round.saturating_sub(1));
         let needed = self.members.len() - usize::from(planted("checkpoint-without-a-member"));
-        let Some(reports) = self.waiting.get(&round).filter(|reports| reports.len() >= needed) else {
+        let whole =
+            |round| Some((round, self.waiting.get(&round).filter(|reports| reports.len() >= needed)?));
+        let mut rounds = (round..).map_while(whole);
+        let Some((round, reports)) =
+            rounds.find(|(_, reports)| reports.values().any(|it| !it.is_passed_over))
+        else {
             return Ok(None);
         };
         let first = reports.values().next().expect("an attempt has members");
@@ -288,6 +293,19 @@ impl AttemptTracker {
             bundles: reports.values().filter_map(|report| report.bundle.clone()).collect(),
             ..Checkpoint::default()
         }))
+    }
+
+    /// What may be the last checkpoint brings the publication along. The catalog passes over that if a batch has come or a copy is lacking.
+    fn record(&self, checkpoint: Checkpoint, open: &Attempt, at_ms: u64) -> Command {
+        let (term, attempt, changeset) = (self.term, self.attempt, checkpoint.changesets_taken);
+        let may_be_last = checkpoint.fixpoint && changeset as usize == open.changesets.len();
+        let triples = self.waiting[&checkpoint.round].values().map(|report| report.lines).sum();
+        let record = Command::Checkpoint { term, attempt, checkpoint };
+        if !may_be_last || self.slot == Slot::Side {
+            return record;
+        }
+        let publish = Command::Publish { term, attempt, triples, details: String::new(), at_ms };
+        Command::InTurn(vec![record, Command::NextChangeset { term, attempt, changeset }, publish])
     }
 
     /// The lines of the canonical form, if the last checkpoint is a fixpoint. `None` until all members have reported its round to this leader.

@@ -217,6 +217,7 @@ impl Members {
             let saved = Saved {
                 member,
                 round: self.round,
+                is_passed_over: false,
                 changesets_taken: self.next.changeset,
                 loaded: self.next.after,
                 sharing: self.sharings.get(&member).copied(),

@@ -205,6 +205,11 @@ impl World {
     pub fn apply(&self, mut command: Command) -> Result<Outcome, Refusal> {
         let mut state = self.state();
         if planted("superseded-checkpoint")
+            && let Command::InTurn(commands) = &mut command
+        {
+            command = commands.swap_remove(0);
+        }
+        if planted("superseded-checkpoint")
             && let (Command::Checkpoint { attempt, checkpoint, .. }, Some(open)) =
                 (&mut command, state.catalog.attempt(Slot::Live))
             && checkpoint.changes.is_empty()

@@ -5,7 +5,7 @@ use std::fs;
 use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
-use crate::failures::kill_child;
+use crate::failures::{assert_few_rounds_redone, kill_child};
 
 const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 const SUBCLASS_OF: &str = "<http://www.w3.org/2000/01/rdf-schema#subClassOf>";
@@ -69,6 +69,31 @@ fn a_resting_process_that_dies_costs_no_attempt() {
         let version = site.change(&format!("after-{turn}"), &format!("<x:{turn}> {SAME_AS} <x:a> .\n"));
         site.assert_exact(version, 3 + turn);
     }
+}
+
+#[test]
+fn a_small_change_has_one_checkpoint_and_a_crash_in_a_deep_one_redoes_at_most_three_rounds() {
+    let mut site = Site::at_rest();
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "checkpoint-before-commit=sleep:0")]);
+    site.save("small", b"<x:a> <x:p> <x:b> .\n");
+    let rounds = site.run(false).rounds.len();
+    let logs = String::from_iter((0..3).map(|node| site.log(node)));
+    assert_eq!((rounds, logs.matches("failpoint checkpoint-before-commit").count()), (2, 1));
+
+    // Each member of the class makes the next one a member, a round later.
+    let owl = |name| format!("<http://www.w3.org/2002/07/owl#{name}>");
+    let mut deep =
+        format!("<x:A> {} <x:next> .\n<x:A> {} <x:A> .\n", owl("onProperty"), owl("allValuesFrom"));
+    deep.extend((0..8).map(|it| format!("<x:{it}> <x:next> <x:{}> .\n", it + 1)));
+    site.change("chain", &deep);
+    site.restart(|node| Vec::from_iter((node == 2).then_some(("TESSERA_FAILPOINTS", "round-5=crash"))));
+    site.save("deep", format!("<x:0> {TYPE} <x:A> .\n").as_bytes());
+    let run = site.start_run(false);
+    site.wait_for_exit(2);
+    let report = site.await_publication(run);
+    assert_few_rounds_redone(&report);
+    assert!(report.rounds.iter().map(|round| round.round).eq(0..=report.round));
+    site.assert_exact(report.version, 5);
 }
 
 #[test]

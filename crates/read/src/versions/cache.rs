@@ -6,13 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
-use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId, is_preview};
+use tessera_catalog::{Catalog, ClosureFiles, Command, FileId, NodeId, is_preview};
 use tessera_consensus::OpenJob;
 use tessera_node::Node;
 use tessera_query::{AliasCounts, Caches, Closure, LocalShards, Reply, Shards};
 use tessera_store::{Layout, Partition, Segment};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::counts::KnownCounts;
 use crate::admission::Admission;
 
 /// Opens the published versions on one node.
@@ -29,6 +31,9 @@ pub struct Versions {
     pub(super) avoided: Mutex<HashMap<NodeId, Instant>>,
     /// For each node, a token of which every call to it holds a clone.
     pub(super) pending_calls: Mutex<HashMap<NodeId, Arc<()>>>,
+    pub(super) counts: KnownCounts,
+    /// What updates did, until the catalog is told.
+    pub(crate) unnoted_effects: watch::Sender<Vec<Command>>,
 }
 
 impl Versions {
@@ -45,6 +50,8 @@ impl Versions {
             segments,
             avoided,
             pending_calls,
+            counts: KnownCounts::default(),
+            unnoted_effects: watch::Sender::default(),
         }
     }
 
@@ -93,6 +100,7 @@ pub(crate) struct CachedVersion {
     pub serial: u64,
     /// Holds the caches. Each read gives it shards of its own.
     pub closure: Closure,
+    pub layout_hash: u128,
     pub routes: Mutex<Arc<Routes>>,
     /// The job by which this node holds it, while it does.
     pub job: tokio::sync::Mutex<Weak<OpenJob>>,
@@ -113,6 +121,7 @@ impl CachedVersion {
         let alias_counts = (0..layout.partitions).map(|_| Mutex::default()).collect();
         Arc::new(Self {
             number,
+            layout_hash: tessera_rdf::IdentityHash::of(&[&postcard::to_stdvec(&layout).expect("plain data")]),
             serial: SERIAL.fetch_add(1, Relaxed),
             closure: Closure::sharing(
                 layout.clone(),

@@ -1,6 +1,7 @@
 //! Reads a version through the nodes that hold its partitions, and answers for the partitions that are here.
 
 mod cache;
+mod counts;
 mod holds;
 mod names;
 mod owner;
@@ -37,6 +38,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
     node.network.handle(move |ask| replicas::answer(owner.clone(), ask, encode));
     node.spawn("opening segments", owner::open_published(versions.clone()));
     room::start(node);
+    node.spawn("noting effects", versions.clone().keep_noting_effects());
     node.spawn("warming versions", keep_warm(versions.clone()));
     versions
 }

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{NodeId, Slot};
+use tessera_catalog::{Catalog, NodeId, Slot};
 use tessera_consensus::addressee;
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{CachedVersion, Routes, Versions};
+use super::counts::KnownCounts;
 use super::owner::{answer_one, catch_up};
 use super::reader::in_words;
 use crate::admission::{Weight, heavy_permits};
@@ -111,6 +112,8 @@ pub(crate) fn too_late(limit: Duration) -> Error {
 struct PendingRequest {
     sent: Arc<(usize, Request)>,
     reply: Option<Reply>,
+    /// Under which the reply is to be [remembered](KnownCounts).
+    key: Option<u128>,
     asked: Vec<NodeId>,
     /// How many of those have yet to answer.
     awaited: usize,
@@ -170,11 +173,12 @@ impl Replicas {
         if are_long {
             timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
         }
-        let unsent = |request| PendingRequest {
-            reply: self.known_reply(&request),
-            sent: Arc::new(request),
-            asked: Vec::new(),
-            awaited: 0,
+        let (catalog, counts) = (self.versions.node.consensus.local(), &self.versions.counts);
+        let unsent = move |request| {
+            let key = KnownCounts::key(&catalog, &self.version, &request, self.yields_to_runs.load(Relaxed));
+            let reply = key.map_or_else(|| self.known_reply(&catalog, &request), |key| counts.get(key));
+            let key = key.filter(|_| reply.is_none());
+            PendingRequest { reply, key, sent: Arc::new(request), asked: Vec::new(), awaited: 0 }
         };
         let mut pending: Vec<PendingRequest> = requests.into_iter().map(unsent).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
@@ -233,13 +237,20 @@ impl Replicas {
         if weight == Weight::Light && !calls.is_empty() {
             self.runtime.spawn(calls.count());
         }
+        for (key, reply) in pending.iter().filter_map(|request| request.key.zip(request.reply.as_ref())) {
+            counts.insert(key, reply);
+        }
         Ok(pending.into_iter().filter_map(|request| request.reply).collect())
     }
 
-    /// An edit leaves most partitions with the same segments, and then nobody need compare them.
-    fn known_reply(&self, (partition, request): &(usize, Request)) -> Option<Reply> {
+    /// An edit leaves most partitions with the same segments. Nobody need compare those, or ask what the version's batches did there.
+    fn known_reply(&self, catalog: &Catalog, (partition, request): &(usize, Request)) -> Option<Reply> {
+        if let Request::Effect(_) = request {
+            let segments = |version| catalog.main.closures.get(&version)?.partitions.get(*partition);
+            let is_unchanged = segments(self.version.number)? == segments(self.version.number - 1)?;
+            return is_unchanged.then(|| Reply::Effect(Default::default()));
+        }
         let (other, span) = request.compared()?;
-        let catalog = self.versions.node.consensus.local();
         let segments = |version| catalog.kept_closure(version)?.partitions.get(*partition);
         (segments(self.version.number)? == segments(other)?)
             .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))

@@ -2,6 +2,9 @@
 //!
 //! A segment gets a file once, however many checkpoints it is part of. The newest small ones wait for that until they have
 //! been merged, or until a fixpoint. Meanwhile they go into each round's [bundle](tessera_catalog::Bundle).
+//!
+//! The rounds of a small change are quicker than their checkpoints. So it saves only its fixpoints, and the rounds without which
+//! the workers could not go on.
 
 use std::collections::HashMap;
 use std::sync::mpsc::Sender;
@@ -15,6 +18,7 @@ use tessera_node::files::{FileError, FileStore};
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
+use super::host::UNSAVED_ROUNDS_MAX;
 use super::parent::Parent;
 use crate::calls::{RoundState, fault_of_files};
 use crate::pipe::{AttemptSpec, Bundled, Event, FileNames, Written};
@@ -22,6 +26,9 @@ use crate::{file_error, stage};
 
 /// A larger segment gets a file at once, since it would be written again with every bundle.
 const BUNDLED_BYTES_MAX: u64 = 16 << 10;
+
+/// A change that takes so many rounds may not be small after all.
+const SMALL_ROUNDS_MAX: u32 = 12;
 
 /// A worker's state after a round, on its way to the disk.
 pub struct Unwritten {
@@ -33,6 +40,7 @@ pub struct Unwritten {
 pub struct Writer {
     member: NodeId,
     worker: usize,
+    is_small: bool,
     store: FileStore,
     file_names: FileNames,
     /// The header of the round before, if that was in this attempt.
@@ -68,6 +76,7 @@ impl Writer {
         Self {
             member: spec.member(),
             worker,
+            is_small: spec.is_small,
             store,
             file_names: spec.file_names(Some(worker)),
             header: Vec::new(),
@@ -100,7 +109,9 @@ impl Writer {
         );
         let started = Instant::now();
         let (mut changes, mut new, mut bundled) = (Vec::new(), Vec::new(), Vec::new());
-        for Partition { index, segments, .. } in &end.partitions {
+        let is_needed = end.header.fixpoint || (end.round + 1).is_multiple_of(UNSAVED_ROUNDS_MAX);
+        let is_passed_over = self.is_small && end.round < SMALL_ROUNDS_MAX && !is_needed;
+        for Partition { index, segments, .. } in end.partitions.iter().filter(|_| !is_passed_over) {
             let waits = |segment| !end.header.fixpoint && self.may_wait(*index, segment);
             let waiting = segments.iter().rev().take_while(|segment| waits(segment)).count();
             let (filed, waiting) = segments.split_at(segments.len() - waiting);
@@ -113,13 +124,20 @@ impl Writer {
         }
         let count = || if end.header.fixpoint { end.partitions.iter().map(canonical_lines).sum() } else { 0 };
         let header = crate::header::encode(&end.header);
-        let patch = Patch::between(&self.header, &header);
-        self.header = header;
+        let patch = if is_passed_over { Patch::default() } else { Patch::between(&self.header, &header) };
+        if !is_passed_over {
+            self.header = header;
+        }
         Ok(Written {
             worker: self.worker,
             round: end.round,
             lines: guarded(count).map_err(|error| file_error(&self.store, &error))?,
-            state: RoundState { header: patch, fixpoint: end.header.fixpoint, changesets_taken },
+            state: RoundState {
+                is_passed_over,
+                header: patch,
+                fixpoint: end.header.fixpoint,
+                changesets_taken,
+            },
             changes,
             new: new.into_iter().map(|(partition, file)| (partition, file.label)).collect(),
             bundled,

@@ -18,6 +18,9 @@ use super::statistics::AttemptStatistics;
 use crate::calls::{Derived, Failed, Growth, Names, NextShare, Progress, SavedRound};
 use crate::most_derived;
 
+/// The checkpoint of a fixpoint also settles whether there is another changeset. The catalog is asked apart only if it takes longer than this.
+const CHECKPOINT_TIME: Duration = Duration::from_millis(100);
+
 /// A member may hear of an attempt a moment before its coordinator does.
 const EARLY_MAX: Duration = Duration::from_millis(200);
 
@@ -128,14 +131,8 @@ impl CoordinatorHandle {
             *statistics = attempt.map(|_| AttemptStatistics::new(catalog, self.slot));
             self.tracked.send_replace(attempt);
         }
-        match (&mut step, statistics) {
-            (Step::Propose(Command::Checkpoint { checkpoint, .. }), Some(statistics)) => {
-                statistics.fill_in(checkpoint)
-            }
-            (Step::Propose(Command::Publish { details, .. }), Some(statistics)) => {
-                *details = statistics.details(catalog, None)
-            }
-            _ => {}
+        if let (Step::Propose(command), Some(statistics)) = (&mut step, statistics) {
+            statistics.complete(command, catalog);
         }
         step
     }
@@ -191,8 +188,14 @@ impl CoordinatorHandle {
         if let Some(share) = share()? {
             return Some(share);
         }
+        let is_open = || !node.consensus.local().is_closed(attempt) && matches!(share(), Some(None));
+        let mut catalogs = node.consensus.watch();
+        let settled = async { while is_open() && catalogs.changed().await.is_ok() {} };
+        if self.slot == Slot::Live {
+            _ = timeout(CHECKPOINT_TIME, settled).await;
+        }
         let _turn = self.asking.lock().await;
-        if share()?.is_none() {
+        if is_open() {
             let (term, changeset) = (self.term()?, portion.changeset);
             node.consensus.propose(Command::NextChangeset { term, attempt, changeset }).await.ok()?;
         }

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tessera_catalog::coordinator::{Coordinator, Step, WaitForHolders};
 use tessera_catalog::{Command, NodeId, Outcome, Slot};
 use tessera_consensus::Error;
-use tessera_failpoints::failpoint;
+use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::Node;
 use tokio::time::{sleep, sleep_until};
 
@@ -100,6 +100,16 @@ async fn coordinate(node: &Node, handle: &CoordinatorHandle) {
 }
 
 async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) {
+    if let Command::InTurn(commands) = &mut command {
+        if ["checkpoint-after-commit", "before-publication", "purge-before-publication"]
+            .into_iter()
+            .any(is_armed)
+        {
+            command = commands.swap_remove(0);
+        } else {
+            failpoint("checkpoint-before-commit");
+        }
+    }
     let is_checkpoint = matches!(command, Command::Checkpoint { .. });
     match &mut command {
         Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),

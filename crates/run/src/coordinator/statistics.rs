@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Loading, Phase};
 use tessera_catalog::policy::{Effort, median};
-use tessera_catalog::{Catalog, Checkpoint, Loaded, NodeId, Round, RuleCounts, Slot};
+use tessera_catalog::{Catalog, Checkpoint, Command, Loaded, NodeId, Round, RuleCounts, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
@@ -31,8 +31,10 @@ pub struct AttemptStatistics {
     /// The names of the rules, as the engine numbers them. The last is for all that are being removed.
     rules: Vec<String>,
     waiting: BTreeMap<u32, BTreeMap<NodeId, Costs>>,
-    /// The last round that was accounted for, whose checkpoint may have to be proposed again.
-    last: Option<(u32, Statistics)>,
+    /// The first round that has no checkpoint of an earlier leader or attempt.
+    first_round: u32,
+    /// The last checkpoint that was filled in, which may have to be proposed again.
+    last: Option<Checkpoint>,
     /// The work of each member's workers.
     work: BTreeMap<NodeId, Vec<u64>>,
     /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
@@ -57,6 +59,7 @@ impl AttemptStatistics {
             started: Instant::now(),
             rules: (0..=rules.position_of_data() + 1).map(|rule| rules.name(rule).to_owned()).collect(),
             waiting: BTreeMap::new(),
+            first_round: catalog.next_round(slot),
             last: None,
             work: BTreeMap::new(),
             member_seconds: BTreeMap::new(),
@@ -71,22 +74,44 @@ impl AttemptStatistics {
         reports.insert(member, costs);
         if self.inherited.take_if(|inherited| *inherited == (round, reports.len())).is_some() {
             let reports = std::mem::take(reports);
-            self.last = Some((round, self.account(&reports)));
+            self.account(&reports);
             let spent = Duration::from_secs_f64(self.spent_seconds());
             self.started = self.started.checked_sub(spent).unwrap_or(self.started);
         }
     }
 
-    /// Gives a checkpoint the statistics of its round.
-    pub fn fill_in(&mut self, checkpoint: &mut Checkpoint) {
-        let round = checkpoint.round;
-        let statistics = match &self.last {
-            Some((last, statistics)) if *last == round => statistics.clone(),
-            _ => {
-                let reports = self.waiting.remove(&round).expect("the round has been reported");
-                self.account(&reports)
+    /// Gives a command what it carries for the run's report.
+    pub fn complete(&mut self, command: &mut Command, catalog: &Catalog) {
+        match command {
+            Command::Checkpoint { checkpoint, .. } => self.fill_in(checkpoint),
+            Command::Publish { details, .. } => *details = self.details(catalog, None),
+            Command::InTurn(commands) => {
+                let (mut ahead, Some((first, rest))) = (catalog.clone(), commands.split_first_mut()) else {
+                    return;
+                };
+                self.complete(first, catalog);
+                _ = ahead.apply(first);
+                rest.iter_mut().for_each(|command| self.complete(command, &ahead));
             }
-        };
+            _ => {}
+        }
+    }
+
+    /// Gives a checkpoint the statistics of the rounds since the one before.
+    fn fill_in(&mut self, checkpoint: &mut Checkpoint) {
+        if let Some(last) = self.last.as_ref().filter(|last| last.round == checkpoint.round) {
+            (checkpoint.rounds, checkpoint.by_rule) = (last.rounds.clone(), last.by_rule.clone());
+            return;
+        }
+        for round in self.last.as_ref().map_or(self.first_round, |last| last.round + 1)..=checkpoint.round {
+            self.add_round(round, checkpoint);
+        }
+        (self.last, self.straggler) = (Some(checkpoint.clone()), self.find_straggler());
+    }
+
+    fn add_round(&mut self, round: u32, checkpoint: &mut Checkpoint) {
+        let reports = self.waiting.remove(&round).expect("the round has been reported");
+        let statistics = self.account(&reports);
         let Statistics {
             derived,
             rewritten,
@@ -98,13 +123,13 @@ impl AttemptStatistics {
             ..
         } = statistics;
         let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
-        checkpoint.rounds = vec![Round { round, derived, shipped, new, retired, shipped_bytes, micros }];
+        checkpoint.rounds.push(Round { round, derived, shipped, new, retired, shipped_bytes, micros });
         let counts = |(rule, RuleStatistics { derived, work, seconds }): (&str, _)| {
             (rule.to_owned(), RuleCounts { derived, work, micros: (seconds * 1e6) as u64 })
         };
-        checkpoint.by_rule =
-            statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts).collect();
-        (self.last, self.straggler) = (Some((round, statistics)), self.find_straggler());
+        checkpoint
+            .by_rule
+            .extend(statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts));
     }
 
     fn find_straggler(&self) -> Option<NodeId> {
@@ -163,9 +188,9 @@ impl AttemptStatistics {
             *self.member_seconds.entry(*member).or_default() +=
                 (own_fault * median(costs.busy_seconds.iter().copied())).max(saving);
         }
-        let part = 1.0 / reports.len() as f64;
+        let (part, is_first) = (1.0 / reports.len() as f64, self.phase_seconds.is_empty());
         for costs in reports.values() {
-            self.spend("start", if self.last.is_none() { costs.start_seconds * part } else { 0.0 });
+            self.spend("start", if is_first { costs.start_seconds * part } else { 0.0 });
             for (phase, seconds) in costs.statistics.phases.named() {
                 self.spend(phase, seconds * part);
             }

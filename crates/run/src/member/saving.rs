@@ -77,7 +77,7 @@ impl Member {
         for change in &mut changes {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
-        let RoundState { header, fixpoint, changesets_taken } = state;
+        let RoundState { is_passed_over, header, fixpoint, changesets_taken } = state;
         let bundle = bundle.map(|(bundle, _)| bundle);
         // To the engine each portion is a changeset, which ends in a fixpoint.
         let (sharing, next) =
@@ -87,6 +87,7 @@ impl Member {
         let member = self.id;
         Ok((
             Saved {
+                is_passed_over,
                 member,
                 round,
                 changesets_taken,
