@@ -39,8 +39,9 @@ A profile showed instead that half was in system calls, led by switching and wak
 So an update costs what it sends, and the limit is a number of messages: three commits (save, start, publish), one synced copy of each touched partition, and two exchanges a round.
 
 - **The last checkpoint brings the publication** (`Command::InTurn`). Three commits become one. Each part is checked as before, so a batch that comes in between only makes the catalog pass over the publication.
-- **A small change saves every third round, and its fixpoint.** Its rounds are quicker than a checkpoint, so round 3 waited for one anyway. The promise of three rounds holds as it is.
+- **A small change does not save its first two rounds.** Its rounds are quicker than a checkpoint, so round 3 waited for one anyway. The promise of three rounds holds as it is.
   Calling several thin rounds one round would save more, but would only have reworded the promise.
+  At first it saved every third of twelve rounds, as measured below. A small night then had too few checkpoints for the test that pauses the coordinator at its 41st.
 - **The writes that wait on a node start one run, and note their effects in one commit.** Each had proposed both for itself.
 - **A partition that keeps its files is not asked again.** For each version every node asked every partition about its hubs, which grows with the square of the nodes.
   Those replies, and a report's counts, are now remembered under the partition's files.

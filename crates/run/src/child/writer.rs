@@ -3,8 +3,7 @@
 //! A segment gets a file once, however many checkpoints it is part of. The newest small ones wait for that until they have
 //! been merged, or until a fixpoint. Meanwhile they go into each round's [bundle](tessera_catalog::Bundle).
 //!
-//! The rounds of a small change are quicker than their checkpoints. So it saves only its fixpoints, and the rounds without which
-//! the workers could not go on.
+//! The rounds of a small change are quicker than their checkpoints. So it does not save its first two, unless they end at a fixpoint.
 
 use std::collections::HashMap;
 use std::sync::mpsc::Sender;
@@ -28,7 +27,7 @@ use crate::{file_error, stage};
 const BUNDLED_BYTES_MAX: u64 = 16 << 10;
 
 /// A change that takes so many rounds may not be small after all.
-const SMALL_ROUNDS_MAX: u32 = 12;
+const SMALL_ROUNDS_MAX: u32 = 3;
 
 /// A worker's state after a round, on its way to the disk.
 pub struct Unwritten {
