@@ -35,6 +35,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [How many partitions](partition-count.md)
 - [What a night reads when the closure outgrows the memory](night-reads.md)
 - [One cache that evicts](one-cache.md)
+- [A reasoning process that outlives its run](resident-engine.md)
 
 ## The engine
 - [Where joins happen, and what to do about hubs](joins-and-hubs.md)
