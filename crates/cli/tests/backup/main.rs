@@ -102,8 +102,10 @@ fn there_and_back(place: &str, environment: &[(String, String)]) {
         assert_eq!(get(&new, path), get(&old, path), "{path}");
     }
     let mut first = get(&old, "/versions/3");
-    first["version"] = 8.into();
-    assert_eq!(get(&new, "/versions/latest"), first);
+    let latest = get(&new, "/versions/latest");
+    assert!(latest["published_at"].as_str() > first["published_at"].as_str());
+    (first["version"], first["published_at"]) = (8.into(), latest["published_at"].clone());
+    assert_eq!(latest, first);
     for (path, status) in
         [("/versions/2/triples", 410), ("/versions/3", 410), ("/versions/7", 410), ("/versions/9", 404)]
     {

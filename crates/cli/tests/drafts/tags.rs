@@ -1,6 +1,6 @@
 //! Tags, dates, and versions that stay because they were named.
 
-use tessera_testkit::cluster::Cluster;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::{Site, TESSERA};
 
@@ -51,7 +51,8 @@ fn a_tag_keeps_its_version_and_a_time_never_means_a_neighbour() {
 
     site.ok("tag recent", "");
     site.ok("tag study --delete", "");
-    assert_eq!(read("version=1".into()), 410);
+    // A read of it, above, may still hold it for a moment.
+    wait_until("version 1 is dropped", || read("version=1".into()) == 410);
     ["admin purge", "erase --yes <x:a>"]
         .into_iter()
         .for_each(|it| assert!(site.fails(it, "").contains("--drop-tags")));

@@ -121,8 +121,15 @@ fn every_acknowledged_batch_is_salvaged_with_no_catalog_and_two_disks_gone() {
     old.kill(4);
     old.start_node(4, &[("TESSERA_FAILPOINTS", "upload-before-save=crash")]);
     old.wait_ready();
+    let files_before = old.files(2);
     assert_eq!(old.put_batch(4, "broken-off", lines(900..901)).status, 0);
     old.wait_for_exit(4);
+    // Node 2 is about to lose a record, so a chunk without one would rightly count as a loss there.
+    for path in old.files(2).into_iter().filter(|path| !files_before.contains(path)) {
+        if fs::read(&path).is_ok_and(|bytes| bytes.starts_with(tessera_rdf::Chunk::MAGIC)) {
+            fs::rename(&path, old.data(3).join("files").join(path.file_name().unwrap())).unwrap();
+        }
+    }
     old.tessera(&["withdraw", "early-1"]);
     let last = retried(|| old.put_batch(0, "last", lines(100..103)));
     stop_all(&mut old);
@@ -142,7 +149,9 @@ fn every_acknowledged_batch_is_salvaged_with_no_catalog_and_two_disks_gone() {
     new.tessera(&["restore", &salvaged(&old), "--last-seen", "1"]);
     assert_eq!(new.get(0, "/versions/1").json(), first);
     let second = json!({"version": 2, "batches": ["last"], "withdrawn": ["early-1"], "rules": ["rdfs"], "triples": 33});
-    assert_eq!(new.get(0, "/versions/2").json(), second);
+    let mut restored = new.get(0, "/versions/2").json();
+    assert!(restored.as_object_mut().unwrap().remove("published_at").is_some());
+    assert_eq!(restored, second);
     assert_eq!((asserted(&new), new.get(0, "/batches/broken-off").status), (33, 404));
     let repeated = new.put_batch(0, "last", lines(100..103));
     assert_eq!((repeated.status, repeated.json()), (200, last.json()));

@@ -44,7 +44,9 @@ fn nodes_serve_only_once_the_cluster_is_created() {
     let empty = json!({"version": 0, "batches": [], "withdrawn": [], "rules": ["rdfs"], "triples": 0});
     assert_eq!(retried(|| cluster.get(0, "/versions/latest")).json(), empty);
     assert_eq!(retried(|| cluster.get(1, "/versions/0")).json(), empty);
-    for (path, status) in [("/versions/1", 404), ("/versions/one", 400), ("/nowhere", 404)] {
+    for (path, status) in
+        [("/versions/1", 404), ("/versions/one", 404), ("/versions/no%20tag", 400), ("/nowhere", 404)]
+    {
         assert_eq!(retried(|| cluster.get(0, path)).json()["status"], status, "{path}");
     }
     cluster.tessera(&["admin", "rules", "equality"]);

@@ -85,7 +85,7 @@ fn exported(cluster: &Cluster) -> BTreeSet<String> {
 fn seen(cluster: &Cluster, path: &str) -> (u16, Value) {
     fn strip(value: &mut Value) {
         if let Some(fields) = value.as_object_mut() {
-            fields.retain(|name, _| !["saved_ms", "cluster"].contains(&name.as_str()));
+            fields.retain(|name, _| !["saved_ms", "published_at", "cluster"].contains(&name.as_str()));
             fields.values_mut().for_each(strip);
         }
         value.as_array_mut().into_iter().flatten().for_each(strip);
@@ -93,6 +93,10 @@ fn seen(cluster: &Cluster, path: &str) -> (u16, Value) {
     let Answer { status, text, .. } = retried(|| cluster.get(0, path));
     let mut value = serde_json::from_str(&text).unwrap_or_else(|_| json!(BTreeSet::from_iter(text.lines())));
     strip(&mut value);
+    // Graphs come in the order of their ids, which each cluster gives in its own way.
+    if let Some(graphs) = value.get_mut("graphs").and_then(Value::as_array_mut) {
+        graphs.sort_by_key(|it| it["graph"].to_string());
+    }
     (status, value)
 }
 
