@@ -18,7 +18,8 @@ pub fn check_command(
 ) -> Result<(), Broken> {
     let now = &state.whole(&state.catalog);
     ensure(!matches!(result, Err(Refusal::Invalid(_))), "sense", || format!("{command:?}: {result:?}"))?;
-    let is_superseded = command.term().is_some_and(|term| term != before.term);
+    let parts = if let Command::InTurn(parts) = command { parts } else { std::slice::from_ref(command) };
+    let is_superseded = parts.iter().filter_map(Command::term).any(|term| term != before.term);
     ensure(!is_superseded || result.is_err(), "superseded", || format!("{command:?} was accepted"))?;
     check_ends(before, now, command, result.is_ok())?;
     if result.is_err() || !before.is_created() {
