@@ -158,7 +158,7 @@ impl Catalog {
             if batch.withdrawn.is_none() {
                 ledger.live.insert(batch.sequence);
             }
-            if batch.purged.is_some() && batch.purged_in().is_none() {
+            if batch.purged.is_some_and(|it| it.version.is_none()) {
                 ledger.final_through = ledger.final_through.max(batch.sequence);
             }
         }
