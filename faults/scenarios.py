@@ -225,6 +225,7 @@ SUITE = {
     "drafts": Scenario(4, [drafts.crashes, drafts.lost_disks, drafts.pauses], load=False),
     "negations": Scenario(3, [upper.negations], load=False, beginning=upper.begin),
     "wide-rounds": Scenario(3, [arranged.wide_rounds], load=False),
+    "only-loaded": Scenario(3, [arranged.attempt_that_has_only_loaded], load=False),
     "unfinished-attempt": Scenario(3, [arranged.unfinished_attempt], load=False),
     "batch-in-the-midst": Scenario(3, [arranged.batch_in_the_midst], load=False),
     "opposite-batches": Scenario(3, [arranged.opposite_batches], load=False),
@@ -293,7 +294,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 PLANTED = {
     "message-in-flight": ("wide-rounds", {"exact"}),
     "stale-read": ("left-behind", {"rising"}),
-    "superseded-publication": ("unfinished-attempt", {"exact"}),
+    "superseded-publication": ("only-loaded", {"exact"}),
     "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),
     "resume-without-delta": ("unfinished-attempt", {"exact"}),
     "unerased-old-disk": ("disk-from-before-a-purge", {"erased"}),

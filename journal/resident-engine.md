@@ -61,3 +61,7 @@ and 770 without it.
 ## What is left
 Every exchange still involves every process, and a deletion takes many more exchanges than an addition. Starting a run and its attempt are two commits with a roll call between them.
 Latency and updates a second on a quiet machine, and the CPU on 96 nodes, have not been measured.
+
+## A planted bug that stopped showing
+`superseded-publication` publishes an attempt's first checkpoint. Since a small change no longer saves its first two rounds, that checkpoint has bundles, and publishing it crashed the nodes where it had given a wrong answer.
+The suite counts that as a miss. The bug now has a scenario of its own, `only-loaded`, whose batch is not small. The old scenario is unchanged.

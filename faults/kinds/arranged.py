@@ -77,6 +77,13 @@ def unfinished_attempt(t):
     crash_of_the_coordinator(t, 1, lambda: publish(t, t.progress.save(t.others())["body"]["version"]))
 
 
+def attempt_that_has_only_loaded(t):
+    """The batch is no small change, so the first checkpoint is that of its loading, with every segment in a file."""
+    name = f"loaded-{next(_numbers)}"
+    text = data.deep(name, lanes=30)
+    crash_of_the_coordinator(t, 1, lambda: publish(t, t.progress.save(t.others(), name, text)["body"]["version"]))
+
+
 def batch_in_the_midst(t):
     """A batch is acknowledged for the version of an attempt that is under way, and that attempt publishes."""
     t.ranked()

@@ -187,3 +187,26 @@ fn a_draft_can_be_read_after_a_purge_has_overruled_its_withdrawal_among_sealed_b
     site.ok("admin purge", "");
     assert_eq!(site.select("--draft edit", ":a :is ?x"), "old");
 }
+
+#[test]
+fn sealing_a_batch_that_was_purged_in_its_draft_makes_no_other_batch_final() {
+    let mut site = Site(tessera_testkit::cluster::Cluster::stopped(crate::TESSERA, 1));
+    site.environment.push(("TESSERA_VOLUME_RECORDS".into(), "3".into()));
+    site.start_all();
+    site.init();
+    let put = |path: &str| assert_eq!(site.ask("PUT", path, "text/turtle", "<x:a> <x:is> 1 .").status, 201);
+    put("/batches/first");
+    put("/batches/drafted?draft=edit");
+    site.ok("admin purge", "");
+    put("/batches/later");
+    site.ok("draft publish edit", "");
+    (0..12).for_each(|number| put(&format!("/batches/more-{number}")));
+    site.ok("run", "");
+    tessera_testkit::cluster::wait_until("the draft's batch is sealed", || {
+        let metrics = site.ask("GET", "/metrics", "", "").text;
+        let sealed = metrics.lines().find_map(|line| line.strip_prefix("tessera_sealed_batches "));
+        sealed.is_some_and(|count| count.parse::<u64>().unwrap() >= 3)
+    });
+    site.ok("withdraw later", "");
+    assert_eq!(site.json("GET", "/status")["unfinished_purge"], false);
+}
