@@ -22,11 +22,63 @@ reasoner and query engine. Each check uses new seeds, and no run was repeated to
 | 111d3c9 | 23 | 1,058 | 244,307 | 14,116 | 2,236 (2,127) | 149 | 122 | 85 | P53, P63; P59 and P61 by the judge, see below | P89 |
 | 79cf400 | 4 | 149 | 34,695 | 1,220 | 223 (204) | 15 | 20 | 83 | P115, which was built after it | P6, P13, P14, P37, P63, P64, P66, P71, P81, P88 to P109, P117 |
 | 0c0a650 | 7 | 307 | 75,624 | 2,487 | 502 (454) | 35 | 35 | 89 | P43, P63 | P13, P14, P88 to P109, P117 |
+| builds on the way to e2e88034 | 9 | 209 | 59,979 | 12,189 | 543 (505) | 27 | 40 | 85 | P78, P82; P53 by the judge, see below | P6, P13, P14, P32, P37, P63, P64, P66, P71, P81, P88 to P110, P112, P114 to P117 |
+| e2e88034 | 9 | 212 | 67,309 | 12,498 | 719 (664) | 29 | 43 | 88 | P24, and so P55, P65 and P67; P63 | P6, P13, P14, P69, P83, P84, P88 to P110, P112, P114 to P117 |
+| 3e9ef6cd | 2 | 54 | 8,720 | 365 | 80 (73) | 7 | 10 | 83 | none | P6, P13, P14, P32, P34, P37, P63, P64, P66, P69, P71, P81, P83, P84, P88 to P110, P112, P114 to P117, P122, P123 |
 
 The rows of e9fbf9b, ed5b709 and c78b474 are shorter selections, with all the scenes. At e9fbf9b the abort behind P59 was still there, but did not strike.
 Those of 30a47d1, 59dbe3e and 4c9c3d2 each cover all the fixed scenes, the rule sets `rdfs`, `owl-horst`, `owl-rl`, `owl-el`, N3 and `.srl`, the grid, spread queries, TLS, default settings and a
 cluster that grew. "Held" means that these runs did not break it: the README's [known issues](../README.md#known-issues) break more, with requests that the check does not send.
 P13, P88 and P90 rest on one scene each, and P14 on plain documents. P89 needs 200 machines.
+
+## e2e88034 and 3e9ef6cd: drafts, sealed records and zones
+The machine had a load of 60 to 1,000, and up to five checks shared four cores. So the runs had only 1.3 to 4 minutes of faults each, and the evidence is thin.
+No content was wrong, no batch that a disk still had was lost, nothing purged stayed, and no process panicked. These promises are new:
+
+| | promise | how it is checked |
+|---|---|---|
+| P118 | A draft's closure is that of its base and all its changes. | Two curators add, replace, patch, update, withdraw and change rules in drafts. Exports, diffs and quads are compared with the oracle. |
+| P119 | Nobody else sees any of an unpublished draft. | Records, lists and look-ups of batches, and the exactness of every version. |
+| P120 | A draft's change is durable, and is in backups and salvages. | Its list of changes amid faults, and its closure after restores. |
+| P121 | A draft is published whole or not at all. | Its version lists just its changes. A 409 or 412 needs a documented cause. |
+| P122 | A draft's update is published only with the effect that it would have then. | It writes down what it matched, as for P111. |
+| P123 | Losing one zone of three loses nothing and needs no operator. | Zones of two nodes are killed, cut off and emptied, with none of the excuses for two lost disks. |
+| P124 | A sealed batch can be retried, listed, withdrawn and purged. | Volumes of 8 records; and the default size after 10,000 small batches, where the purge comes after the faults. |
+| P125 | A reasoning process that outlives runs changes no answer. | Quick updates, while such processes are killed or paused at any moment. |
+| P126 | A version with other rules than the last is exact. | A change every 1.5 s, among 15 combinations of rule sets. |
+| P127 | A version stays for ten minutes after a read has named it. | Every 410 needs a documented cause. |
+
+Not checked: the gate, shapes, tags, `at=`, protected graphs, `erase`, lost history and the upgrade. The clients and scenes for P110, P112 and P114 to P116, and the scenes for P13 and P88 to P90, were in copies of the check that have been lost.
+
+The seeds on the way were 12002, 12006, 12007 and 12011 to 12016, on developers' builds. At e2e88034 they were 12017 to 12019 (a debug build), 12020 to 12024 (an optimised one) and 12101 to 12105 (the release build), with all seven scenes.
+At 3e9ef6cd, the last fix, they were 12201 and 12202, both with volumes of 8 records, on an optimised build that is not the release's.
+
+**Three breaches, all of drafts, and none needed a fault.** Two needed a draft, a purge and sealing together, which were built at the same time and tested apart.
+- **P60.** A draft withdrew a live batch that had sealed ones after it, and a purge then made that batch final. The draft's run began again for ever, and the reads of all other drafts hung behind it (12003).
+  The judge did not say so: the run itself hung, as live runs went on. Fixed in 418591a1.
+- **P78 and P82.** `restore` and `salvage` dropped `from_draft` from the records of versions, and with it the record of a `--force`. It no longer showed at e2e88034.
+- **P24,** 8 times (12020, 12101). A draft lived through a purge, and was then published. Once its batch was sealed, the live batches between the purge and that publication could no longer be withdrawn, and the status had an unfinished purge.
+  The judge also lays this to the faults of those moments (P55, P65, P67). Fixed in 3e9ef6cd. A script shows it on one node before the fix, and not after.
+
+**P63** broke only in the scene of several old disks (12104), in the known ways: 410 for earlier versions and their changes, a named version included, and four batches that lost every copy. The status named those.
+
+**Mistakes of the check.** The rows do not count these runs.
+- The search for erased terms took minutes on packs of chunks, and kept faults from being made. 12001, 12004 and 12005 were stopped, and 12003 met its time limit. The search is now a process of its own, and remembers contents.
+- 12008 to 12010 ended early, since that search was edited while they ran. 12009 then seemed to break P119 and P121, as the judge lacked the records after version 21. The two drafts that it saw too early had been published, as versions 26 and 33.
+
+One verdict was corrected. P53 counted rounds that a draft's run did again because it "was given another base" (12011, 12012). That is a user's doing, like a withdrawal. It is now passed over only if
+the record has a run or a publication of that draft, or a purge, during the attempt. No second reader has checked this.
+The judge caught all five new doctored records, and the seven old ones that there was time for.
+
+**Tests that were changed since ba693b3c,** by reading:
+
+| verdict | tests |
+|---|---|
+| stricter | The searches for purged terms read every chunk of a pack. `kill_part` also asks whether a run is in progress. Half of the random nights of the engine come in portions. |
+| as strict | `last_three_versions` no longer names the versions that must go, and demands that a named one stays. The longest comparisons keep their seeds in several threads. The salvage test moves its unclaimed chunk to another disk that is salvaged. The planted `superseded-publication` must still be caught, in a new scenario, and the old scenario stays. `sealed-purges`, itself new, became two scenarios. |
+| follow a change of the product | The 503 in `refills.rs`. `published_at` and names of tags. The file `rooms`, the weighing of the catalog and the process that was started ahead are gone with their tests, and so is the log's warning of a filling catalog. `imports_cannot_fill_the_catalog` allows 400 long lists and not 200, but only until a run. New rules need no rebuild in `refusals.rs`. |
+| were weaker, and have been put back | `full_catalog.rs` had lost `erase` and purges with a full catalog, and the small node after a restart of all. The product had also lost the exemption of an erasure, which 16be3312 restored. The simulation did not check the terms of commands that come together (db889679). |
+| a little weaker | The test kit sets `TESSERA_KEEP_NAMED=0s`, so the Rust tests of purges and full disks do not run with the default. `sealed.rs` strips `published_at` even where it compares a restored cluster with its original. CI's `mypy` step covers only `python/tessera`. |
 
 ## 0c0a650
 The release build with the new segments, blocks and chunks, at a load of 260 to 380. The seeds were 9401 (`plain`), 9402 (`grid srl`), 9403 (`two-disks workers spread`), 9404 (`large`), 9405 (`owl-rl secure`),
