@@ -28,3 +28,8 @@ Each working copy's incremental cache was 3 to 5 GB.
 - The long random comparisons take well over an hour of CPU together, in the optimised build, and three of the long tests are single threads that take many minutes each. The engine's `thousands_more` alone took 5,300 s of CPU on the busy machine, and `more_long_histories` ends in one case that takes minutes. They should be cut into pieces for the queue.
 - `consensus` and `http` each take 3 to 5 minutes on one core in a release build, and the wheel builds `cli` twice, with different features.
 - `catalog` still imports `rules`, for `RuleFile`. A copy of the type in `catalog` (4945dbc2) needed a conversion at every reader, and was not kept. A small crate for the type alone is the next thing to try.
+
+## Cutting the long tests
+The engine's `thousands_more` is now six tests, and the query's and the oracle's long comparisons run in threads, all with the same seeds. They then ended within 14 minutes.
+Two others are now the tail, at over 17 minutes each: `rule_changes::hundreds_more`, and the one slow case of `more_long_histories`, which spends its time in the reference reasoner.
+The cluster tests wait behind them, although they take under 4 minutes, and found seven failures after a day's merges where the computing tests found none. They should come first.
