@@ -6,6 +6,7 @@ mod backup;
 mod batches;
 mod changes;
 mod drafts;
+mod patterns;
 mod prefixes;
 mod queries;
 mod run;
@@ -20,6 +21,7 @@ pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
 };
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, RestoredChange};
+pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
@@ -31,6 +33,8 @@ pub use status::{LostBatches, NodeStatus, Status};
 pub const VERSION_HEADER: &str = "tessera-version";
 /// The header that names the draft an answer came from. The version is then its base.
 pub const DRAFT_HEADER: &str = "tessera-draft";
+/// The header that names the dataset an answer came from.
+pub const DATASET_HEADER: &str = "tessera-dataset";
 /// The header that names the batch which an update becomes.
 pub const BATCH_HEADER: &str = "tessera-batch";
 /// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.

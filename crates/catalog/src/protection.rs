@@ -3,6 +3,7 @@
 //! The catalog does not see the rows of a batch, so it is the node that takes a change which refuses it.
 
 use serde::{Deserialize, Serialize};
+use tessera_api::GraphPatterns;
 
 /// Which graphs are protected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +17,6 @@ pub struct Protection {
 impl Protection {
     /// Whether the graph with this IRI is protected.
     pub fn covers(&self, iri: &str) -> bool {
-        self.patterns
-            .iter()
-            .any(|pattern| pattern.strip_suffix('*').map_or(iri == pattern, |start| iri.starts_with(start)))
+        self.patterns.iter().any(|pattern| GraphPatterns::matches(pattern, iri))
     }
 }

@@ -120,6 +120,8 @@ pub enum Refusal {
     NeedsWholeHistory,
     #[error("there is no draft {0}")]
     UnknownDraft(String),
+    #[error("there is no dataset {0}")]
+    UnknownDataset(String),
     #[error("there are {0} drafts already; publish or discard one first")]
     TooManyDrafts(usize),
     #[error("all drafts together have at most {0}; publish or discard one first")]
@@ -154,6 +156,7 @@ impl Refusal {
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)
+                | Self::UnknownDataset(_)
                 | Self::TooManyDrafts(_)
                 | Self::DraftsFull(_)
                 | Self::OtherDraft(_)

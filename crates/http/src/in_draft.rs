@@ -42,7 +42,7 @@ impl InDraft {
 
     /// What a read of this `version` is to see.
     pub fn wanted(&self, version: Option<VersionName>) -> Wanted {
-        Wanted { version, draft: self.name().map(str::to_owned) }
+        Wanted { version, draft: self.name().map(str::to_owned), dataset: None }
     }
 
     /// Refuses a change to a draft on a condition, since those are about the live order.

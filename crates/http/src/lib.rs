@@ -17,6 +17,7 @@ mod gathering;
 mod history_room;
 mod host;
 mod if_match;
+mod in_dataset;
 mod in_draft;
 mod metrics;
 mod output;
@@ -57,6 +58,7 @@ use tessera_read::Reads;
 
 pub use self::access::issue_token;
 pub(crate) use self::caller::Caller;
+pub(crate) use self::in_dataset::Reading;
 pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;
 pub use self::role::Role;
@@ -121,6 +123,9 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
         .layer(middleware::map_response(forbid_sniffing))
         .layer(middleware::from_fn_with_state(node.clone(), log))
         .with_state(node.clone());
+    // A router's own layers come after it has chosen the route.
+    let routes =
+        Router::new().fallback_service(routes).layer(middleware::map_request(in_dataset::take_prefix));
     if origins.is_empty() { routes } else { routes.layer(access::cors(origins)) }
 }
 

@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
 use axum::http::{HeaderName, StatusCode, Version};
 use axum::response::AppendHeaders;
-use tessera_api::{DRAFT_HEADER, VERSION_HEADER};
+use tessera_api::{DATASET_HEADER, DRAFT_HEADER, VERSION_HEADER};
 use tessera_read::{ClosureName, Output};
 
 use crate::Problem;
@@ -26,15 +26,20 @@ pub(crate) fn etag(name: &ClosureName) -> String {
     format!("W/\"{}\"", name.etag)
 }
 
-/// Names the version that answers, or the draft and its base.
+/// Names the version that answers, with any dataset, or the draft and its base.
 pub(crate) fn version_headers(name: &ClosureName) -> AppendHeaders<Vec<(HeaderName, String)>> {
     let mut headers = vec![
         (HeaderName::from_static(VERSION_HEADER), name.version.to_string()),
         (ETAG, etag(name)),
         // A cache that did not ask could show an older version than a client has seen.
-        (CACHE_CONTROL, if name.draft.is_some() { "private, no-cache" } else { "no-cache" }.to_owned()),
+        (
+            CACHE_CONTROL,
+            if name.draft.is_some() || name.dataset.is_some() { "private, no-cache" } else { "no-cache" }
+                .to_owned(),
+        ),
         (VARY, "Accept".to_owned()),
     ];
     headers.extend(name.draft.clone().map(|draft| (HeaderName::from_static(DRAFT_HEADER), draft)));
+    headers.extend(name.dataset.clone().map(|dataset| (HeaderName::from_static(DATASET_HEADER), dataset)));
     AppendHeaders(headers)
 }

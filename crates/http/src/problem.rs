@@ -106,6 +106,7 @@ fn status_of(error: &Error) -> StatusCode {
             | Refusal::UnknownRun(_)
             | Refusal::UnknownNode(_)
             | Refusal::UnknownDraft(_)
+            | Refusal::UnknownDataset(_)
             | Refusal::UnknownTag(_),
         ) => StatusCode::NOT_FOUND,
         Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use tessera_api::GraphPatterns;
 use tessera_catalog::Command;
 use tessera_node::Node;
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
@@ -20,8 +21,16 @@ pub(crate) async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<Strin
 pub(crate) async fn set(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Json(patterns): Json<BTreeSet<String>>,
+    Json(sent): Json<BTreeSet<String>>,
 ) -> Result<Json<Vec<String>>, Problem> {
+    let GraphPatterns(patterns) = patterns(sent)?;
+    caller.changes(patterns.join(" "));
+    node.propose(Command::Protect { patterns }).await?;
+    list(State(node)).await
+}
+
+/// Checks the patterns that a client has sent, and gives the unnamed graph its one name.
+pub(crate) fn patterns(patterns: BTreeSet<String>) -> Result<GraphPatterns, Problem> {
     if patterns.iter().map(String::len).sum::<usize>() > PATTERNS_BYTES_MAX {
         return Err(Problem::bad_request(format!(
             "the patterns have at most {} KiB",
@@ -37,8 +46,5 @@ pub(crate) async fn set(
     }
     let patterns =
         patterns.into_iter().map(|it| if means_unnamed_graph(&it) { UNNAMED_GRAPH.to_owned() } else { it });
-    let patterns = Vec::from_iter(patterns);
-    caller.changes(patterns.join(" "));
-    node.propose(Command::Protect { patterns }).await?;
-    list(State(node)).await
+    Ok(GraphPatterns(patterns.collect()))
 }

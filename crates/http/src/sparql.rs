@@ -20,7 +20,7 @@ use crate::metrics::QueryTimer;
 use crate::output::{body, etag, version_headers};
 use crate::parameters::{Parameters, header};
 use crate::update::update;
-use crate::{Caller, Problem};
+use crate::{Caller, Problem, Reading};
 
 /// What the relative IRIs of a query or an update are relative to. It is no address, so that all nodes agree on it for good.
 pub(crate) const BASE_IRI: &str = "http://tessera.invalid/";
@@ -76,11 +76,12 @@ async fn answer_when_confirmed(
     parameters: &Parameters,
 ) -> Result<Response, Problem> {
     let answer = |reader| answer(reads, reader, head, text.to_owned(), parameters);
-    let mut confirmed = pin!(reads.versions.open(parameters.draft.wanted(parameters.version.clone())));
+    let reading = Reading { draft: parameters.draft.clone(), ..Reading::of(head) };
+    let mut confirmed = pin!(reads.versions.open(reading.wanted(parameters.version.clone())));
     // Asking the leader takes as long as a look-up, so both are done at once. Nothing is sent until it has agreed.
     let guess = |number| reads.versions.open_in(&node.consensus.local(), number).ok();
     let guess = match parameters.version {
-        _ if parameters.draft.0.is_some() || !node.consensus.is_ready() => None,
+        _ if reading.draft.0.is_some() || reading.dataset.is_some() || !node.consensus.is_ready() => None,
         None => guess(None),
         Some(VersionName::Number(number)) if !tessera_catalog::is_preview(number) => guess(Some(number)),
         Some(_) => None,

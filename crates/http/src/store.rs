@@ -23,7 +23,7 @@ use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
 use crate::tags::named;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
-use crate::{InDraft, Problem, sparql};
+use crate::{InDraft, Problem, Reading, sparql};
 
 #[derive(Deserialize)]
 pub(crate) struct ReadOptions {
@@ -63,7 +63,7 @@ pub(crate) async fn read(
     parameters.dataset.add(graph.as_deref().unwrap_or(UNNAMED_GRAPH), false)?;
     let reader = reads
         .versions
-        .open(InDraft::of(&head).wanted(named(target.version.as_deref(), target.at.as_deref())?))
+        .open(Reading::of(&head).wanted(named(target.version.as_deref(), target.at.as_deref())?))
         .await?;
     let version = reader.version;
     if graph.is_some()

@@ -79,7 +79,14 @@ pub(crate) async fn update(
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
     let base_iri = BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
-    let reader = Arc::new(reads.versions.open(None).await?);
+    let reader = Arc::new(
+        reads
+            .versions
+            .open(
+                crate::Reading { draft: crate::InDraft::default(), ..crate::Reading::of(head) }.wanted(None),
+            )
+            .await?,
+    );
     let _stop = reader.stop_on_drop();
     let sender = Caller::of(head).principal();
     let mut outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;

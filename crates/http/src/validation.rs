@@ -43,7 +43,7 @@ async fn report(
     State(node): State<Arc<Node>>,
     reads: WithReads,
     Query(options): Query<ReportOptions>,
-    draft: crate::InDraft,
+    reading: crate::Reading,
     request: Request,
 ) -> Result<Response, Problem> {
     let http = request.version();
@@ -52,8 +52,10 @@ async fn report(
         false => standing(&*node.catalog().await?)?.clone(),
     };
     shapes.infer = options.infer.unwrap_or(shapes.infer);
-    let reader =
-        reads.versions.open(draft.wanted(named(options.version.as_deref(), options.at.as_deref())?)).await?;
+    let reader = reads
+        .versions
+        .open(reading.wanted(named(options.version.as_deref(), options.at.as_deref())?))
+        .await?;
     // The version's tag would not do for the report, which changes with the shapes.
     let mut names = version_headers(&reader.name);
     names.0.retain(|(name, _)| name != axum::http::header::ETAG);

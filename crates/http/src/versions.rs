@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use crate::output::{body, version_headers};
 use crate::parameters::TIME_LIMIT_MAX;
 use crate::tags::named;
-use crate::{InDraft, Problem};
+use crate::{InDraft, Problem, Reading};
 
 const SAMPLE: usize = 1000;
 
@@ -49,12 +49,12 @@ async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
-    draft: InDraft,
+    reading: Reading,
     http: http::Version,
 ) -> Result<Response, Problem> {
     let (name, output) = reads
         .versions
-        .export(draft.wanted(named(Some(&version), options.at.as_deref())?), options.form)
+        .export(reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
         .await?;
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
         .into_response())
@@ -65,13 +65,13 @@ async fn changes(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
-    draft: InDraft,
+    reading: Reading,
     http: http::Version,
 ) -> Result<Response, Problem> {
-    let since = draft.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
+    let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
     let (name, output) = reads
         .versions
-        .changes(since, draft.wanted(named(Some(&version), options.at.as_deref())?), options.form)
+        .changes(since, reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
         .await?;
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
@@ -124,9 +124,9 @@ struct GraphsOptions {
 async fn graphs(
     reads: WithReads,
     Query(options): Query<GraphsOptions>,
-    draft: InDraft,
+    reading: Reading,
 ) -> Result<Json<Graphs>, Problem> {
-    let wanted = draft.wanted(named(options.version.as_deref(), options.at.as_deref())?);
+    let wanted = reading.wanted(named(options.version.as_deref(), options.at.as_deref())?);
     Ok(Json(reads.versions.graphs(wanted, options.from, options.limit).await?))
 }
 
@@ -142,7 +142,7 @@ struct ExplainOptions {
 async fn explain(
     reads: WithReads,
     Query(question): Query<ExplainOptions>,
-    draft: InDraft,
+    reading: Reading,
     headers: HeaderMap,
     http: http::Version,
 ) -> Result<Response, Problem> {
@@ -150,7 +150,7 @@ async fn explain(
     let line = fact.join(" ");
     let reader = reads
         .versions
-        .open(draft.wanted(named(question.version.as_deref(), question.at.as_deref())?))
+        .open(reading.wanted(named(question.version.as_deref(), question.at.as_deref())?))
         .await?;
     let name = reader.name.clone();
     let (media_type, format) = match headers.get(ACCEPT).is_some_and(|accept| accept == "text/plain") {

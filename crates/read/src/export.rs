@@ -76,7 +76,7 @@ impl Versions {
         since: Option<u64>,
         wanted: Wanted,
     ) -> Result<(Arc<Catalog>, u64, u64, ChangeRoute), Error> {
-        if wanted.draft.is_some() {
+        if wanted.draft.is_some() || wanted.dataset.is_some() {
             let (catalog, preview) = wanted.find(&self.node).await?;
             let base = catalog.base_of(preview);
             if since.is_some_and(|since| since != base) {

@@ -38,6 +38,8 @@ pub struct ClosureName {
     pub version: u64,
     /// The draft, if it is that of a draft.
     pub draft: Option<String>,
+    /// The dataset, if it is that of a dataset.
+    pub dataset: Option<String>,
     /// Its [tag](Catalog::tag).
     pub etag: String,
 }
@@ -46,7 +48,12 @@ impl ClosureName {
     /// For a version or preview that `catalog` has on record.
     pub(crate) fn of(catalog: &Catalog, number: u64) -> Self {
         let draft = catalog.previews.get(&number).map(|preview| preview.draft.clone());
-        Self { version: catalog.base_of(number), draft, etag: catalog.tag(number).expect("it is on record") }
+        Self {
+            version: catalog.base_of(number),
+            draft,
+            dataset: None,
+            etag: catalog.tag(number).expect("it is on record"),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, RunState};
+use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, Refusal, RunState};
 use tessera_node::{Error, Node, now_ms};
 use tokio::time::timeout;
 
@@ -23,6 +23,8 @@ pub struct Wanted {
     pub version: Option<VersionName>,
     /// A draft, with every change that it has had.
     pub draft: Option<String>,
+    /// A dataset, in the place of all graphs.
+    pub dataset: Option<String>,
 }
 
 impl From<Option<u64>> for Wanted {
@@ -40,6 +42,9 @@ impl Wanted {
     /// The number of its closure, and a catalog that has it.
     pub(crate) async fn find(&self, node: &Node) -> Result<(Arc<Catalog>, u64), Error> {
         let version = self.number(node).await?;
+        if let Some(name) = &self.dataset {
+            return Err(Refusal::UnknownDataset(name.clone()).into());
+        }
         if let Some(name) = &self.draft {
             let (catalog, number) = closure_of_draft(node, name, None).boxed().await?;
             let base = catalog.base_of(number);
