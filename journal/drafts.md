@@ -47,5 +47,4 @@ That was a development build on a busy machine, so the ratio is rough.
 
 ## Not done
 - A change to a draft takes no `If-Match`.
-- A salvage does not recover the patterns of protected graphs.
 - The console does not know drafts.

@@ -221,6 +221,12 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Tags" }
         default: { $ref: "#/components/responses/Problem" }
+  /lost-tags:
+    get:
+      summary: The tags whose versions were lost, or did not come through a restore
+      responses:
+        "200": { $ref: "#/components/responses/Tags", description: The number that each tag's version had. }
+        default: { $ref: "#/components/responses/Problem" }
   /tags/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
@@ -1058,7 +1064,17 @@ components:
             number: { type: integer, description: Shapes that were set later have a higher number. }
             infer: { type: boolean }
             graph: { type: string, description: As N-Triples. Empty if the shapes were cleared. }
-        protected: { $ref: "#/components/schemas/Names" }
+        settings:
+          type: array
+          description: The last change of each standing setting, such as a protected graph or a tag.
+          items:
+            type: object
+            required: [kind, name, number, value]
+            properties:
+              kind: { type: string }
+              name: { type: string, description: "Of a setting that has been removed, a hash of its name." }
+              number: { type: integer, description: A later change of the same setting has a higher number. }
+              value: { type: [string, "null"], description: Null if the setting has been removed. }
         drafts:
           type: array
           items:

@@ -24,8 +24,11 @@ pub struct History {
     /// The standing shapes, unless they have never been set.
     #[serde(default)]
     pub shapes: Option<PastShapes>,
-    /// The patterns of its protected graphs. A salvage has none.
+    /// Its standing settings, such as protected graphs and tags.
     #[serde(default)]
+    pub settings: Vec<crate::Setting>,
+    /// The patterns of its protected graphs, if it was made before those were settings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub protected: Vec<String>,
     /// Its drafts.
     #[serde(default)]

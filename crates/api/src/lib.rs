@@ -10,6 +10,7 @@ mod patterns;
 mod prefixes;
 mod queries;
 mod run;
+mod settings;
 mod source;
 mod status;
 
@@ -26,6 +27,7 @@ pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
+pub use settings::{Setting, SettingKind};
 pub use source::{KeyedHash, Source, Traces};
 pub use status::{LostBatches, NodeStatus, Status};
 

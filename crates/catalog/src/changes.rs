@@ -112,7 +112,11 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
+        let kinds = self.restore_settings(changes)?;
         self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
+        kinds.into_iter().try_for_each(|kind| self.take_effect(kind))?;
+        // The batches that have come may have been saved under any patterns.
+        self.follow_protected();
         self.note_restored_rules();
         let Some(rules) = rules.as_ref().filter(|_| !self.awaits_parts()) else { return Ok(()) };
         match self.version(last_seen + 1) {

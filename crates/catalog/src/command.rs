@@ -54,11 +54,22 @@ pub enum Command {
     /// An operator says how many partitions a closure gets when it is next built from the batches.
     SetPartitions { count: usize },
     /// Gives a version a tag, which keeps it. Without a version, deletes the tag.
-    SetTag { name: String, version: Option<u64> },
+    SetTag {
+        name: String,
+        version: Option<u64>,
+        #[serde(default)]
+        at_ms: u64,
+    },
+    /// Gives [standing settings](crate::Settings) of one kind these values, by their names. `None` removes one.
+    Set { kind: tessera_api::SettingKind, changes: Vec<(String, Option<String>)>, at_ms: u64 },
     /// A request has named this version, so no publication before this time drops it.
     KeepNamed { version: u64, until_ms: u64 },
     /// An operator says which graphs are [protected](crate::Protection).
-    Protect { patterns: Vec<String> },
+    Protect {
+        patterns: Vec<String>,
+        #[serde(default)]
+        at_ms: u64,
+    },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64 },
     /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.

@@ -41,6 +41,7 @@ mod rule_sets;
 mod runs;
 mod sequences;
 mod setbacks;
+mod settings;
 mod shapes;
 #[cfg(test)]
 mod simulation;
@@ -84,6 +85,7 @@ pub use rule_sets::{RuleSets, Rules, RulesId};
 pub use runs::{Attempt, EarlierRules, Run};
 pub use sequences::Sequences;
 pub use setbacks::Guard;
+pub use settings::{Settings, has_setting, last_settings};
 pub use shapes::StandingShapes;
 pub use slots::Slot;
 pub use state::Catalog;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::Purged;
+use tessera_api::{Purged, Setting};
 
 use crate::fork::Place;
 use crate::refusal::require;
@@ -47,6 +47,8 @@ pub enum Event {
     Drafted { draft: String, id: u64, position: usize, saved_ms: u64 },
     /// The standing shapes were set or cleared. A change with a higher number overrules it.
     ShapesSet { number: u64 },
+    /// A standing setting was changed.
+    Set(Arc<Setting>),
 }
 
 /// What nodes have reported.
@@ -95,6 +97,11 @@ impl Event {
         matches!(self, Self::Claimed { .. })
     }
 
+    /// The change, if a setting was changed.
+    pub fn setting(&self) -> Option<&Setting> {
+        if let Self::Set(change) = self { Some(change) } else { None }
+    }
+
     /// The change, if the rules were changed.
     pub fn change_of_rules(&self) -> Option<ChangeOfRules> {
         if let Self::RulesChanged(change) = self { Some(*change) } else { None }
@@ -112,6 +119,10 @@ impl fmt::Display for Event {
             Self::Drafted { draft, position, .. } => {
                 write!(formatter, "change {} of draft {draft}", position + 1)
             }
+            Self::Set(change) if change.value.is_none() => {
+                write!(formatter, "the removal of a {}", change.kind)
+            }
+            Self::Set(change) => write!(formatter, "the {} {}", change.kind, change.name),
             Self::ShapesSet { .. } => write!(formatter, "a change of shapes"),
             Self::RulesChanged { .. } => write!(formatter, "a change of rules"),
             Self::Purged { version, .. } => write!(formatter, "the purge of version {version}"),
@@ -161,6 +172,7 @@ impl Catalog {
             Event::Drafted { draft, id, position, saved_ms } => {
                 self.knows_drafted(draft, *id, *position, *saved_ms)
             }
+            Event::Set(change) => crate::has_setting(&self.settings, change),
             Event::ShapesSet { number } => *number <= self.shapes.number,
             Event::RulesChanged { .. } | Event::Purged { .. } => false,
         };

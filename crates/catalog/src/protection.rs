@@ -2,8 +2,14 @@
 //!
 //! The catalog does not see the rows of a batch, so it is the node that takes a change which refuses it.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tessera_api::GraphPatterns;
+use tessera_api::SettingKind::Protected;
+
+use crate::{Catalog, Refusal};
 
 /// Which graphs are protected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,5 +24,21 @@ impl Protection {
     /// Whether the graph with this IRI is protected.
     pub fn covers(&self, iri: &str) -> bool {
         self.patterns.iter().any(|pattern| GraphPatterns::matches(pattern, iri))
+    }
+}
+
+impl Catalog {
+    /// Each pattern is a setting of its own, so that a later change of the list does not hide the loss of an earlier one.
+    pub(crate) fn protect(&mut self, patterns: &[String], at_ms: u64) -> Result<(), Refusal> {
+        let (old, new) = (BTreeSet::from_iter(&self.protection.patterns), BTreeSet::from_iter(patterns));
+        let changes =
+            old.symmetric_difference(&new).map(|&it| (it.clone(), new.contains(it).then(String::new)));
+        self.change_settings(Protected, &Vec::from_iter(changes), at_ms)
+    }
+
+    pub(crate) fn follow_protected(&mut self) {
+        let mut patterns = Vec::from_iter(self.settings_of(Protected).map(|(it, _)| it.to_owned()));
+        patterns.sort();
+        self.protection = Arc::new(Protection { patterns, since: self.last_sequence });
     }
 }

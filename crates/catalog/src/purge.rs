@@ -264,6 +264,7 @@ impl Catalog {
         self.replace_volumes(volumes, version);
         self.publish_purge_of_drafts();
         self.purge = None;
+        self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
         self.drop_all_before(version);
     }
 

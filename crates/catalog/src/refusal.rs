@@ -132,6 +132,8 @@ pub enum Refusal {
     UnknownTag(String),
     #[error("{tag} is the tag of version {version}; delete it first, or choose another name")]
     TagInUse { tag: String, version: u64 },
+    #[error("the version {version} that had the tag {tag} was lost, or did not come through a restore")]
+    TagLost { tag: String, version: u64 },
     #[error("a purge drops all earlier versions, and some have tags: {0}. Delete those, or say --drop-tags")]
     Tagged(String),
     #[error("a purge is about to drop all versions so far; tag one once it has published")]
@@ -162,6 +164,7 @@ impl Refusal {
                 | Self::OtherDraft(_)
                 | Self::UnknownTag(_)
                 | Self::TagInUse { .. }
+                | Self::TagLost { .. }
                 | Self::Tagged(_)
                 | Self::TagDuringPurge
                 | Self::Published { .. }

@@ -88,7 +88,10 @@ pub struct Catalog {
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
-    /// The version that each tag keeps.
+    /// The standing settings.
+    #[serde(default, deserialize_with = "read_map")]
+    pub settings: crate::Settings,
+    /// The version that each tag keeps. The settings also have the [lost tags](Self::lost_tags).
     #[serde(default)]
     pub tags: BTreeMap<String, u64>,
     /// The versions that requests have named, and until when they are kept for that.
@@ -129,6 +132,7 @@ impl Catalog {
     /// Applies a command entirely, or refuses it and changes nothing.
     pub fn apply(&mut self, command: &Command) -> Result<Outcome, Refusal> {
         let mut next = self.clone();
+        next.note_older_settings();
         let outcome = next.dispatch(command)?;
         next.advance_purges();
         next.advance_drafts();
@@ -230,12 +234,10 @@ impl Catalog {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }
             C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
-            C::SetTag { name, version } => self.set_tag(name, *version)?,
+            C::Set { kind, changes, at_ms } => self.change_settings(*kind, changes, *at_ms)?,
+            C::SetTag { name, version, at_ms } => self.set_tag(name, *version, *at_ms)?,
             C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,
-            C::Protect { patterns } => {
-                self.protection =
-                    Arc::new(crate::Protection { patterns: patterns.clone(), since: self.last_sequence })
-            }
+            C::Protect { patterns, at_ms } => self.protect(patterns, *at_ms)?,
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
             C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
             C::RewriteBatches { job, run, through, batches, volumes } => {

@@ -1,4 +1,11 @@
 //! Versions that are kept because of their names: a tag, or a request that has named one lately.
+//!
+//! Invariant: a tag reads the very version that it was given to, or none. If that version has not come through a restore, or the
+//! sides of a fork have given the tag to different versions, the tag is *lost*. Its name stays taken until the tag is deleted.
+
+use std::collections::BTreeMap;
+
+use tessera_api::SettingKind::Tag;
 
 use crate::{Catalog, Refusal};
 
@@ -27,10 +34,54 @@ impl Catalog {
         Ok(())
     }
 
+    /// The version that a tag reads.
+    pub fn tagged(&self, tag: &str) -> Result<u64, Refusal> {
+        self.kept_for(tag).ok_or_else(|| match self.lost_tags().remove_entry(tag) {
+            Some((tag, version)) => Refusal::TagLost { tag, version },
+            None => Refusal::UnknownTag(tag.to_owned()),
+        })
+    }
+
+    /// The tags that read no version any more, each with the number that its version had.
+    pub fn lost_tags(&self) -> BTreeMap<String, u64> {
+        let lost = self.tag_settings().filter(|(tag, ..)| self.kept_for(tag).is_none());
+        lost.map(|(tag, version, _)| (tag.to_owned(), version)).collect()
+    }
+
+    fn kept_for(&self, tag: &str) -> Option<u64> {
+        self.tags.get(tag).copied().filter(|version| self.is_readable(*version))
+    }
+
+    /// The name of the setting that gives a version this tag.
+    pub(crate) fn tag_setting(&self, tag: &str, version: u64) -> String {
+        format!("{tag}@{}", self.tag(version).unwrap_or_else(|| format!("{version}-")))
+    }
+
+    /// The tag, the number of the version, and the name of each such setting.
+    fn tag_settings(&self) -> impl Iterator<Item = (&str, u64, &str)> {
+        self.settings_of(Tag).filter_map(|(name, _)| {
+            let (tag, version) = name.rsplit_once('@')?;
+            Some((tag, version.split_once('-')?.0.parse().ok()?, name))
+        })
+    }
+
+    pub(crate) fn follow_tags(&mut self) {
+        let mut tags = BTreeMap::new();
+        for (tag, version, name) in self.tag_settings() {
+            let is_here = self.closure(version).is_some() && self.tag_setting(tag, version) == name;
+            tags.entry(tag.to_owned()).and_modify(|it| *it = None).or_insert(is_here.then_some(version));
+        }
+        self.tags = tags.into_iter().filter_map(|(tag, version)| Some((tag, version?))).collect();
+        self.drop_old_versions();
+    }
+
     /// A study may have cited a tag, so one never moves.
-    pub(crate) fn set_tag(&mut self, name: &str, version: Option<u64>) -> Result<(), Refusal> {
+    pub(crate) fn set_tag(&mut self, tag: &str, version: Option<u64>, at_ms: u64) -> Result<(), Refusal> {
+        self.check_serving()?;
+        let taken = self.tag_settings().find(|it| it.0 == tag).map(|it| it.1);
         let Some(version) = version else {
-            self.tags.remove(name).ok_or_else(|| Refusal::UnknownTag(name.to_owned()))?;
+            taken.ok_or_else(|| Refusal::UnknownTag(tag.to_owned()))?;
+            self.forget_tag(tag, at_ms);
             self.drop_old_versions();
             return Ok(());
         };
@@ -38,10 +89,19 @@ impl Catalog {
             return Err(Refusal::TagDuringPurge);
         }
         self.check_readable(version)?;
-        match *self.tags.entry(name.to_owned()).or_insert(version) {
-            other if other != version => Err(Refusal::TagInUse { tag: name.to_owned(), version: other }),
-            _ => Ok(()),
+        match taken.filter(|_| self.kept_for(tag) != Some(version)) {
+            Some(other) => Err(Refusal::TagInUse { tag: tag.to_owned(), version: other }),
+            None => {
+                self.change_settings(Tag, &[(self.tag_setting(tag, version), Some(String::new()))], at_ms)
+            }
         }
+    }
+
+    pub(crate) fn forget_tag(&mut self, tag: &str, at_ms: u64) {
+        for name in Vec::from_iter(self.tag_settings().filter(|it| it.0 == tag).map(|it| it.2.to_owned())) {
+            self.note_setting(Tag, &name, None, at_ms);
+        }
+        self.tags.remove(tag);
     }
 
     /// Refuses a purge that would drop tagged versions.

@@ -45,7 +45,11 @@ impl Consensus {
             | Command::SetRulesInDraft { .. }
             | Command::DiscardDraft { .. }
             | Command::PublishDraft { .. } => self.confirm_history(None).await?,
-            Command::Purge { .. } => self.confirm_purge().await?,
+            Command::Purge { .. }
+            | Command::Set { .. }
+            | Command::SetTag { .. }
+            | Command::Protect { .. }
+            | Command::SetShapes { .. } => self.confirm_on_most().await?,
             _ => {}
         }
         Ok(outcome)

@@ -107,6 +107,7 @@ impl Ordering {
             | C::KeepVersions { .. }
             | C::SetPartitions { .. }
             | C::KeepChanges { .. }
+            | C::Set { .. }
             | C::SetTag { .. }
             | C::Protect { .. }
             | C::SetShapes { .. }

@@ -109,7 +109,7 @@ fn status_of(error: &Error) -> StatusCode {
             | Refusal::UnknownDataset(_)
             | Refusal::UnknownTag(_),
         ) => StatusCode::NOT_FOUND,
-        Error::Refused(Refusal::VersionDropped(_)) => StatusCode::GONE,
+        Error::Refused(Refusal::VersionDropped(_) | Refusal::TagLost { .. }) => StatusCode::GONE,
         Error::Refused(Refusal::Changed(_)) | Error::Unmet(_) => StatusCode::PRECONDITION_FAILED,
         Error::BadInput { .. }
         | Error::Refused(Refusal::Invalid(_))

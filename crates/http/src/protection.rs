@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use tessera_api::GraphPatterns;
 use tessera_catalog::Command;
-use tessera_node::Node;
+use tessera_node::{Node, now_ms};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
 use crate::{Caller, Problem};
@@ -25,7 +25,7 @@ pub(crate) async fn set(
 ) -> Result<Json<Vec<String>>, Problem> {
     let GraphPatterns(patterns) = patterns(sent)?;
     caller.changes(patterns.join(" "));
-    node.propose(Command::Protect { patterns }).await?;
+    node.propose(Command::Protect { patterns, at_ms: now_ms() }).await?;
     list(State(node)).await
 }
 

@@ -9,7 +9,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::Deserialize;
 use tessera_catalog::Command;
-use tessera_node::Node;
+use tessera_node::{Node, now_ms};
 use tessera_read::{VersionName, find_version};
 
 use crate::Problem;
@@ -18,7 +18,10 @@ use crate::in_draft::check_name;
 type Tags = Result<Json<BTreeMap<String, u64>>, Problem>;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/tags", get(list)).route("/tags/{name}", put(set).delete(delete))
+    Router::new()
+        .route("/tags", get(list))
+        .route("/lost-tags", get(lost))
+        .route("/tags/{name}", put(set).delete(delete))
 }
 
 /// The version that the parameters `version` and `at` name. `None` is the latest.
@@ -62,6 +65,10 @@ async fn list(State(node): State<Arc<Node>>) -> Tags {
     Ok(Json(node.catalog().await?.tags.clone()))
 }
 
+async fn lost(State(node): State<Arc<Node>>) -> Tags {
+    Ok(Json(node.catalog().await?.lost_tags()))
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SetOptions {
@@ -75,12 +82,16 @@ async fn set(
 ) -> Tags {
     check_tag(&name)?;
     let catalog = node.with_version(node.catalog().await?, options.version.unwrap_or(0)).await?;
-    node.propose(Command::SetTag { name, version: Some(find_version(&catalog, options.version)?.version) })
-        .await?;
+    node.propose(Command::SetTag {
+        name,
+        version: Some(find_version(&catalog, options.version)?.version),
+        at_ms: now_ms(),
+    })
+    .await?;
     list(State(node)).await
 }
 
 async fn delete(State(node): State<Arc<Node>>, Path(name): Path<String>) -> Tags {
-    node.propose(Command::SetTag { name, version: None }).await?;
+    node.propose(Command::SetTag { name, version: None, at_ms: now_ms() }).await?;
     list(State(node)).await
 }

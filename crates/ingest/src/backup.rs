@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tessera_api as api;
 use tessera_catalog::{
     Batch, ChangeOfRules, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version,
+    last_settings,
 };
 use tessera_node::{Error, Node, now_ms};
 use tessera_rdf::{Chunk, Survivors};
@@ -45,6 +46,7 @@ pub fn describe_history<'a>(
         shapes: None,
         purges: Vec::new(),
         drafts: Vec::new(),
+        settings: Vec::new(),
         protected: Vec::new(),
         versions: versions.collect(),
         batches,
@@ -67,14 +69,16 @@ pub(crate) fn describe_version(
     }
 }
 
-/// Adds the changes of rules and the purges, with the rules that are `known`.
+/// Adds the changes of rules, the purges and the settings, with the rules that are `known`.
 pub fn describe_changes<'a>(
     history: &mut api::History,
     changes: impl Iterator<Item = &'a Event>,
     known: &RuleSets,
 ) {
+    let mut settings = Vec::new();
     for event in changes {
         match *event {
+            Event::Set(ref change) => settings.push(&**change),
             Event::RulesChanged(ChangeOfRules { number, id, after, rules: hash }) => {
                 let rules = known.get(&hash).map(rule_sets);
                 history.rule_changes.push(api::RuleChange { number, id, after, hash: hash.0, rules })
@@ -85,6 +89,7 @@ pub fn describe_changes<'a>(
             _ => {}
         }
     }
+    history.settings.extend(last_settings(settings).values().map(|it| api::Setting::clone(it)));
 }
 
 /// The same as the catalog has them.
@@ -95,7 +100,15 @@ pub fn changes_of(history: &api::History) -> Vec<Event> {
     let purges =
         history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
     let shapes = history.shapes.iter().map(|it| Event::ShapesSet { number: it.number });
-    of_rules.chain(purges).chain(shapes).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
+    let older = history.protected.iter().cloned().map(|name| api::Setting {
+        kind: api::SettingKind::Protected,
+        name,
+        number: 1,
+        value: Some(String::new()),
+    });
+    let settings =
+        history.settings.iter().cloned().chain(older).map(|it| Event::Set(it.into())).chain(shapes);
+    of_rules.chain(purges).chain(settings).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
 }
 
 /// One of those records.

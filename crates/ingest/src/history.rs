@@ -20,7 +20,7 @@ pub fn history_in_json(
     describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     (history.cluster, history.revision) = (Some(catalog.cluster), catalog.revision);
     history.drafts = crate::drafts::backup::describe(&catalog.draft_records_since(&Catalog::default()));
-    history.protected.clone_from(&catalog.protection.patterns);
+    history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
     complete(&mut history);
     let mut fields = serde_json::json!(history);
     fields.as_object_mut().expect("it is a struct").retain(|name, _| name != "versions" && name != "batches");

@@ -4,7 +4,7 @@ use serde::de::IgnoredAny;
 use tessera_client::Method;
 
 use crate::connection::Connection;
-use crate::output::print;
+use crate::output::{print, tell};
 use crate::table::table;
 
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
+    if args.name.is_none() {
+        lost_tags(&client)?.for_each(tell);
+    }
     match &args.name {
         None if args.json => print(serde_json::to_string(&client.tags()?)?),
         None => print(table(
@@ -44,4 +47,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             print(format!("version {version} is kept as {name}"))
         }
     }
+}
+
+/// A line for each tag that reads no version any more.
+pub fn lost_tags(client: &tessera_client::Client) -> anyhow::Result<impl Iterator<Item = String>> {
+    let lost: std::collections::BTreeMap<String, u64> = client.get(&["lost-tags"])?;
+    Ok(lost.into_iter().map(|(tag, version)| {
+        let advice = format!("`tessera tag {tag} --delete` frees the name");
+        format!("{}; {advice}", tessera_catalog::Refusal::TagLost { tag, version })
+    }))
 }

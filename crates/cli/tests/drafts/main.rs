@@ -5,6 +5,7 @@ mod isolation;
 mod keeping;
 mod protection;
 mod publishing;
+mod settings;
 mod tags;
 
 use std::collections::BTreeSet;

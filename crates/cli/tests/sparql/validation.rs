@@ -157,20 +157,10 @@ fn a_draft_is_validated_by_its_changes_and_only_a_new_violation_holds_it_back() 
 fn shapes_that_old_disks_lack_raise_the_alarm_and_come_back_from_a_salvage() {
     let mut cluster = Cluster::start(BINARY, 3);
     publish(&cluster, "sample", "<e:s> a <e:Sample> .");
-    let disks = [0, 1].map(|node| (cluster.data(node), cluster.directory().join(format!("old-{node}"))));
-    (0..3).for_each(|node| cluster.kill(node));
-    for (disk, old) in &disks {
-        assert!(Command::new("cp").arg("-a").args([disk, old]).status().unwrap().success());
-    }
-    (0..3).for_each(|node| cluster.start_node(node, &[]));
+    cluster.copy_disks(&[0, 1]);
     cluster.tessera(&["admin", "shapes", &file(&cluster, "shapes.ttl", SHAPES)]);
     assert_has(&retried(|| cluster.get(2, "/validation")).text, &["sh:conforms false"]);
-    (0..3).for_each(|node| cluster.kill(node));
-    for (node, (disk, old)) in disks.iter().enumerate() {
-        std::fs::remove_dir_all(disk).unwrap();
-        std::fs::rename(old, disk).unwrap();
-        cluster.start_node(node, &[]);
-    }
+    cluster.start_on_copied_disks(&[0, 1]);
     cluster.go_on_without(2);
     assert_eq!(retried(|| cluster.get(0, "/validation")).status, 404);
 

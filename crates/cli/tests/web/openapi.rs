@@ -99,6 +99,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /drafts", "", "", 200),
     ("put /tags/release", "", "", 200),
     ("get /tags", "", "", 200),
+    ("get /lost-tags", "", "", 200),
     ("get /versions/release", "", "", 200),
     ("get /graphs?at=2999-01-01T00:00:00Z", "", "", 200),
     ("delete /tags/release", "", "", 200),

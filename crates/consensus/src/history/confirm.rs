@@ -98,8 +98,8 @@ impl Consensus {
     }
 
     /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn
-    /// of a run that waits for machines, to be able to cancel it.
-    pub(crate) async fn confirm_purge(&self) -> Result<(), Error> {
+    /// of a run that waits for machines, to be able to cancel it. And an operator must be able to change a setting while a machine is down.
+    pub(crate) async fn confirm_on_most(&self) -> Result<(), Error> {
         let catalog = self.local();
         let up = catalog.machines_up(catalog.nodes.keys().copied());
         self.confirm_on(catalog.copies.batch.min(up) / 2 + 1, None).await

@@ -31,7 +31,7 @@ pub enum Item {
     Rules(Rules),
     /// Rules that published versions refer to.
     RuleSet(Rules),
-    /// A change of rules or a purge.
+    /// A change of rules or of a standing setting, or a purge.
     Change(Event),
     /// The volumes, which have the batches and versions that the file does not. It is written anew whenever they change.
     Ledger(Arc<Ledger>),
@@ -322,6 +322,8 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
         .then(|| Item::Rules(now.main.rules.clone()));
     let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
     let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
+    let settings = changed(&before.settings, &now.settings).map(|(_, it)| Event::Set(it.clone()));
+    let changes = changes.chain(settings.map(Item::Change));
     let shapes = (before.shapes.number != now.shapes.number).then(|| Item::Shapes(now.shapes.clone()));
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules).chain(shapes);
     let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));

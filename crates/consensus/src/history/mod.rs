@@ -1,5 +1,5 @@
 //! Every node, voter or not, appends to a file of its own what the catalog has committed and could not recompute:
-//! the records of batches and versions, the rules, their changes and the purges. That is all that a backup knows, apart from the triples.
+//! the records of batches and versions, the rules, their changes, the standing settings and the purges. That is all that a backup knows, apart from the triples.
 //! Once records have been sealed, the file only names their [volumes](volume).
 //!
 //! - A client is told of a change only once several machines have it in that file, so `tessera salvage` needs no catalog.

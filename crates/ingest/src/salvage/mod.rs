@@ -37,7 +37,7 @@ pub struct Disks {
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
     drafts: drafts::FoundDrafts,
-    /// The changes of rules and the purges.
+    /// The changes of rules and of settings, and the purges.
     changes: BTreeSet<Event>,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
     purges: BTreeMap<u64, BTreeSet<u64>>,

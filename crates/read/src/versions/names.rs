@@ -1,6 +1,6 @@
 //! The version that a number, a tag or a time stands for.
 
-use tessera_catalog::{Catalog, Command, Refusal};
+use tessera_catalog::{Catalog, Command};
 use tessera_node::{Error, Node, now_ms};
 
 /// How a client names a version.
@@ -19,9 +19,7 @@ impl VersionName {
     pub async fn number(&self, node: &Node) -> Result<u64, Error> {
         match self {
             Self::Number(number) => Ok(*number),
-            Self::Tag(tag) => {
-                Ok(*node.catalog().await?.tags.get(tag).ok_or_else(|| Refusal::UnknownTag(tag.clone()))?)
-            }
+            Self::Tag(tag) => Ok(node.catalog().await?.tagged(tag)?),
             Self::At(time_ms) => Box::pin(published_by(node, *time_ms)).await,
         }
     }

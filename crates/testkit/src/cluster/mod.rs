@@ -120,6 +120,27 @@ impl Cluster {
         self.tessera(&["admin", "recover", "--accept-data-loss"]);
     }
 
+    /// Restarts all nodes, and copies the disks of these meanwhile.
+    pub fn copy_disks(&mut self, nodes: &[usize]) {
+        self.running().into_iter().for_each(|node| self.kill(node));
+        for disk in nodes.iter().map(|node| self.data(*node)) {
+            let copied = Command::new("cp").arg("-a").args([&disk, &disk.with_extension("old")]).status();
+            assert!(copied.expect("cp runs").success());
+        }
+        self.start_all();
+    }
+
+    /// Kills all nodes, and starts these from [those copies](Self::copy_disks).
+    pub fn start_on_copied_disks(&mut self, nodes: &[usize]) {
+        self.running().into_iter().for_each(|node| self.kill(node));
+        for &node in nodes {
+            let disk = self.data(node);
+            std::fs::remove_dir_all(&disk).expect("the disk can be removed");
+            std::fs::rename(disk.with_extension("old"), disk).expect("the disk was copied");
+            self.start_node(node, &[]);
+        }
+    }
+
     /// Names so many nodes as the seeds of those that are started from now on.
     pub fn set_seeds(&mut self, seeds: usize) {
         self.seeds = seeds;

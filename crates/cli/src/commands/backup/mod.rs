@@ -13,6 +13,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use tessera_api::{History, PastBatch};
+use tessera_catalog::{has_setting, last_settings};
 use tessera_client::Client;
 
 use self::archive::{Archive, Manifest, Place, StoredChunk};
@@ -129,7 +130,7 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
     Ok(last)
 }
 
-/// A history that lacks a batch, a withdrawal, a purge or the rules of the last backup must not bury it under a newer one.
+/// A history that lacks a batch, a withdrawal, a purge, a setting or the rules of the last backup must not bury it under a newer one.
 fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it)).collect();
     for earlier in &last.batches {
@@ -144,6 +145,13 @@ fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
         return Err(bad_input(format!(
             "the last backup there has {lacking} {} that this cluster has not; back up to another place",
             earlier.batch
+        )));
+    }
+    let settings = last_settings(&history.settings);
+    if let Some(change) = last.settings.iter().find(|it| !has_setting(&settings, it)) {
+        return Err(bad_input(format!(
+            "the last backup there has a change of a {} that this cluster has not; back up to another place",
+            change.kind
         )));
     }
     if !has_had_rules_of(last, history) {

@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         send(&client, &archive, &chunks, &awaited, &progress)
     };
     let (parts, drafts) = (parts(&history, args.part_records.get().into()), history.drafts.clone());
-    let (is_whole, protected) = (parts.is_empty(), history.protected.clone());
+    let is_whole = parts.is_empty();
     match parts.into_iter().try_for_each(|(part, history)| send_part(Some(part), history)) {
         Ok(()) if !is_whole => {}
         Err(error) if !error.to_string().contains(&Refusal::NeedsWholeHistory.to_string()) => {
@@ -104,12 +104,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 
     if client.status()?.version <= last_seen {
-        if !protected.is_empty() {
-            client.protect(&[client.protected()?, protected].concat())?;
-        }
         publish(&client, false, &progress, |_| {})?;
     }
     super::drafts::restore(&drafts, &chunks, &client, &archive, &progress)?;
+    crate::commands::tag::lost_tags(&client)?.for_each(|it| progress.line(it));
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))

@@ -1,0 +1,37 @@
+//! Standing settings: what operators have decided beside the batches and the rules, and nothing could recompute.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// What a [`Setting`] is about. A backup with a kind that is not here is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SettingKind {
+    /// The name is a pattern of protected graphs.
+    Protected,
+    /// The name is a tag, `@`, and its version's ETag.
+    Tag,
+}
+
+impl fmt::Display for SettingKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Protected => "protected graph",
+            Self::Tag => "tag",
+        })
+    }
+}
+
+/// The last change of one setting.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Setting {
+    /// What it is about.
+    pub kind: SettingKind,
+    /// Tells it from the others of its kind. Of a setting that has been removed, only a hash of the name is left here.
+    pub name: String,
+    /// A later change of the same setting has a higher number.
+    pub number: u64,
+    /// `None` if the setting has been removed. Empty if the name says all.
+    pub value: Option<String>,
+}
