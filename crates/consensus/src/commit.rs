@@ -153,16 +153,22 @@ impl Request for ReadIndex {
 
     async fn answer(self, node: Consensus) -> Result<Committed, Error> {
         node.check_cluster(self.cluster)?;
-        let read = async {
-            let instance = instance_in(self.cluster, &node)?;
+        let leader = node.clone();
+        let read = async move {
+            let instance = instance_in(self.cluster, &leader)?;
             let read =
                 instance.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::unavailable)?;
-            let position = Position { epoch: instance.epoch, index: read.index() };
+            // Followers may have committed more. What they did in earlier terms lies before this term's first entry.
+            let passed_on = instance.log.passed_on().filter(|last| last > read.log_id());
+            let position = Position {
+                epoch: instance.epoch,
+                index: passed_on.map_or(0, |it| it.index).max(read.index()),
+            };
             let applied = &instance.applied.borrow().replica;
             let version = readable_version(&applied.catalog).filter(|_| applied.position() >= position);
             Ok(Committed { position, version })
         };
-        node.0.reads_as_leader.join(read).await
+        node.0.reads_as_leader.join(&node.0.network.urgent_runtime(), read).await
     }
 }
 
@@ -240,10 +246,14 @@ impl Consensus {
 
     /// How far the log is committed.
     pub(crate) async fn committed(&self) -> Result<Committed, Error> {
-        let ask = |leader: Leader| async move {
-            self.call(&leader.address, ReadIndex { cluster: leader.epoch.cluster }, PATIENCE).await
-        };
-        let read = self.0.reads.join(self.ask_leader(ask));
+        let (node, runtime) = (self.clone(), self.0.network.urgent_runtime());
+        let read = self.0.reads.join(&runtime, async move {
+            let node = &node;
+            node.ask_leader(|leader| async move {
+                node.call(&leader.address, ReadIndex { cluster: leader.epoch.cluster }, PATIENCE).await
+            })
+            .await
+        });
         let silence = || self.unless_cut_off(Some(Error::unavailable("no leader answers")));
         timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(silence()))
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use openraft::alias;
+use openraft::{Membership, alias};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Command, Outcome, Refusal};
 
@@ -47,6 +47,12 @@ pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
+
+/// Whether a majority of each set of voters is among those that `count`.
+pub fn is_quorum(voters: &Membership<InstanceId, Location>, counts: impl Fn(&InstanceId) -> bool) -> bool {
+    let sets = voters.get_joint_config();
+    !sets.is_empty() && sets.iter().all(|set| 2 * set.iter().filter(|id| counts(id)).count() > set.len())
+}
 
 /// Its size once encoded.
 pub fn bytes_of(entry: &Entry) -> usize {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Run};
 use tessera_failpoints::planted;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -69,7 +70,7 @@ impl Consensus {
         }
     }
 
-    /// The catalog, with everything that was committed before this call.
+    /// The catalog, with everything that was committed before this call. That takes a majority of the voters, but no leader.
     pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
         self.read_after(self.synchronise()).await
     }
@@ -94,7 +95,11 @@ impl Consensus {
             return Ok(self.local());
         }
         let read = async {
-            wait.await?;
+            tokio::select! {
+                biased;
+                through_leader = wait => through_leader?,
+                () = self.until_voters_confirm().boxed() => {}
+            }
             let compared = timeout(PATIENCE, self.until_compared()).await;
             compared
                 .map_err(|_| Error::unavailable("this node has yet to compare its history with the catalog"))

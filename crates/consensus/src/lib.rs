@@ -15,7 +15,7 @@
 //! 1. Data and files: `entry`, `replica`, `identity`, `heartbeat`, `turns` and the like.
 //! 2. `raft`: one instance, with its log, state machine and messages. It knows nothing of the node around it.
 //! 3. `state`, which is all that a node's tasks share, `calls` between nodes, and `seeds`, which say what cluster it is of.
-//! 4. `instances` starts and stops instances, and `commit` asks the leader to write or read.
+//! 4. `instances` starts and stops instances, `commit` asks the leader to write or read, and `majority` reads without the leader.
 //! 5. `history`, `afresh`, and `handle`, which has the public ways to propose and read.
 //! 6. The tasks: `ping`, `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
 //!
@@ -37,6 +37,7 @@ mod identity;
 mod instances;
 mod jobs;
 mod leader;
+mod majority;
 mod member;
 mod ping;
 mod raft;

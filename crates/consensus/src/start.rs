@@ -16,6 +16,7 @@ use crate::history::{self, HistoryFile};
 use crate::history::{Confirm, Confirmed, Forked, SendCatalog};
 use crate::identity::Identity;
 use crate::instances::{Fence, Found, SendLog, StartInstance, StopInstance};
+use crate::majority::ShowLogEnd;
 use crate::ping::Ping;
 use crate::raft::earlier::InstanceLogs;
 use crate::raft::{self};
@@ -93,6 +94,7 @@ impl Consensus {
             ready: Default::default(),
             waiting_for: Mutex::new("the leader".into()),
             reads: SharedRead::new(READS_IN_FLIGHT_MAX),
+            log_ends: Default::default(),
             held_jobs: Default::default(),
             opening_jobs: Default::default(),
             tasks: Default::default(),
@@ -127,6 +129,7 @@ impl Consensus {
         self.serve::<TakeTurn>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();
+        self.serve::<ShowLogEnd>();
         self.serve::<StartInstance>();
         self.serve::<StopInstance>();
         self.serve::<Fence>();
@@ -139,8 +142,7 @@ impl Consensus {
         self.serve::<Forked>();
         let node = Arc::downgrade(&self.0);
         raft::serve(&self.0.network, move |id| {
-            let instance = Consensus(node.upgrade()?).instance();
-            instance.filter(|it| (it.epoch, it.id) == id).map(|it| it.raft.clone())
+            Consensus(node.upgrade()?).instance().filter(|it| (it.epoch, it.id) == id)
         });
     }
 

@@ -19,8 +19,8 @@ use crate::history::{HistoryFile, Progress};
 use crate::identity::Identity;
 use crate::raft::Instance;
 use crate::raft::earlier::InstanceLogs;
-use crate::read::SharedRead;
-use crate::recovery::{Epoch, Rank};
+use crate::read::{Committed, SharedRead};
+use crate::recovery::{Epoch, InstanceId, Rank};
 use crate::replica::{Applied, CatchUp, Position};
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
@@ -39,6 +39,9 @@ pub struct Caller {
     pub is_member: bool,
     pub has_log: bool,
 }
+
+/// For each voter, the question of where its log ends.
+type LogEnds = BTreeMap<(Epoch, InstanceId), Arc<SharedRead<u64>>>;
 
 /// One node's access to the catalog. Clones share it.
 #[derive(Clone)]
@@ -75,7 +78,7 @@ pub(crate) struct Shared {
     pub scrub_report: Mutex<ScrubReport>,
     pub instance: watch::Sender<Option<Arc<Instance>>>,
     pub leadership: watch::Sender<Option<u64>>,
-    pub reads_as_leader: SharedRead,
+    pub reads_as_leader: SharedRead<Committed>,
     pub turns: Turns,
     /// While leading, the last answer of each node that is answering.
     pub heartbeat_replies: watch::Sender<BTreeMap<NodeId, HeartbeatReply>>,
@@ -98,7 +101,8 @@ pub(crate) struct Shared {
     pub catalog: watch::Sender<Arc<Catalog>>,
     pub ready: watch::Sender<Option<Holder>>,
     pub waiting_for: Mutex<String>,
-    pub reads: SharedRead,
+    pub reads: SharedRead<Committed>,
+    pub log_ends: Mutex<LogEnds>,
 
     pub held_jobs: Mutex<BTreeSet<JobId>>,
     pub opening_jobs: tokio::sync::RwLock<()>,

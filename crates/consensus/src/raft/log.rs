@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
+use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
@@ -36,6 +37,8 @@ struct Contents {
     /// How many entries have been appended since a snapshot was last due, and their bytes.
     appended: (usize, usize),
     writer: Option<Writer>,
+    /// The last entry that followers may have [committed in the leader's place](super::stand_in).
+    passed_on: Option<LogId>,
 }
 
 impl Contents {
@@ -114,6 +117,40 @@ impl Log {
             _ => None,
         });
         Some(LogEnd::new(snapshot.epoch, last, instances.unwrap_or(snapshot.membership.membership())))
+    }
+
+    /// The index at which it ends, including what is still on its way to the disk.
+    pub fn last_index(&self) -> u64 {
+        let contents = self.contents.lock();
+        let covered = contents.snapshot.as_ref().and_then(|snapshot| snapshot.applied).max(contents.purged);
+        contents.entries.keys().next_back().copied().max(covered.index()).unwrap_or(0)
+    }
+
+    /// The entries after an index, as far as they are kept. `None` unless the last was made by the leader that this instance
+    /// follows, which shows that all of the log is that leader's.
+    pub fn as_sent_by_leader(&self, after: u64) -> Option<AppendEntriesRequest<Types>> {
+        let contents = self.contents.lock();
+        let last = contents.entries.values().next_back()?.log_id;
+        let vote = contents.vote.filter(|it| it.committed && it.leader_id.term == last.leader_id.term)?;
+        let kept = contents.entries.get(&after).map(|entry| entry.log_id);
+        let previous = kept.or(contents.purged.filter(|purged| purged.index >= after))?;
+        let entries = Vec::from_iter(contents.entries.range(previous.index + 1..).map(|(_, it)| it.clone()));
+        (previous.index + entries.len() as u64 == last.index).then_some(AppendEntriesRequest {
+            vote,
+            prev_log_id: Some(previous),
+            entries,
+            leader_commit: None,
+        })
+    }
+
+    pub fn passed_on(&self) -> Option<LogId> {
+        self.contents.lock().passed_on
+    }
+
+    /// Says whether that is news.
+    pub fn note_passed_on(&self, last: Option<LogId>) -> bool {
+        let passed_on = &mut self.contents.lock().passed_on;
+        std::mem::replace(passed_on, last.max(*passed_on)) < last
     }
 
     /// The state after every entry, committed or not.

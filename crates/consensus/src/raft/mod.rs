@@ -5,6 +5,7 @@ mod disk;
 pub mod earlier;
 mod log;
 mod machine;
+mod stand_in;
 mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ pub struct Instance {
     pub raft: transport::Raft,
     pub applied: watch::Receiver<Applied>,
     pub log: Log,
+    transport: transport::Transport,
 }
 
 impl Instance {
@@ -52,9 +54,9 @@ impl Instance {
         Box::pin(async move {
             let machine = Machine::new(log.clone());
             let applied = machine.watch();
-            let transport = transport::Transport { network, epoch };
-            let raft = openraft::Raft::new(id, config(), transport, log.clone(), machine).await;
-            Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log })
+            let transport = transport::Transport { network, epoch, log: log.clone() };
+            let raft = openraft::Raft::new(id, config(), transport.clone(), log.clone(), machine).await;
+            Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log, transport })
         })
     }
 

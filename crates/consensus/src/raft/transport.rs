@@ -1,5 +1,6 @@
 //! Raft's messages. Each is addressed to one instance of one group, so it can never reach that instance's successor.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::alias::SnapshotOf;
@@ -13,6 +14,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_peer::{Call, Network};
 
+use super::Instance;
+use super::log::Log;
 use super::machine::{self, Machine};
 use crate::Error;
 use crate::entry::{LogId, Types, Vote};
@@ -27,9 +30,10 @@ pub type Raft = openraft::Raft<Types, Machine>;
 /// Answers Raft's messages. `find` gives the instance with that id, if it is this node's live one.
 pub fn serve(
     network: &Network,
-    find: impl Fn((Epoch, InstanceId)) -> Option<Raft> + Clone + Send + Sync + 'static,
+    find: impl Fn((Epoch, InstanceId)) -> Option<Arc<Instance>> + Clone + Send + Sync + 'static,
 ) {
     serve_one::<AppendEntriesRequest<Types>>(network, find.clone());
+    serve_one::<PassOn>(network, find.clone());
     serve_one::<VoteCall>(network, find.clone());
     serve_one::<Install>(network, find.clone());
     serve_one::<TransferLeaderRequest<Types>>(network, find);
@@ -37,11 +41,11 @@ pub fn serve(
 
 fn serve_one<M: Message>(
     network: &Network,
-    find: impl Fn((Epoch, InstanceId)) -> Option<Raft> + Send + Sync + 'static,
+    find: impl Fn((Epoch, InstanceId)) -> Option<Arc<Instance>> + Send + Sync + 'static,
 ) {
     network.handle(move |To(instance, message): To<M>| {
-        let raft = find(instance).ok_or(Error::unavailable("that instance has stopped"));
-        async move { message.receive(raft?).await }
+        let instance = find(instance).ok_or(Error::unavailable("that instance has stopped"));
+        async move { message.receive(&*instance?).await }
     });
 }
 
@@ -49,7 +53,7 @@ trait Message: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
-    fn receive(self, raft: Raft) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
+    fn receive(self, instance: &Instance) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,7 +67,7 @@ impl<M: Message> Call for To<M> {
 
 #[derive(Serialize, Deserialize)]
 enum Appended {
-    Matching(Option<LogId>),
+    Matching { last: Option<LogId>, passed_on: Option<LogId> },
     Conflict(LogId),
     HigherVote(Vote),
 }
@@ -72,12 +76,26 @@ impl Message for AppendEntriesRequest<Types> {
     const NAME: &'static str = "raft.append";
     type Reply = Appended;
 
-    async fn receive(self, raft: Raft) -> Result<Appended, Error> {
-        Ok(match raft.append_entries(self).await.map_err(Error::unavailable)? {
-            Ok(matching) => Appended::Matching(matching),
+    async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
+        Ok(match instance.raft.append_entries(self).await.map_err(Error::unavailable)? {
+            Ok(last) => Appended::Matching { last, passed_on: instance.log.passed_on() },
             Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
         })
+    }
+}
+
+/// The leader's entries, from a follower that [stands in](super::stand_in) for it.
+#[derive(Clone, Serialize, Deserialize)]
+struct PassOn(AppendEntriesRequest<Types>);
+
+impl Message for PassOn {
+    const NAME: &'static str = "raft.pass-on";
+    type Reply = Appended;
+
+    async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
+        instance.log.note_passed_on(self.0.last_log_id());
+        self.0.receive(instance).await
     }
 }
 
@@ -91,10 +109,10 @@ impl Message for VoteCall {
     const NAME: &'static str = "raft.vote";
     type Reply = VoteResponse<Types>;
 
-    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
+    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
         let response = match self {
-            Self::PreVote(request) => raft.pre_vote(request).await,
-            Self::Vote(request) => raft.vote(request).await,
+            Self::PreVote(request) => instance.raft.pre_vote(request).await,
+            Self::Vote(request) => instance.raft.vote(request).await,
         };
         response.map_err(Error::unavailable)
     }
@@ -107,8 +125,12 @@ impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
-        raft.install_full_snapshot(self.0, machine::snapshot(self.1)).await.map_err(Error::unavailable)
+    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
+        instance
+            .raft
+            .install_full_snapshot(self.0, machine::snapshot(self.1))
+            .await
+            .map_err(Error::unavailable)
     }
 }
 
@@ -116,35 +138,51 @@ impl Message for TransferLeaderRequest<Types> {
     const NAME: &'static str = "raft.transfer";
     type Reply = TransferLeaderResponse<Types>;
 
-    async fn receive(self, raft: Raft) -> Result<Self::Reply, Error> {
-        raft.handle_transfer_leader(self).await.map_err(Error::unavailable)
+    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
+        instance.raft.handle_transfer_leader(self).await.map_err(Error::unavailable)
     }
 }
 
+#[derive(Clone)]
 pub struct Transport {
     pub network: Network,
     pub epoch: Epoch,
+    pub log: Log,
 }
 
 pub struct Link {
     network: Network,
     address: String,
     instance: (Epoch, InstanceId),
+    /// The sender's.
+    log: Log,
+}
+
+impl Transport {
+    pub fn link(&self, target: InstanceId, location: &Location) -> Link {
+        let Self { network, epoch, log } = self.clone();
+        Link { network, address: location.address.clone(), instance: (epoch, target), log }
+    }
 }
 
 impl RaftNetworkFactory<Types> for Transport {
     type Network = Link;
 
     async fn new_client(&mut self, target: InstanceId, location: &Location) -> Link {
-        Link {
-            network: self.network.clone(),
-            address: location.address.clone(),
-            instance: (self.epoch, target),
-        }
+        self.link(target, location)
     }
 }
 
 impl Link {
+    /// Whether the target has stored these entries, or else lacks earlier ones. `None` if it is silent, or follows a later leader.
+    pub async fn pass_on(&self, entries: &AppendEntriesRequest<Types>) -> Option<bool> {
+        match self.send(PassOn(entries.clone()), TIME_MAX).await.ok()? {
+            Appended::Matching { last, .. } => Some(last == entries.last_log_id()),
+            Appended::Conflict(_) => Some(false),
+            Appended::HigherVote(_) => None,
+        }
+    }
+
     async fn send<M: Message>(&self, message: M, limit: Duration) -> Result<M::Reply, Unreachable<Types>> {
         let reply = self.network.transfer(&self.address, &To(self.instance, message), limit).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
@@ -162,7 +200,10 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
         Ok(match self.send(rpc, TIME_MAX).await? {
-            Appended::Matching(matching) => Ok(matching),
+            Appended::Matching { last, passed_on } => {
+                self.log.note_passed_on(passed_on);
+                Ok(last)
+            }
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })

@@ -52,7 +52,7 @@ async fn pass_on(
 }
 
 /// Stands between a node and its callers. Once it is aborted, only the connections that have been made go on.
-fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle<()> {
+pub fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle<()> {
     tokio::spawn(async move {
         while let Ok((mut caller, _)) = listener.accept().await {
             tokio::spawn(async move {
@@ -68,7 +68,7 @@ fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHandle
     })
 }
 
-fn is_call(piece: &[u8], name: &str) -> bool {
+pub fn is_call(piece: &[u8], name: &str) -> bool {
     piece.windows(name.len()).any(|it| it == name.as_bytes())
 }
 

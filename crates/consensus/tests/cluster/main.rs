@@ -4,6 +4,7 @@ mod copies;
 mod forks;
 mod harness;
 mod late;
+mod leaderless;
 mod links;
 mod quorum;
 mod waiting;
@@ -195,11 +196,19 @@ async fn a_repeated_removal_finds_no_such_node_only_once_it_has_lost_its_vote() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_lags_serves_the_latest_version_until_there_is_a_later_one() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct ShowLogEnd;
+    impl Call for ShowLogEnd {
+        const NAME: &'static str = "catalog.end";
+        type Reply = ();
+    }
     let mut cluster = Cluster::created(6).await;
     let voters = cluster.voters();
     let lagging = (0..6).find(|node| !voters.contains(node)).unwrap();
     cluster.close_port(lagging);
     cluster.save(voters[0]).await;
+    // Nor can it fetch what it lacks from the voters.
+    cluster.replace_handler::<ShowLogEnd>(|| pending().boxed(), 0).await;
     let catalog = cluster.node(lagging).read_latest_version().await.unwrap();
     assert_eq!((catalog.latest().version, catalog.batches.len()), (0, 0));
 

@@ -1,7 +1,12 @@
 //! The version that a number, a tag or a time stands for.
 
+use std::time::Duration;
+
 use tessera_catalog::{Catalog, Command};
 use tessera_node::{Error, Node, now_ms};
+use tokio::time::timeout;
+
+const KEEPING_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// How a client names a version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,12 +47,9 @@ async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
 pub(super) async fn keep(node: &Node, catalog: &Catalog, version: u64) {
     let kept_ms = node.config.keep_named.as_millis() as u64;
     if version > 0 && kept_ms > 0 && catalog.named_until(version) < now_ms() + kept_ms {
-        // The read itself does not depend on it.
-        drop(
-            Box::pin(
-                node.propose(Command::KeepNamed { version, until_ms: now_ms() + kept_ms + kept_ms / 10 }),
-            )
-            .await,
-        );
+        let command = Command::KeepNamed { version, until_ms: now_ms() + kept_ms + kept_ms / 10 };
+        let consensus = node.consensus.clone();
+        // The read itself does not depend on it, and so does not wait for an election.
+        drop(timeout(KEEPING_TIME_MAX, tokio::spawn(async move { consensus.propose(command).await })).await);
     }
 }

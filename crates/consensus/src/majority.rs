@@ -1,0 +1,143 @@
+//! Reads that do without the leader. A node asks the voters once the leader is late, and takes whichever answer comes first.
+//!
+//! Invariant: a copy at index *p* has all that was committed before a read began, if a quorum of **that copy's** voters, asked
+//! after the read began, have live instances whose logs end at *p* or before. No clock is trusted.
+//!
+//! 1. Suppose that entry *p* + 1 had been committed. Raft changes its voters one step at a time, always through a joint entry, so
+//!    the first quorum to commit it had a majority of one of the copy's sets of voters. The read has heard a majority of each set.
+//!    So one instance is in both, and its log cannot end before *p* + 1: an instance never drops a committed entry.
+//! 2. An instance ends with its process, and the request names its group and id. So no old or empty disk can answer for it.
+//! 3. A later group is founded only after enough instances were fenced to leave no quorum, and a fenced instance answers no more.
+//!    Only an operator's override founds one beside a live quorum, which could then also elect a leader and answer through that.
+//!
+//! The copy takes in only entries that are committed, which the voters send along. If the leader has left some half sent, the voters
+//! first [commit them in its place](crate::raft::Instance::commit_for_leader), and a leader that still lives learns of that before it confirms a read.
+//!
+//! So these reads see the whole catalog in the same order as those through the leader. Versions only rise, tags and drafts are
+//! current, and a node that is cut off from the majority answers nothing, not even from a version that it has, which may have been purged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::calls::Request;
+use crate::commit::PATIENCE;
+use crate::entry::is_quorum;
+use crate::read::SharedRead;
+use crate::recovery::{Epoch, InstanceId};
+use crate::replica::{CatchUp, Position, Replica};
+use crate::{Consensus, Error};
+
+/// A leader that is well answers sooner, at less cost to the voters.
+const LEADER_IS_LATE: Duration = Duration::from_millis(25);
+/// A leader that is well commits an entry within this time of sending it, unless the disks are slow.
+const COMMIT_IS_LATE: Duration = Duration::from_millis(15);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+
+/// Asks an instance where its log ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShowLogEnd {
+    instance: InstanceId,
+    /// That of the asker's copy. It names the instance's group.
+    position: Position,
+}
+
+impl Request for ShowLogEnd {
+    const NAME: &'static str = "catalog.end";
+    const IS_TRANSFER: bool = true;
+    /// The index, and committed entries that the asker lacks.
+    type Reply = (u64, CatchUp);
+
+    async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
+        let epoch = self.position.epoch;
+        let instance =
+            node.instance().filter(|it| (it.epoch, it.id) == (epoch, self.instance) && !node.has_given_way());
+        let instance = instance.ok_or(Error::unavailable("that instance has stopped"))?;
+        let end = Position { epoch, index: instance.log.last_index() };
+        let applied = instance.applied.borrow().since(node.position());
+        node.take_in(epoch, CatchUp::Entries(applied.unwrap_or_default()));
+        if timeout(COMMIT_IS_LATE, node.wait_for_copy(|copy| copy.position() >= end)).await.is_err() {
+            let copy = node.0.copy.borrow().replica.clone();
+            if let Some(committed) = instance.commit_for_leader(&copy).await {
+                node.take_in(epoch, CatchUp::Entries(committed));
+            }
+        }
+        let news = node.0.copy.borrow().since(self.position);
+        Ok((end.index, CatchUp::Entries(news.unwrap_or_default())))
+    }
+}
+
+impl Consensus {
+    /// Returns once the voters have shown that this node's copy has all that was committed before the call. Without a quorum it never does.
+    pub(crate) async fn until_voters_confirm(&self) {
+        sleep(LEADER_IS_LATE).await;
+        loop {
+            let copy = self.0.copy.borrow().replica.clone();
+            if self.is_confirmed_by_voters_of(&copy).await {
+                return;
+            }
+        }
+    }
+
+    /// False once the copy has other voters than it had at `first`.
+    async fn is_confirmed_by_voters_of(&self, first: &Replica) -> bool {
+        let (voters, mut copy) = (first.membership.membership(), self.0.copy.subscribe());
+        self.0
+            .log_ends
+            .lock()
+            .retain(|(epoch, id), _| *epoch == first.epoch && voters.get_node(id).is_some());
+        let ask = |id: InstanceId, is_again: bool| async move {
+            if is_again {
+                sleep(ASK_AGAIN_AFTER).await;
+            }
+            let address = voters.get_node(&id).expect("a voter has a location").address.clone();
+            (id, self.log_end_of((first.epoch, id), address).await)
+        };
+        let mut answers: FuturesUnordered<_> = voters.voter_ids().map(|id| ask(id, false)).collect();
+        let mut ends = BTreeMap::new();
+        loop {
+            let index = {
+                let now = &copy.borrow_and_update().replica;
+                if (now.epoch, now.membership.log_id()) != (first.epoch, first.membership.log_id()) {
+                    return false;
+                }
+                now.position().index
+            };
+            if is_quorum(voters, |id| ends.get(id).is_some_and(|end| *end <= index)) {
+                return true;
+            }
+            tokio::select! {
+                Some((id, end)) = answers.next() => {
+                    if let Ok(end) = end {
+                        ends.entry(id).and_modify(|least: &mut u64| *least = end.min(*least)).or_insert(end);
+                    }
+                    answers.push(ask(id, true));
+                }
+                _ = copy.changed() => {}
+            }
+        }
+    }
+
+    /// However many read, each voter owes this node at most one answer.
+    async fn log_end_of(
+        &self,
+        (epoch, instance): (Epoch, InstanceId),
+        address: String,
+    ) -> Result<u64, Error> {
+        let new = || Arc::new(SharedRead::new(1));
+        let (shared, node) =
+            (self.0.log_ends.lock().entry((epoch, instance)).or_insert_with(new).clone(), self.clone());
+        let ask = async move {
+            let position = Position { epoch, ..node.position() };
+            let (end, news) = node.call(&address, ShowLogEnd { instance, position }, PATIENCE).await?;
+            node.take_in(epoch, news);
+            Ok(end)
+        };
+        shared.join(&self.0.network.urgent_runtime(), ask).await
+    }
+}
