@@ -7,6 +7,7 @@ info:
     Every node of a cluster answers the same. Whatever may succeed later, on this node or another, is a 503 with
     Retry-After. If the cluster has a secret, requests need a token from `tessera token`, with the role that the
     operation names: `admin` includes `write`, and that `read`.
+    A token that is confined to graphs or to datasets may use only the operations whose `x-confined` says so, and gets 403 from the others.
     A client that knows only Basic authentication may send the token as its password, with any user name.
 security: [token: [read]]
 
@@ -14,6 +15,7 @@ paths:
   /batches:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: The batches that were saved or withdrawn most recently
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 200 } }
@@ -30,6 +32,7 @@ paths:
   /batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     put:
+      x-confined: [graphs, datasets]
       summary: Save a batch
       description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch. `tessera ingest` sends a large file as `application/vnd.tessera.chunks`, a form that may change with any release.
       security: [token: [write]]
@@ -55,6 +58,7 @@ paths:
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      x-confined: [graphs, datasets]
       summary: A batch's acknowledgement
       parameters:
         - { name: confirmed, in: query, schema: { type: boolean }, description: "It is a 503 until the batch's record is on as many machines as a 201 needs, and a copy of each chunk has been read. The record of an upload that got no 201 may not be." }
@@ -64,6 +68,7 @@ paths:
         "410": { $ref: "#/components/responses/Problem", description: The batch is lost. }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      x-confined: [graphs, datasets]
       summary: Leave a batch out from the next version on
       security: [token: [write]]
       parameters: [$ref: "#/components/parameters/IfMatch"]
@@ -76,6 +81,7 @@ paths:
   /batches/{id}/withdrawal:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: Whether a batch has been withdrawn
       responses:
         "200": { $ref: "#/components/responses/Withdrawal" }
@@ -84,6 +90,7 @@ paths:
   /batches/{id}/content:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: What a batch contained, even if it has been withdrawn
       security: [token: [write]]
       responses:
@@ -96,6 +103,7 @@ paths:
   /batches/{id}/undone-by:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: The later batches that remove something that a batch adds, or add something that it removes
       description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
@@ -108,6 +116,7 @@ paths:
   /graphs:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: A page of the graphs that hold any triple
       parameters:
         - $ref: "#/components/parameters/PinnedVersion"
@@ -124,6 +133,7 @@ paths:
   /prefixes:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs]
       summary: The prefixes that are well known, or that a batch has declared
       responses:
         "200":
@@ -134,6 +144,7 @@ paths:
   /runs:
     parameters: [$ref: "#/components/parameters/Draft"]
     post:
+      x-confined: [graphs, datasets]
       summary: Start a run, or name the one in progress
       description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is.
       security: [token: [write]]
@@ -148,6 +159,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /runs/{run}:
     get:
+      x-confined: [graphs, datasets]
       summary: A run's report, live while it runs
       parameters:
         - { name: run, in: path, required: true, schema: { type: integer } }
@@ -174,6 +186,7 @@ paths:
 
   /drafts:
     get:
+      x-confined: [graphs]
       summary: All drafts
       security: [token: [write]]
       responses:
@@ -184,6 +197,7 @@ paths:
   /drafts/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-confined: [graphs]
       summary: One draft
       security: [token: [write]]
       responses:
@@ -191,6 +205,7 @@ paths:
         "404": { $ref: "#/components/responses/NoDraft" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      x-confined: [graphs]
       summary: Discard a draft
       security: [token: [write]]
       parameters: [$ref: "#/components/parameters/DraftId"]
@@ -201,6 +216,7 @@ paths:
   /drafts/{name}/publish:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-confined: [graphs]
       summary: Publish all the changes of a draft in one version, or none of them
       description: Live changes that are only saved are published first. A draft that changes the rules needs the role admin.
       security: [token: [write]]
@@ -217,6 +233,7 @@ paths:
 
   /tags:
     get:
+      x-confined: [graphs]
       summary: All tags
       responses:
         "200": { $ref: "#/components/responses/Tags" }
@@ -249,6 +266,7 @@ paths:
 
   /versions/latest:
     get:
+      x-confined: [graphs]
       summary: The record of the latest version
       responses:
         "200": { $ref: "#/components/responses/Version" }
@@ -256,6 +274,7 @@ paths:
   /versions/{version}:
     parameters: [$ref: "#/components/parameters/VersionOrTag"]
     get:
+      x-confined: [graphs]
       summary: The record of a version, which is kept for good
       responses:
         "200": { $ref: "#/components/responses/Version" }
@@ -264,6 +283,7 @@ paths:
   /versions/{version}/triples:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: The closure of a version
       description: A stream that cannot be completed is broken off, never ended cleanly.
       parameters:
@@ -281,12 +301,14 @@ paths:
   /versions/{version}/changes:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: The patch that turns the export of another version into that of this one
       description: A stream that cannot be completed is broken off, never ended cleanly.
       parameters:
         - $ref: "#/components/parameters/VersionOrTag"
         - $ref: "#/components/parameters/At"
         - { name: since, in: query, schema: { type: [integer, string] }, description: A number or a tag. By default the version before. }
+        - { name: wait, in: query, schema: { type: number, maximum: 1800 }, description: "Holds the request for up to so many seconds, until there is a version after `since`. If none comes, the patch to `latest` is empty." }
         - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
       responses:
         "200":
@@ -299,6 +321,7 @@ paths:
   /versions/{version}/verify:
     parameters: [$ref: "#/components/parameters/Version"]
     post:
+      x-confined: [graphs]
       summary: Check a version against its checksums, its batches and its rules
       security: [token: [write]]
       parameters:
@@ -329,6 +352,7 @@ paths:
       - { name: default-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM. }
       - { name: named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of FROM NAMED. }
     get:
+      x-confined: [graphs, datasets]
       summary: The query operation of the SPARQL 1.1 Protocol; without parameters, the service description
       parameters:
         - { name: query, in: query, schema: { type: string } }
@@ -344,6 +368,7 @@ paths:
         "424": { $ref: "#/components/responses/ServiceFailed" }
         default: { $ref: "#/components/responses/Problem" }
     post:
+      x-confined: [graphs, datasets]
       summary: The query and update operations of the SPARQL 1.1 Protocol
       description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it. Updates are serializable. Like any request that writes, an update is a 400 if it has a parameter that it would not obey, other than `format`, `output` and `results`.
       parameters:
@@ -374,6 +399,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /queries:
     get:
+      x-confined: [graphs, datasets]
       summary: The queries and updates that are being evaluated, on all nodes
       description: The role `admin` sees them all. Any other sees those that were sent with a token of the same name.
       responses:
@@ -390,6 +416,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /queries/{id}:
     delete:
+      x-confined: [graphs, datasets]
       summary: Cancel a query or an update that GET /queries shows to the same token
       description: Its client gets a 422, or a broken stream if the answer has begun. One that is about to end may still do so.
       parameters:
@@ -406,6 +433,7 @@ paths:
       - { name: graph, in: query, schema: { type: string }, description: The IRI of a named graph. }
       - { name: default, in: query, allowEmptyValue: true, schema: { type: string }, description: The unnamed graph instead. }
     get:
+      x-confined: [graphs, datasets]
       summary: What a graph asserts, by the SPARQL 1.1 Graph Store Protocol
       parameters: [$ref: "#/components/parameters/PinnedVersion"]
       responses:
@@ -414,6 +442,7 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
     put:
+      x-confined: [graphs, datasets]
       summary: Replace a graph, and wait for a version that holds the batch
       security: [token: [write]]
       parameters: &write-parameters
@@ -432,6 +461,7 @@ paths:
         "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
     post:
+      x-confined: [graphs, datasets]
       summary: Add to a graph, and wait for a version that holds the batch
       description: Without `graph` or `default`, N-Quads, TriG or JSON-LD are added to the graphs that they name.
       security: [token: [write]]
@@ -439,6 +469,7 @@ paths:
       requestBody: *graph
       responses: *write-responses
     delete:
+      x-confined: [graphs, datasets]
       summary: Empty a graph, and wait for a version that holds the batch
       security: [token: [write]]
       parameters: *write-parameters
@@ -446,6 +477,7 @@ paths:
   /explain:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
+      x-confined: [graphs, datasets]
       summary: Why a fact holds
       parameters:
         - { name: s, in: query, required: true, schema: { $ref: "#/components/schemas/Term" } }
@@ -473,6 +505,7 @@ paths:
       - $ref: "#/components/parameters/At"
       - { name: infer, in: query, schema: { type: boolean }, description: "Whether to validate the closure's canonical form, and not what is asserted. By default as the standing shapes were set, and false for a POST." }
     get:
+      x-confined: [graphs, datasets]
       summary: The SHACL report of a version, for the standing shapes
       responses:
         "200":
@@ -483,6 +516,7 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
     post:
+      x-confined: [graphs, datasets]
       summary: The SHACL report of a version, for the shapes that are sent. Nothing is changed
       security: [token: [write]]
       requestBody: { required: true, content: { text/turtle: {} } }
@@ -496,12 +530,49 @@ paths:
 
   /status:
     get:
+      x-confined: [graphs, datasets]
       summary: The state of the cluster
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /whoami:
+    get:
+      x-confined: [graphs, datasets]
+      summary: The name in the token, and what it may do
+      responses:
+        "200":
+          description: A list that is null sets no limit.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: { type: [string, "null"] }
+                  role: { enum: [read, write, admin] }
+                  datasets: { type: [array, "null"], items: { type: string }, description: The datasets that it may read. }
+                  graphs: { type: [array, "null"], items: { type: string }, description: The patterns of the graphs that it may change. }
+        default: { $ref: "#/components/responses/Problem" }
+  /login:
+    get:
+      summary: Where and how the console signs in
+      security: []
+      responses:
+        "200":
+          description: Empty if the node has no OpenID provider.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  authorization_endpoint: { type: [string, "null"] }
+                  token_endpoint: { type: [string, "null"] }
+                  client_id: { type: string }
+                  audience: { type: string }
+                  scope: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
   /metrics:
     get:
+      x-confined: [graphs]
       summary: This node's metrics for Prometheus, even when the cluster cannot answer
       responses:
         "200": { description: The metrics., content: { text/plain: {} } }
@@ -627,6 +698,55 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Protected" }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/grants:
+    get:
+      summary: What each group of the OpenID provider may do
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Grants" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/grants/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Say what a group may do, in the place of its earlier grant
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Rights" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Grants" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Take a group's grant away
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      responses:
+        "200": { $ref: "#/components/responses/Grants" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/revoked:
+    get:
+      summary: The names whose tokens are refused
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Revoked" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/revoked/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Refuse every token of this name
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      responses:
+        "200": { $ref: "#/components/responses/Revoked" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Accept the tokens of this name again
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      responses:
+        "200": { $ref: "#/components/responses/Revoked" }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/copies:
     parameters: [$ref: "#/components/parameters/Turn"]
     put:
@@ -715,6 +835,30 @@ paths:
                   records: { $ref: "#/components/schemas/Names", description: "The records of batches and the rules that have any of them. No purge erases those." }
                   cluster: { type: integer, description: The cluster that answers. }
         "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/block:
+    post:
+      summary: Answer 400 to every later write that adds one of these terms
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        description: Terms as N-Triples writes them.
+        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+      responses:
+        "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/unblock:
+    post:
+      summary: Accept these terms again
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        description: Terms as N-Triples writes them.
+        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+      responses:
+        "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
     parameters: [$ref: "#/components/parameters/Turn"]
@@ -856,6 +1000,12 @@ components:
     Version: { schema: { type: integer }, description: "The one version that answered. If `Tessera-Draft` names a draft, its base." }
 
   responses:
+    Grants:
+      description: The rights of each group.
+      content: { application/json: { schema: { type: object, additionalProperties: { $ref: "#/components/schemas/Rights" } } } }
+    Revoked:
+      description: The names whose tokens are refused.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
     Problem:
       description: 401 without a valid token, 403 beyond its role, 503 if a retry may help, or another error.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
@@ -911,6 +1061,13 @@ components:
         text/plain: {}
 
   schemas:
+    Rights:
+      type: object
+      required: [role]
+      properties:
+        role: { enum: [read, write, admin] }
+        datasets: { type: array, items: { type: string }, description: "If there are any, it reads only these, and without `graphs` changes only their graphs." }
+        graphs: { type: array, items: { type: string }, description: "If there are any, it changes only the graphs of these patterns." }
     Term: { type: string, description: As N-Triples writes it., examples: ["<http://example.org/tp53>"] }
     Names: { type: array, items: { type: string } }
     Copies: { type: [integer, "null"], minimum: 1, description: "If left out, as it is or by default." }

@@ -104,6 +104,7 @@ pub fn lone_node(data: &Path) -> Config {
         memory_bytes: 1 << 30,
         link_bytes_per_second: None,
         secret_file: None,
+        open_id: None,
         tls: None,
         disk_reserve_bytes: None,
         gone_after: never,

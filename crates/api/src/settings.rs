@@ -12,6 +12,12 @@ pub enum SettingKind {
     Protected,
     /// The name is a tag, `@`, and its version's ETag.
     Tag,
+    /// The name is a group of the OpenID provider, and the value its rights as JSON.
+    Grant,
+    /// The name is that of tokens which are refused.
+    Revoked,
+    /// The name is a key, and the hash under it of a term that no batch may add.
+    Blocked,
 }
 
 impl fmt::Display for SettingKind {
@@ -19,6 +25,9 @@ impl fmt::Display for SettingKind {
         formatter.write_str(match self {
             Self::Protected => "protected graph",
             Self::Tag => "tag",
+            Self::Grant => "grant",
+            Self::Revoked => "revocation",
+            Self::Blocked => "blocked term",
         })
     }
 }

@@ -183,6 +183,21 @@ impl Catalog {
         Ok(())
     }
 
+    /// After the purge of `version`. If that has only built the same closure anew, a follower can go on from the version before.
+    pub(crate) fn record_step_to_purge(&mut self, version: u64) {
+        let mut records = self.main.versions.range(..=version).rev().map(|(_, record)| record);
+        if let (Some(own), Some(before)) = (records.next(), records.next())
+            && own.batches.is_empty()
+            && own.withdrawn.is_empty()
+            && own.rules == before.rules
+            && let Some(at_ms) = own.published_ms
+        {
+            let rows = StepRows::Small(PackedRows { count: 0, bytes: Arc::default() });
+            let step = ChangeStep { since: before.version, version, at_ms, rows };
+            self.main.change_log.small.insert(step.since, Arc::new(step));
+        }
+    }
+
     pub(crate) fn keep_changes(&mut self, kept_ms: u64) {
         self.changes_kept_ms = kept_ms;
         if kept_ms == 0 {

@@ -139,8 +139,13 @@ pub enum Command {
     StartDraftRun { draft: String, rebase: bool, changes: Option<usize>, at_ms: u64 },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
     PublishDraft { job: JobId, draft: PublishedDraft, preview: u64, at_ms: u64 },
-    /// Forgets the draft of this name and id.
-    DiscardDraft { draft: String, id: u64 },
+    /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
+    DiscardDraft {
+        draft: String,
+        id: u64,
+        #[serde(default)]
+        changes: Option<usize>,
+    },
     /// Gives a draft the `change` at a position in a backup, unless it has that. Without a change, the draft is whole. Closes the job.
     RestoreInDraft {
         draft: ToDraft,

@@ -266,6 +266,7 @@ impl Catalog {
         self.purge = None;
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
         self.drop_all_before(version);
+        self.record_step_to_purge(version);
     }
 
     /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.

@@ -84,6 +84,8 @@ impl Catalog {
         match kind {
             SettingKind::Protected => self.follow_protected(),
             SettingKind::Tag => self.follow_tags(),
+            SettingKind::Grant | SettingKind::Revoked => self.access_changes += 1,
+            SettingKind::Blocked => {}
         }
         Ok(())
     }

@@ -100,6 +100,9 @@ pub struct Catalog {
     /// The graphs that change only by publishing a draft.
     #[serde(default)]
     pub protection: Arc<crate::Protection>,
+    /// Rises with each change of a grant or a revocation, so that a read can tell whether its node has them all.
+    #[serde(default)]
+    pub access_changes: u64,
     /// The drafts, by their names.
     #[serde(default, deserialize_with = "read_map")]
     pub drafts: OrdMap<String, Arc<Draft>>,
@@ -233,7 +236,12 @@ impl Catalog {
             C::RewriteDrafts { job, run, stamp, batches } => {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }
-            C::DiscardDraft { draft, id } => self.discard_draft(draft, *id)?,
+            C::DiscardDraft { draft, changes: Some(seen), .. }
+                if self.draft(draft)?.changes.len() > *seen =>
+            {
+                return Err(Refusal::Superseded);
+            }
+            C::DiscardDraft { draft, id, .. } => self.discard_draft(draft, *id)?,
             C::Set { kind, changes, at_ms } => self.change_settings(*kind, changes, *at_ms)?,
             C::SetTag { name, version, at_ms } => self.set_tag(name, *version, *at_ms)?,
             C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,

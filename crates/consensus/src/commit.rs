@@ -166,7 +166,7 @@ impl Request for ReadIndex {
             };
             let applied = &instance.applied.borrow().replica;
             let version = readable_version(&applied.catalog).filter(|_| applied.position() >= position);
-            Ok(Committed { position, version })
+            Ok(Committed { position, version, access_changes: applied.catalog.access_changes })
         };
         node.0.reads_as_leader.join(&node.0.network.urgent_runtime(), read).await
     }

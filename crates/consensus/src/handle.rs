@@ -75,14 +75,15 @@ impl Consensus {
         self.read_after(self.synchronise()).await
     }
 
-    /// A catalog with every version that was published before this call. It may lack other changes, so a reader of
+    /// A catalog with every version, grant and revocation from before this call. It may lack other changes, so a reader of
     /// the latest version does not wait while checkpoints and merges are on their way to this node.
     pub async fn read_latest_version(&self) -> Result<Arc<Catalog>, Error> {
         self.read_after(async {
-            let Committed { position, version } = self.committed().await?;
+            let Committed { position, version, access_changes } = self.committed().await?;
             let has_it = |replica: &Replica| {
                 replica.epoch == position.epoch
                     && version.is_some()
+                    && replica.catalog.access_changes >= access_changes
                     && readable_version(&replica.catalog) >= version
             };
             self.wait_for_copy(|replica| has_it(replica) || replica.position() >= position).await

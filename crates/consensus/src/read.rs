@@ -20,6 +20,8 @@ pub struct Committed {
     pub position: Position,
     /// The latest version at that position or after it, if there is one to read.
     pub version: Option<u64>,
+    /// Those of the catalog that has this version.
+    pub access_changes: u64,
 }
 
 /// The latest version, unless the cluster is not yet created or restored, or has lost history.

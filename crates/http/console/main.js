@@ -4,6 +4,7 @@ import { get, learnPrefixes } from "./api.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, changesPage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
 import { badge, card, failure, html, note } from "./dom.js";
+import { beginLogin, finishLogin } from "./login.js";
 import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
@@ -38,8 +39,8 @@ const REFRESH_MS = { running: 400, idle: 2000 };
 /** A node that is paused or cut off refuses no connection, so only its silence shows it. */
 const SILENCE_MS_MAX = 5000;
 
-const [main, gist, trouble, outcome, news, signIn, signOut, find] =
-  ["main", "#health", "#trouble", "#outcome", "#news", "#sign-in", "#sign-out", "#find"].map((selector) => document.querySelector(selector));
+const [main, gist, trouble, outcome, news, signIn, signOut, provider, find] =
+  ["main", "#health", "#trouble", "#outcome", "#news", "#sign-in", "#sign-out", "#provider", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
 /** The version from which the prefixes are. */
@@ -153,6 +154,8 @@ function askForToken(error) {
   signOut.hidden = news.hidden = true;
   signIn.hidden = false;
   signIn.token.focus();
+  // A node that cannot reach its provider says so once the button is pressed.
+  get("login").then((it) => it.authorization_endpoint, (error) => error.status === 503).then((isOffered) => (provider.hidden = !isOffered));
 }
 
 signIn.addEventListener("submit", (event) => {
@@ -161,6 +164,7 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   visit();
 });
+provider.firstChild.addEventListener("click", () => beginLogin().catch((error) => complain(error.message)));
 signOut.addEventListener("click", () => {
   sessionStorage.removeItem("token");
   location.reload();
@@ -177,4 +181,4 @@ addEventListener("hashchange", () => {
   outcome.hidden = true;
   visit();
 });
-visit();
+finishLogin().catch((error) => complain(error.message)).then(visit);

@@ -13,7 +13,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Prefixes, RunStarted, Withdrawal};
+use tessera_api::{Batch, BatchKind, ListedBatch, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
 use tessera_node::{Node, now_ms};
@@ -97,6 +97,7 @@ async fn save(
         condition,
         is_patient: false,
         may_erase: caller.role == Role::Admin,
+        writable: caller.writable.clone(),
         draft: draft.0,
         update: None,
     };
@@ -163,6 +164,7 @@ struct ListOptions {
 async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
     Query(ListOptions { limit, kind, prefix, adds_to, since, read_imports }): Query<ListOptions>,
     draft: InDraft,
     http: axum::http::Version,
@@ -172,8 +174,10 @@ async fn list(
         let graphs = Vec::from_iter(graphs.split(' '));
         adding = Some(BTreeSet::from_iter(reads.batches.adding_to(&catalog, &graphs, since).await?));
     }
+    let viewer = caller.clone();
     let wanted = move |id: &str, batch: &tessera_catalog::Batch| {
-        kind.is_none_or(|kind| kind == batch.source.kind)
+        viewer.knows(&batch.source)
+            && kind.is_none_or(|kind| kind == batch.source.kind)
             && id.starts_with(&prefix)
             && adding.as_ref().is_none_or(|adding| adding.contains(id))
     };
@@ -181,11 +185,17 @@ async fn list(
         of_batch: |batch| Reverse((batch.changed_in(), batch.sequence)),
         of_volume: |volume| Reverse((volume.changed_in, volume.through.sequence)),
     };
-    let imported =
+    let mut imported =
         if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
+    let view = move |mut listed: ListedBatch| {
+        let mut unrecorded = imported.remove(&listed.batch.batch).unwrap_or_default();
+        unrecorded.retain(|iri| !listed.source.imports.contains(iri) && caller.readable.has(Some(iri)));
+        listed.source.imports.extend(unrecorded);
+        caller.view_of(listed)
+    };
     let list = reads
         .batches
-        .list((catalog, since), wanted, ranking, limit.unwrap_or(LISTED_BY_DEFAULT), imported)
+        .list((catalog, since), wanted, ranking, limit.unwrap_or(LISTED_BY_DEFAULT), view)
         .await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
 }
@@ -200,10 +210,10 @@ async fn look_up(
     Extension(uploads): Extension<Arc<Uploads>>,
     Path(id): Path<String>,
     Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
-    draft: InDraft,
+    (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Batch>, Problem> {
     let catalog = uploads.node.catalog_with_batch(&id).await?;
-    Ok(Json(match catalog.batch_in(draft.name(), &id)? {
+    Ok(Json(match caller.batch(&uploads.node, &catalog, draft.name(), &id).await? {
         _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
         batch => batch.acknowledgement(&id),
@@ -213,9 +223,10 @@ async fn look_up(
 async fn look_up_withdrawal(
     State(node): State<Arc<Node>>,
     Path(id): Path<String>,
-    draft: InDraft,
+    (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Withdrawal>, Problem> {
-    let version = node.catalog_with_batch(&id).await?.with_draft(draft.name()).batch(&id)?.withdrawn;
+    let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
+    let version = caller.batch(&node, &catalog, None, &id).await?.withdrawn;
     Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 
@@ -230,6 +241,15 @@ async fn content(
     // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
     caller.role.require(Role::Write)?;
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
+    let batch = caller.batch(&node, &catalog, None, &id).await?;
+    for graphs in [&caller.readable, &caller.writable] {
+        match graphs.check_batch(&node, batch).await {
+            Err(tessera_node::Error::Forbidden(_)) => {
+                caller.require_unconfined("the content of a batch for other graphs")?
+            }
+            checked => checked?,
+        }
+    }
     Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&catalog, &id).await?, http)?))
 }
 
@@ -244,19 +264,26 @@ async fn undone_by(
     Extension(reads): Extension<Arc<Reads>>,
     Path(id): Path<String>,
     Query(UndoneOptions { limit }): Query<UndoneOptions>,
+    Extension(caller): Extension<Arc<Caller>>,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?.with_draft(draft.name());
-    Ok(([(CONTENT_TYPE, "application/json")], body(reads.batches.undoing(catalog, &id, limit).await?, http)?))
+    caller.batch(&node, &*node.with_batch(catalog.clone(), &id).await?, None, &id).await?;
+    let viewer = caller.clone();
+    let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
+    let list = reads.batches.undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it)).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
 }
 
 async fn withdraw(
     State(node): State<Arc<Node>>,
     Path(batch): Path<String>,
-    InDraft(draft): InDraft,
+    Extension(caller): Extension<Arc<Caller>>,
+    draft: InDraft,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
-    if let Some(draft) = draft {
+    caller.check_withdrawal(&node, draft.name(), &batch).await?;
+    if let Some(draft) = draft.0 {
         node.propose_for_batch(&batch, Command::WithdrawInDraft { draft, batch: batch.clone() }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }

@@ -4,14 +4,15 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::Path;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use tessera_node::Node;
 
 use crate::Problem;
+use crate::access::Gate;
 
 /// Nothing inline and nothing from elsewhere, so markup could do no harm even if it got into the page.
 /// The hashes allow the style sheets that YASGUI inserts so that columns can be resized.
@@ -33,6 +34,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "edit.js",
     "icon.svg",
+    "login.js",
     "main.js",
     "names.js",
     "pictures.js",
@@ -52,9 +54,19 @@ const FILES: &[(&str, &str)] = files![
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
-        .route("/", get(async || file("index.html", include_str!("../console/index.html"))))
+        .route("/", get(page))
         .route("/console/{*file}", get(part_of_console))
         .route("/openapi.yaml", get(async || file("openapi.yaml", include_str!("../openapi.yaml"))))
+}
+
+/// The page may also ask the OpenID provider for a token.
+async fn page(Extension(gate): Extension<Arc<Gate>>) -> Result<Response, Problem> {
+    let mut page = file("index.html", include_str!("../console/index.html"));
+    if let Some(origin) = gate.token_origin() {
+        let policy = POLICY.replace("connect-src 'self'", &format!("connect-src 'self' {origin}"));
+        page.headers_mut().insert(CONTENT_SECURITY_POLICY, policy.parse().map_err(Problem::internal)?);
+    }
+    Ok(page)
 }
 
 async fn part_of_console(Path(wanted): Path<String>) -> Result<Response, Problem> {

@@ -91,13 +91,16 @@ struct DiscardOptions {
 
 async fn discard(
     State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
     Path(draft): Path<String>,
     Query(options): Query<DiscardOptions>,
 ) -> Result<Json<api::Draft>, Problem> {
     let catalog = node.catalog().await?;
     let (id, described) =
         (id_of(&catalog, &draft, options.id)?, describe(&catalog, &draft, catalog.draft(&draft)?));
-    node.propose(Command::DiscardDraft { draft, id }).await?;
+    caller.check_draft(&node, &catalog, &draft).await?;
+    let changes = caller.is_confined().then_some(described.changes.len());
+    node.propose(Command::DiscardDraft { draft, id, changes }).await?;
     Ok(Json(described))
 }
 

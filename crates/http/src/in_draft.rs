@@ -26,6 +26,11 @@ impl InDraft {
     /// Takes note of a value of the parameter.
     pub fn set(&mut self, head: &Parts, name: &str) -> Result<(), Problem> {
         Caller::of(head).role.require(Role::Write)?;
+        if Caller::of(head).datasets.is_some() {
+            return Err(Problem::forbidden(
+                "a draft shows all graphs, so it is closed to a token that is confined to datasets",
+            ));
+        }
         check_name("draft", name)?;
         if self.name().is_some_and(|other| other != name) {
             return Err(Problem::bad_request("a request names one draft at most"));

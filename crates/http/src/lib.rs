@@ -8,8 +8,9 @@ mod admin;
 mod backup;
 mod bad_head;
 mod batches;
+mod blocking;
 mod body;
-mod caller;
+mod confinement;
 mod connection;
 mod console;
 mod drafts;
@@ -26,7 +27,6 @@ mod problem;
 mod protection;
 mod publication;
 mod reservation;
-mod role;
 mod runs;
 mod server;
 mod socket;
@@ -56,12 +56,11 @@ use tessera_node::Node;
 use tessera_peer::Secret;
 use tessera_read::Reads;
 
-pub use self::access::issue_token;
-pub(crate) use self::caller::Caller;
+pub(crate) use self::access::Caller;
+pub use self::access::{Rights, Role, issue_token, provider_url};
 pub(crate) use self::in_dataset::Reading;
 pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;
-pub use self::role::Role;
 pub use self::server::{serve, tls_acceptor};
 pub use validation::past_shapes;
 
@@ -84,8 +83,10 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/nodes/{node}/drain", put(admin::drain).delete(admin::undrain))
         .route("/admin/recover", post(admin::recover))
         .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))
+        .merge(access::routes())
         .merge(backup::routes())
         .merge(batches::routes())
+        .merge(blocking::routes())
         .merge(console::routes())
         .merge(drafts::routes())
         .merge(runs::routes())
@@ -97,10 +98,11 @@ fn open_routes() -> Router<Arc<Node>> {
 
 /// All routes, behind the check of tokens. What they answer is logged.
 pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret: Option<&Secret>) -> Router {
-    let origins = &node.config.cors_origins;
+    let (origins, gate) = (&node.config.cors_origins, access::Gate::start(node, secret));
     let routes = open_routes()
         .layer(middleware::from_fn(turn::keep))
         .layer(middleware::map_request_with_state(node.clone(), if_match::check_history))
+        .layer(Extension(gate.clone()))
         .layer(Extension(uploads))
         .layer(Extension(reads))
         .layer(Extension(Arc::<update::Updates>::default()))
@@ -116,7 +118,7 @@ pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret
         .layer(middleware::map_request_with_state(node.clone(), reservation::give_way))
         .layer(middleware::map_request(parameters::check_head))
         .layer(middleware::map_request(in_draft::take_parameter))
-        .layer(middleware::from_fn_with_state(access::Gate::new(secret, origins), access::guard));
+        .layer(middleware::from_fn_with_state(gate, access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
         .layer(middleware::map_response(problem::as_problems))

@@ -36,7 +36,9 @@ const UPDATE_PARAMETERS: [&str; 9] = [
 ];
 
 /// The writes whose body is JSON, beside those of a restore.
-const JSON_ROUTES: [&str; 7] = [
+const JSON_ROUTES: &[&str] = &[
+    "/admin/block",
+    "/admin/unblock",
     "/admin/protected",
     "/admin/init",
     "/admin/rules",
@@ -97,7 +99,9 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     }
     // Such a body would be taken for options, or for the triples to delete. But some clients send `{}` for nothing.
     let may_mean_something = path == "/store" || header(head, CONTENT_TYPE).starts_with("application/json");
-    if !reads_body && !JSON_ROUTES.contains(&path) && may_mean_something && body.size_hint().lower() > 2 {
+    let takes_json =
+        JSON_ROUTES.contains(&path) || (head.method == Method::PUT && path.starts_with("/admin/grants/"));
+    if !reads_body && !takes_json && may_mean_something && body.size_hint().lower() > 2 {
         return Err(Problem::bad_request("nothing was changed, as this request takes no body"));
     }
     let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
@@ -210,7 +214,7 @@ impl Parameters {
         let body = body.map_err(|error| too_long(format!("cannot read the body: {error}")))?;
         let content_type = header(head, CONTENT_TYPE).to_ascii_lowercase().replace([' ', '"'], "");
         if is_form(head) {
-            Caller::of(head).note_parameters(&body);
+            Caller::of(head).audit.note_parameters(&body);
         }
         in_url?;
         let text = || str::from_utf8(&body).map_err(|_| Problem::bad_request("the body is not UTF-8"));

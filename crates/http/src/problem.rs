@@ -51,6 +51,11 @@ impl Problem {
         Self::new(StatusCode::NOT_FOUND, detail)
     }
 
+    /// 403.
+    pub fn forbidden(detail: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, detail)
+    }
+
     /// 409.
     pub fn conflict(detail: impl Display) -> Self {
         Self::new(StatusCode::CONFLICT, detail)
@@ -120,7 +125,7 @@ fn status_of(error: &Error) -> StatusCode {
         // A client would take 502 for a node's failure, and repeat the query on every other.
         Error::Query(QueryError::Service(_)) => StatusCode::FAILED_DEPENDENCY,
         Error::Query(_) | Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
-        Error::Protected(_) => StatusCode::FORBIDDEN,
+        Error::Protected(_) | Error::Forbidden(_) => StatusCode::FORBIDDEN,
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::Gone(_) => StatusCode::GONE,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,

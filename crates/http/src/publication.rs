@@ -31,7 +31,10 @@ pub(crate) struct Publication<'a> {
 impl Publication<'_> {
     /// Gives the version.
     pub async fn carry_out(&self) -> Result<u64, Problem> {
-        self.check_records(&*self.node.catalog().await?)?;
+        let catalog = self.node.catalog().await?;
+        self.check_records(&catalog)?;
+        self.caller.check_draft(self.node, &catalog, self.name).await?;
+        drop(catalog);
         // The live run may be a long one, and nothing is to be held up for that.
         self.finish_live_work().await?;
         let job = self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?;
@@ -64,6 +67,7 @@ impl Publication<'_> {
             catalog = self.node.consensus.local();
             self.check_records(&catalog)?;
         }
+        self.caller.check_draft(self.node, &catalog, self.name).await?;
         if !self.force {
             self.check_updates(&catalog).await?;
         }

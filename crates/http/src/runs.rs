@@ -32,8 +32,12 @@ struct StartOptions {
 async fn start(
     State(node): State<Arc<Node>>,
     Query(StartOptions { rebuild }): Query<StartOptions>,
+    Extension(caller): Extension<Arc<Caller>>,
     draft: InDraft,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
+    if rebuild {
+        caller.require_unconfined("a rebuild")?;
+    }
     let run = match draft.name() {
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
@@ -42,9 +46,13 @@ async fn start(
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
 }
 
-/// The report of a run. To a caller who may not write, those of drafts do not exist.
+/// The report of a run. To a caller who may not see them, those of drafts do not exist.
 fn find_report<'a>(catalog: &'a Catalog, caller: &Caller, run: u64) -> Result<&'a Arc<Report>, Refusal> {
-    let report = if caller.role >= Role::Write { catalog.report(run) } else { catalog.reports.get(&run) };
+    let report = if caller.role >= Role::Write && caller.datasets.is_none() {
+        catalog.report(run)
+    } else {
+        catalog.reports.get(&run)
+    };
     report.ok_or(Refusal::UnknownRun(run))
 }
 
@@ -108,6 +116,12 @@ async fn report(
         catalog = node.consensus.local();
     }
     let report = find_report(&catalog, &caller, run)?;
+    if caller.datasets.is_some() {
+        // All else in a report is of all graphs.
+        let api::Run { state, version, .. } = describe(run, report, api::Run::default());
+        let no_changes_because = Some("the token is confined to datasets; see `tessera diff`".into());
+        return Ok(Json(api::Run { run, state, version, no_changes_because, ..api::Run::default() }));
+    }
     let details = match catalog.slot_of_run(run).ok().and_then(|slot| catalog.attempt(slot)) {
         Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),

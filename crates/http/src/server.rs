@@ -81,6 +81,10 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Rout
     connections.wait().await;
 }
 
+/// An extension of each request. It is cancelled when the node begins to stop.
+#[derive(Clone)]
+pub(crate) struct Closing(pub CancellationToken);
+
 async fn serve_client(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
@@ -115,7 +119,9 @@ async fn answer_requests(
     };
     let (routes, open_answers) = (TowerToHyperService::new(routes), OpenAnswers::default());
     let mut stream = ClientStream::new(stream, open_answers.clone(), client.outlet.clone());
+    let closing = Closing(stop.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(closing.clone());
         request.extensions_mut().insert(client.clone());
         let open = open_answers.begin();
         // Unlike the other adapters, `map_err` keeps a body's length.

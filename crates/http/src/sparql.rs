@@ -64,6 +64,7 @@ async fn endpoint(
             _ => Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response()),
         };
     };
+    Caller::of(&head).audit.note_question(text);
     let timer = QueryTimer::start(&node);
     Ok(timer.until_sent(answer_when_confirmed(&node, &reads, &head, text, &parameters).await?))
 }
@@ -115,8 +116,9 @@ pub(crate) async fn answer(
     }
     let (base_iri, dataset, accept) = (BASE_IRI.to_owned(), dataset.clone(), header(head, ACCEPT).to_owned());
     let request = QueryRequest { text, base_iri, view, dataset, plan, accept, time_limit };
-    let QueryOutput { media_type, output } =
+    let QueryOutput { media_type, output, rows } =
         reads.queries.answer(reader, request, Caller::of(head).principal()).await?;
+    let output = Caller::of(head).audit.until_sent(output, rows);
     let charset = if media_type.starts_with("text/") { "; charset=utf-8" } else { "" };
     Ok((headers, [(CONTENT_TYPE, format!("{media_type}{charset}"))], body(output, head.version)?)
         .into_response())

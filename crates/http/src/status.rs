@@ -33,8 +33,14 @@ pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     }
 }
 
-pub(crate) async fn cluster(State(node): State<Arc<Node>>) -> Result<Json<Status>, Problem> {
+pub(crate) async fn cluster(
+    State(node): State<Arc<Node>>,
+    caller: crate::admin::WithCaller,
+) -> Result<Json<Status>, Problem> {
     let catalog = node.catalog().await?;
+    if caller.datasets.is_some() {
+        return Ok(Json(Status { version: catalog.latest().version, ..Status::default() }));
+    }
     Ok(Json(describe(&node, &catalog)))
 }
 

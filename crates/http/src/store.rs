@@ -90,8 +90,12 @@ pub(crate) async fn write(
     let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true))?;
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
+    let is_readable = write.caller.readable.has(graph.as_deref());
     match header(&head, IF_NONE_MATCH) {
         "" => {}
+        _ if !is_readable => {
+            write.caller.require_unconfined("a condition on a graph outside its datasets")?
+        }
         "*" if new.condition.is_none() && !is_dataset => {
             let (node, reads, graph) = (node.clone(), reads.clone(), graph.clone());
             let test = move || position_without(node.clone(), reads.clone(), graph.clone()).boxed();
@@ -109,6 +113,7 @@ pub(crate) async fn write(
     // A version that cannot be read must not hide that the batch has been saved.
     let creates = batch.triples > 0
         && !is_dataset
+        && is_readable
         && write.draft.0.is_none()
         && (head.headers.contains_key(IF_NONE_MATCH)
             || existed_before(&node.consensus.local(), &reads, graph, &batch)

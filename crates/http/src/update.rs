@@ -76,6 +76,7 @@ pub(crate) async fn update(
     let write = WriteRequest::new(head, parameters.draft.clone(), parameters.wait)?;
     parameters.check_for_update()?;
     check_conditions(head)?;
+    write.caller.confirm(node).await?;
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
     let base_iri = BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
@@ -97,6 +98,10 @@ pub(crate) async fn update(
     if !protection.patterns.is_empty() {
         // Whether it is refused depends on what the protected graphs hold at its place in the order.
         outline.reads.get_or_insert_default();
+    }
+    if outline.deletes_everywhere && write.caller.is_confined() {
+        // Its batch is to name the graphs that hold the triples at its place in the order.
+        outline.reads = Some(Footprint::everything());
     }
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let update = Update { node, reads, updates, write: &write, sender, request, outline, protection };
@@ -126,9 +131,14 @@ impl Update<'_> {
         self.node.counters.update_evaluations.add(1);
         let changes =
             self.reads.queries.changes(reader.clone(), self.request.clone(), self.sender.clone(), scope);
+        let confined = Some((self.write.caller.clone(), reader.clone()))
+            .filter(|(caller, _)| self.outline.deletes_everywhere && caller.is_confined());
         let (protection, reader) =
             (self.protection.clone(), (!self.protection.patterns.is_empty()).then_some(reader));
-        let check = move |chunk| {
+        let check = move |mut chunk| {
+            if let Some((caller, reader)) = &confined {
+                chunk = caller.name_graphs(reader, &chunk)?;
+            }
             let reached = reader.as_ref().map(|reader| reader.graphs_reached_by(&chunk)).transpose()?;
             reached
                 .iter()
@@ -163,9 +173,12 @@ impl Update<'_> {
     async fn first_outcome(&self) -> Result<Option<Batch>, Error> {
         let (catalog, id) = (self.node.catalog_with_batch(&self.write.id).await?, &self.write.id);
         let Some(batch) = catalog.batch_seen_from(self.write.draft.name(), id) else { return Ok(None) };
-        if batch.source.traces.request != Some(self.request.digest()) {
+        if batch.source.traces.request != Some(self.request.digest())
+            || !self.write.caller.knows(&batch.source)
+        {
             return Err(Refusal::Conflict(id.clone()).into());
         }
+        self.write.caller.writable.check_batch(self.node, batch).await?;
         Ok(Some(self.write.uploads.acknowledge_again(&catalog, self.write.draft.name(), id).await?))
     }
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -17,9 +18,12 @@ use tessera_node::{Node, shortened};
 use tessera_query::Form;
 use tessera_read::{ProofFormat, Reads};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
+use crate::admin::WithCaller;
 use crate::output::{body, version_headers};
 use crate::parameters::TIME_LIMIT_MAX;
+use crate::server::Closing;
 use crate::tags::named;
 use crate::{InDraft, Problem, Reading};
 
@@ -42,6 +46,8 @@ struct ExportOptions {
     #[serde(default)]
     form: Form,
     since: Option<String>,
+    /// Seconds.
+    wait: Option<f64>,
     at: Option<String>,
 }
 
@@ -49,6 +55,7 @@ async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
+    caller: WithCaller,
     reading: Reading,
     http: http::Version,
 ) -> Result<Response, Problem> {
@@ -56,25 +63,44 @@ async fn triples(
         .versions
         .export(reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
         .await?;
+    let output = caller.audit.counting_lines(output);
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
         .into_response())
 }
 
 async fn changes(
-    State(node): State<Arc<Node>>,
+    (State(node), Extension(Closing(closing))): (State<Arc<Node>>, Extension<Closing>),
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
+    caller: WithCaller,
     reading: Reading,
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
+    if let Some(seconds) = options.wait {
+        let after = since.map(|it| it.saturating_add(1));
+        let published = wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), seconds);
+        closing.run_until_cancelled(published).await.transpose()?;
+    }
     let (name, output) = reads
         .versions
         .changes(since, reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
         .await?;
+    let output = caller.audit.counting_lines(output);
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
+}
+
+/// Waits until this node has heard of a version, but not for more than so many seconds.
+async fn wait_for(node: &Node, version: u64, seconds: f64) -> Result<(), Problem> {
+    let time = Duration::try_from_secs_f64(seconds)
+        .map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?;
+    node.catalog().await?;
+    let mut catalogs = node.consensus.watch();
+    let published = catalogs.wait_for(|catalog| !catalog.is_created() || catalog.latest().version >= version);
+    _ = timeout(time.min(TIME_LIMIT_MAX), published).await;
+    Ok(())
 }
 
 #[derive(Deserialize)]
@@ -142,12 +168,14 @@ struct ExplainOptions {
 async fn explain(
     reads: WithReads,
     Query(question): Query<ExplainOptions>,
+    caller: WithCaller,
     reading: Reading,
     headers: HeaderMap,
     http: http::Version,
 ) -> Result<Response, Problem> {
     let fact = [canonical(&question.s)?, canonical(&question.p)?, canonical(&question.o)?];
     let line = fact.join(" ");
+    caller.audit.note_question(&line);
     let reader = reads
         .versions
         .open(reading.wanted(named(question.version.as_deref(), question.at.as_deref())?))
@@ -179,7 +207,7 @@ async fn mentions(
         .into_response())
 }
 
-fn canonical(term: &str) -> Result<String, Problem> {
+pub(crate) fn canonical(term: &str) -> Result<String, Problem> {
     term.parse::<oxrdf::Term>().map(|term| term.to_string()).map_err(|error| {
         Problem::bad_request(format!(
             "{term} is not a term as N-Triples writes it, like <http://a.example/b>: {error}"

@@ -30,7 +30,7 @@ pub(crate) struct WriteRequest {
     pub uploads: Arc<Uploads>,
     /// That of its batch.
     pub id: String,
-    sender: String,
+    pub caller: Arc<Caller>,
     pub if_match: Option<u64>,
     pub draft: InDraft,
     /// Whether it starts a run and waits for it.
@@ -54,7 +54,7 @@ impl WriteRequest {
         Ok(Self {
             uploads: head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone(),
             id,
-            sender: caller.sender(),
+            caller: caller.clone(),
             if_match: if_match(&head.headers)?,
             draft,
             wait,
@@ -62,7 +62,7 @@ impl WriteRequest {
     }
 
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
-        let (id, sender) = (self.id.clone(), self.sender.clone());
+        let (id, sender) = (self.id.clone(), self.caller.sender());
         let condition = self.if_match.map(Condition::Unchanged);
         NewBatch {
             id,
@@ -75,6 +75,7 @@ impl WriteRequest {
             condition,
             is_patient: true,
             may_erase: false,
+            writable: self.caller.writable.clone(),
             draft: self.draft.0.clone(),
             update: None,
         }
@@ -92,7 +93,11 @@ impl WriteRequest {
         let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
-        let effect = if is_published { reads.versions.effect(&batch).await } else { None };
+        let effect = if is_published && self.caller.datasets.is_none() {
+            reads.versions.effect(&batch).await
+        } else {
+            None
+        };
         Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
     }
 

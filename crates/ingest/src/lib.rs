@@ -9,7 +9,9 @@
 //! The chunks are spread over the whole cluster, and with them all further work.
 
 pub mod backup;
+mod blocking;
 mod comparison;
+mod confinement;
 mod content;
 mod content_hash;
 mod copies;
@@ -43,6 +45,8 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
+pub use self::blocking::Blocked;
+pub use self::confinement::Graphs;
 pub use self::labels::{ReadStructures, TakeRoom};
 pub use self::shared::Uploads;
 use self::turns::{Pace, Timed, Turns};
@@ -78,6 +82,8 @@ pub struct NewBatch {
     pub is_patient: bool,
     /// Whether its sender may purge, so that it may be the patch of an erasure.
     pub may_erase: bool,
+    /// The graphs that its sender may change.
+    pub writable: Graphs,
     /// The draft that it goes to, unless it is live.
     pub draft: Option<ToDraft>,
     /// If it is an update that reads a draft: the request, as JSON.
@@ -102,7 +108,9 @@ impl NewBatch {
     fn scope(&self) -> Result<Scope, Error> {
         check_id(&self.id)?;
         self.graph.as_deref().map_or(Ok(()), record::check_graph)?;
-        Ok(Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?)
+        let scope =
+            Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?;
+        self.writable.check_target(self.kind, self.graph.as_deref()).map(|()| scope)
     }
 }
 
@@ -122,6 +130,7 @@ impl Uploads {
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
+            blocked: blocking::LastBlocked::default(),
             groups: group::Groups::default(),
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));

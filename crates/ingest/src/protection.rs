@@ -14,10 +14,14 @@ pub fn check_graph(protection: &Protection, iri: Option<&str>) -> Result<(), Err
 /// For the rows that name their graph. Only the data tells which graphs a deletion from every graph reaches.
 pub(crate) fn check_rows(protection: &Protection, chunk: &Chunk) -> Result<(), Error> {
     let named = chunk.changes().filter(|(action, ..)| *action != Action::DeleteEverywhere);
-    named.take_while(|_| !protection.patterns.is_empty()).try_for_each(|(_, graph, _)| {
-        let term = chunk.graph(graph).map(String::from_utf8_lossy);
-        check_graph(protection, term.as_deref().map(|term| term.trim_matches(['<', '>'])))
-    })
+    named
+        .take_while(|_| !protection.patterns.is_empty())
+        .try_for_each(|(_, graph, _)| check_graph(protection, iri_of(chunk, graph).as_deref()))
+}
+
+/// The IRI of a graph that [`Chunk::changes`] gave.
+pub(crate) fn iri_of(chunk: &Chunk, graph: Option<u32>) -> Option<std::borrow::Cow<'_, str>> {
+    chunk.graph(graph).map(|term| String::from_utf8_lossy(&term[1..term.len() - 1]))
 }
 
 /// Withdrawing a batch changes the graphs that it has changed.

@@ -19,6 +19,7 @@ use crate::turns::Turns;
 pub struct Uploads {
     /// The node that they arrive at.
     pub node: Arc<Node>,
+    pub(crate) blocked: crate::blocking::LastBlocked,
     pub(crate) memory: Budget,
     pub(crate) blank_memory: Arc<BlankMemory>,
     pub(crate) read_structures: ReadStructures,

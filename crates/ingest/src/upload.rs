@@ -29,7 +29,7 @@ use crate::group::Grouped;
 use crate::labels::Labels;
 use crate::refill::Origin;
 use crate::turns::Turn;
-use crate::{Condition, LaterTest, NewBatch, Uploads, prefixes, record};
+use crate::{Blocked, Condition, Graphs, LaterTest, NewBatch, Uploads, prefixes, record};
 
 /// A batch with no more than this in its chunks is saved in a [group](crate::group).
 const GROUPED_BYTES_MAX: usize = 16 << 10;
@@ -63,6 +63,10 @@ pub(crate) struct UploadState {
     pub draft: Option<String>,
     /// The graphs that it must not change.
     protection: Arc<tessera_catalog::Protection>,
+    /// Those that its sender may change. They hold for a repeat too, or that could confirm a guess at another's batch.
+    writable: Graphs,
+    /// The terms that it must not add, unless it was saved before or is being restored.
+    blocked: Option<Arc<Blocked>>,
 }
 
 /// A batch whose chunks have been written.
@@ -376,6 +380,8 @@ impl Uploads {
             new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
             files_made: AtomicU64::new(0),
             protection,
+            blocked: (new.is_some() && saved.is_none()).then(|| self.blocked.of(&catalog)),
+            writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,
         };
         Ok((turn, Arc::new(state)))
@@ -425,6 +431,7 @@ impl Uploads {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let (_place, upload) = (place, state.clone());
                     let admit = move |chunk| {
+                        state.writable.check_rows(&chunk)?;
                         crate::protection::check_rows(&state.protection, &chunk)?;
                         let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
                         Ok((hash, admit(&state.content, chunk)?))
@@ -451,10 +458,10 @@ impl Uploads {
         admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Error> + Send + 'static,
         state: &UploadState,
     ) -> Result<(ContentHash, Option<NewChunk>), Error> {
-        let is_repeat = state.is_repeat;
+        let (is_repeat, blocked) = (state.is_repeat, state.blocked.clone());
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
-            let (chunk, encoding) = piece.parse_with_encoding()?;
+            let (chunk, encoding) = piece.parse_unless(&|chunk| blocked.as_ref()?.objection(chunk))?;
             let (sent_triples, (hash, chunk)) = (chunk.triples.len(), admit(chunk)?);
             let encoded = (!is_repeat && !chunk.is_empty()).then(|| {
                 let unchanged = encoding.filter(|_| chunk.triples.len() == sent_triples);
@@ -511,6 +518,13 @@ impl Uploads {
         if state.is_repeat {
             return self.repeat(None, id, upload.content_hash).await;
         }
+        let blocked = state.blocked.clone();
+        let check_blocked = || {
+            blocked
+                .as_ref()
+                .map_or(Ok(()), |it| self.blocked.check_none_since(it, &self.node.consensus.local()))
+        };
+        check_blocked()?;
         let (mut first_try, mut may_be_saved, mut _group) = (None, false, None);
         let unwritten =
             |chunk: &NewChunk| state.unwritten.lock()[chunk.file.label.id.number as usize].clone();
@@ -558,6 +572,7 @@ impl Uploads {
                 _ = self.node.propose(Command::Close { job }).await;
                 return Ok((may_be_saved && saved.source == upload.source, batch));
             }
+            check_blocked()?;
             match self.node.consensus.propose(batch.command(job, after)).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");

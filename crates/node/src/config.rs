@@ -32,6 +32,8 @@ pub struct Config {
     pub link_bytes_per_second: Option<u64>,
     /// Holds the cluster's secret.
     pub secret_file: Option<PathBuf>,
+    /// The provider whose tokens are accepted too.
+    pub open_id: Option<OpenId>,
     /// With it, clients must use HTTPS.
     pub tls: Option<TlsFiles>,
     /// The origins of the web pages that may use the API, as browsers write them.
@@ -67,6 +69,23 @@ pub struct TlsFiles {
     pub certificate: PathBuf,
     /// Its private key.
     pub key: PathBuf,
+}
+
+/// An OpenID Connect provider.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenId {
+    /// Its URL.
+    pub issuer: String,
+    /// Whom its tokens must be for.
+    pub audience: String,
+    /// The claim that names a token's holder.
+    pub name_claim: String,
+    /// The claim that lists the holder's groups.
+    pub groups_claim: String,
+    /// The id under which the provider knows the console.
+    pub client: String,
+    /// What the console asks for, if not the usual scopes.
+    pub scope: Option<String>,
 }
 
 impl Config {

@@ -46,6 +46,9 @@ pub enum Error {
     /// A live change would reach the graph with this IRI.
     #[error("nothing was changed, as <{0}> is protected: make the change in a draft, and publish that")]
     Protected(String),
+    /// The sender may not make this change.
+    #[error("{0}")]
+    Forbidden(String),
     /// A disk, the network or another node failed, or was busy. Trying again may help.
     #[error("{0}")]
     Unavailable(String),
@@ -80,6 +83,7 @@ impl Error {
             | Self::Gone(_)
             | Self::Unmet(_)
             | Self::Conflict(_)
+            | Self::Forbidden(_)
             | Self::Protected(_) => true,
             Self::Query(error) => matches!(
                 error,

@@ -18,7 +18,7 @@ pub mod priority;
 
 pub use allowed_service::AllowedService;
 pub use clock::now_ms;
-pub use config::{Config, TlsFiles};
+pub use config::{Config, OpenId, TlsFiles};
 pub use error::{Error, shortened};
 pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};

@@ -19,6 +19,7 @@ mod imports;
 mod interner;
 mod line_ends;
 mod lines;
+mod objection;
 mod opening;
 mod operation;
 pub mod packing;

@@ -50,12 +50,12 @@ struct Lines<'a> {
 /// Part of a stream. It is valid only if it parses, and the stream only if all its pieces do.
 #[derive(Debug)]
 pub struct Piece {
-    content: Content,
+    pub(crate) content: Content,
     room: Room,
 }
 
 #[derive(Debug)]
-enum Content {
+pub(crate) enum Content {
     Lines {
         text: Vec<u8>,
         format: Format,

@@ -140,7 +140,7 @@ impl<'a, W: Write> NetChanges<'a, W> {
     }
 
     fn for_each_row(&mut self, mut take: impl FnMut(&mut Self, &[u8]) -> io::Result<()>) -> io::Result<()> {
-        for packed in self.steps.iter().filter_map(|step| step.packed()) {
+        for packed in self.steps.iter().filter_map(|step| step.packed()).filter(|rows| rows.count > 0) {
             let text = unpack(packed)?;
             let rows = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
             let patch = rows.split(|row| *row == b"\n").nth(usize::from(self.form == Form::Canonical));

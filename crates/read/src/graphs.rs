@@ -142,14 +142,25 @@ impl VersionReader {
     pub fn graphs_reached_by(&self, chunk: &Chunk) -> Result<BTreeSet<Option<String>>, Error> {
         let mut graphs = BTreeSet::new();
         for (_, _, triples) in chunk.changes().filter(|(action, ..)| *action == Action::DeleteEverywhere) {
-            for some in triples.chunks(LISTED_MAX) {
-                let texts =
-                    Vec::from_iter(some.iter().map(|triple| triple.map(|at| chunk.terms.get(at as usize))));
-                graphs
-                    .extend(self.bounded().graphs_holding(&texts)?.into_iter().flatten().map(|it| it.graph));
-            }
+            let texts =
+                Vec::from_iter(triples.iter().map(|triple| triple.map(|at| chunk.terms.get(at as usize))));
+            self.for_graphs_holding(&texts, |_, holding| graphs.extend(holding))?;
         }
         Ok(graphs)
+    }
+
+    /// Hands `take` each of `triples`, with the IRIs of the graphs that hold it. It blocks.
+    pub fn for_graphs_holding<'a>(
+        &self,
+        triples: &[[&'a [u8]; 3]],
+        mut take: impl FnMut([&'a [u8]; 3], Vec<Option<String>>),
+    ) -> Result<(), Error> {
+        for some in triples.chunks(LISTED_MAX) {
+            for (triple, holding) in some.iter().zip(self.bounded().graphs_holding(some)?) {
+                take(*triple, holding.into_iter().map(|it| it.graph).collect());
+            }
+        }
+        Ok(())
     }
 
     /// Whether a named graph, or the unnamed one, holds anything.

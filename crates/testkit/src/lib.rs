@@ -35,6 +35,12 @@ pub fn jena() -> Option<PathBuf> {
     jars.or_else(|| skip("TESSERA_JENA names no folder with the jars that .ci/run fetches"))
 }
 
+/// The folder named by `TESSERA_OIDC_PROVIDER`, in which npm has installed `oidc-provider`, or `None` if the calling test has to be skipped.
+pub fn oidc_provider() -> Option<PathBuf> {
+    let packages = std::env::var_os("TESSERA_OIDC_PROVIDER").map(PathBuf::from);
+    packages.or_else(|| skip("TESSERA_OIDC_PROVIDER names no folder with the provider that .ci/run installs"))
+}
+
 /// The Chromium on the `PATH`, or `None` if the calling test has to be skipped.
 pub fn chromium() -> Option<PathBuf> {
     program("chromium")

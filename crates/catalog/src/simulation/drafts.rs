@@ -30,7 +30,7 @@ impl Process {
         let run = |rebase, changes| Command::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 };
         let command = match world.below(16) {
             choice if choice == 0 || !world.has_clients() => {
-                Command::DiscardDraft { draft: name.clone(), id: draft.id }
+                Command::DiscardDraft { draft: name.clone(), id: draft.id, changes: None }
             }
             1 | 2 => {
                 let own = draft.contents().batches.into_iter().map(|(id, _)| id);

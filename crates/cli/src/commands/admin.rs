@@ -60,6 +60,12 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Say what a group of the OpenID provider may do, and list the grants
+    Grant(super::access::GrantArgs),
+    /// Refuse every token of a name from now on, and list the names that are revoked
+    Revoke(super::access::RevokeArgs),
+    /// Refuse every later batch that adds one of these terms, as `tessera erase --block` does
+    Block(super::erase::BlockArgs),
     /// Change the numbers of copies
     Copies {
         /// Copies of each batch
@@ -132,6 +138,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Protect { patterns, remove, connection } => {
             return protect(&connection.client()?, &patterns, remove);
         }
+        Args::Grant(args) => return super::access::grant(args),
+        Args::Revoke(args) => return super::access::revoke(args),
+        Args::Block(args) => return super::erase::block(args),
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };
             connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?

@@ -1,6 +1,7 @@
-//! `tessera erase`
+//! `tessera erase` and `tessera admin block`
 //!
-//! One patch deletes what was shown, and a purge takes it off the disks. A purge builds its version from nothing, so a
+//! One patch deletes what was shown, in a version of its own, and a purge takes it off the disks.
+//! A purge builds its version from nothing, so a
 //! term that it still knows is still named by something. After a failure at any step, the same command goes on.
 //!
 //! None of that can be undone, so nothing is guessed: a name means only what the command itself was told, and a term that the
@@ -8,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{env, fs, io, iter};
 
 use anyhow::{Context, ensure};
@@ -26,15 +28,61 @@ use crate::units::count;
 
 /// What a node takes in one request.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
+const SENT_AGAIN: &str = "it was sent again meanwhile. Stop its source, and run this again";
 
 #[derive(clap::Args)]
-pub struct Args {
-    /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix. Their aliases are erased too
+struct Terms {
+    /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix
     #[arg(required = true, value_name = "TERM")]
     terms: Vec<String>,
     /// A prefix for the terms; may be repeated. Those of the ingested files do not count here
     #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
     prefixes: Vec<(String, String)>,
+}
+
+impl Terms {
+    fn in_full(&self) -> anyhow::Result<Vec<String>> {
+        let prefixes = Prefixes(self.prefixes.iter().cloned().collect());
+        self.terms.iter().map(|term| in_full(term, &prefixes)).collect()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BlockArgs {
+    #[command(flatten)]
+    terms: Terms,
+    /// Accept these terms again
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn block(BlockArgs { terms, undo, connection }: BlockArgs) -> anyhow::Result<()> {
+    let blocked =
+        change_block(&connection.client()?, if undo { "unblock" } else { "block" }, &terms.in_full()?)?;
+    print(format!("{} terms are blocked", count(blocked)))
+}
+
+/// Gives the number of terms that are blocked afterwards.
+fn change_block(client: &Client, route: &str, terms: &[String]) -> anyhow::Result<u64> {
+    Ok(portions(terms)
+        .try_fold(0, |_, terms| client.call(Method::POST, &["admin", route], |it| it.json(terms)))?)
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    terms: Terms,
+    /// Only delete the triples, as an ordinary version. They stay on the disks until `tessera admin purge`
+    #[arg(long, conflicts_with_all = ["drop_tags", "grace"])]
+    no_purge: bool,
+    /// The pause between the deletion and the purge, in which followers of the changes can read the deletion
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
+    grace: Duration,
+    /// Refuse every later batch that adds one of the terms or their aliases
+    #[arg(long)]
+    block: bool,
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
@@ -47,9 +95,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
-    let prefixes = Prefixes(args.prefixes.into_iter().collect());
-    let mut terms = args.terms.iter().map(|term| in_full(term, &prefixes)).collect::<Result<Vec<_>, _>>()?;
-    if let Some((tag, _)) = client.tags()?.pop_first().filter(|_| !args.drop_tags) {
+    let mut terms = args.terms.in_full()?;
+    if let Some((tag, _)) = client.tags()?.pop_first().filter(|_| !args.drop_tags && !args.no_purge) {
         return Err(bad_input(format!(
             "nothing was erased, as a purge would drop tagged versions, such as {tag}. Say --drop-tags"
         )));
@@ -90,17 +137,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             note.display()
         );
     }
+    let (aliases, too_long): (Vec<_>, _) =
+        found.terms.iter().cloned().partition(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX);
+    terms.extend(aliases);
+    if args.block {
+        change_block(&client, "block", &terms)?;
+    }
     for (client, found) in places {
         let (id, patch) = (super::update::new_id(ERASURE_PREFIX.trim_end_matches('-')), patch_of(found));
         client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
     }
     let progress = Progress::start();
+    let deleted = super::run::publish(&client, false, &progress, |_| {})?;
+    let look_again = || portions(&terms).map(|terms| mentions(&client, terms)).collect::<Result<Vec<_>, _>>();
+    if args.no_purge {
+        let is_gone = look_again()?.iter().all(|left| left.quads.is_empty());
+        _ = fs::remove_file(note);
+        ensure!(is_gone, "deleted, but {SENT_AGAIN}");
+        progress.line(format!(
+            "deleted in version {}. The disks and backups keep the triples until `tessera admin purge`",
+            deleted.version
+        ));
+        return Ok(());
+    }
+    if !found.quads.is_empty() {
+        std::thread::sleep(args.grace);
+    }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    let (aliases, too_long): (Vec<_>, _) =
-        found.terms.into_iter().partition(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX);
-    terms.extend(aliases);
-    let left = portions(&terms).map(|terms| mentions(&client, terms)).collect::<Result<Vec<_>, _>>()?;
+    let left = look_again()?;
     _ = fs::remove_file(note);
     left.iter().try_for_each(check_erased)?;
     ensure!(
@@ -143,7 +208,6 @@ fn note_of(cluster: u32, terms: &[String]) -> PathBuf {
 }
 
 fn check_erased(left: &Mentions) -> anyhow::Result<()> {
-    let again = "it was sent again meanwhile. Stop its source, and run this again";
     ensure!(
         left.terms.is_empty(),
         "purged, but version {} still has {}: {}",
@@ -152,12 +216,12 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
         if left.quads.is_empty() {
             "a graph's name, a rule or a batch saved meanwhile has it"
         } else {
-            again
+            SENT_AGAIN
         }
     );
     ensure!(
         left.only_in_batches.is_empty(),
-        "purged, but a batch still has {}: {again}",
+        "purged, but a batch still has {}: {SENT_AGAIN}",
         left.only_in_batches.join(", ")
     );
     ensure!(

@@ -33,15 +33,27 @@ pub struct DiffArgs {
     /// The version to start from [default: the one before]
     #[arg(long, value_name = "M")]
     since: Option<u64>,
+    /// Go on with each new version, as a transaction of its own. It starts from the latest, unless there is --since
+    #[arg(long, conflicts_with_all = ["version", "at", "draft", "output"])]
+    follow: bool,
     #[command(flatten)]
     args: Args,
+}
+
+impl Args {
+    fn form(&self) -> Form {
+        if self.canonical { Form::Canonical } else { Form::Expanded }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     download(args, Content::Triples, |client, version, form| client.export(version, form))
 }
 
-pub fn diff(DiffArgs { since, args }: DiffArgs) -> anyhow::Result<()> {
+pub fn diff(DiffArgs { since, follow, args }: DiffArgs) -> anyhow::Result<()> {
+    if follow {
+        return super::follow::follow(&args.connection.client()?, since, args.form());
+    }
     download(args, Content::Patch, |client, version, form| client.changes(since, version, form))
 }
 
@@ -56,7 +68,7 @@ fn download(
         Some(name) => args.version.number(&client)?.unwrap_or(client.find_draft(name)?.base),
         None => client.version(args.version.number(&client)?)?.version,
     };
-    let form = if args.canonical { Form::Canonical } else { Form::Expanded };
+    let form = args.form();
     let write = |show: &dyn Fn(u64)| {
         copy(open(&client, version, form)?, Output::create(&args.output, content)?, show)
     };

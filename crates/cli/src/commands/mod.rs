@@ -1,5 +1,6 @@
 //! The commands. Each module has its `Args` and a `run` that takes them.
 
+mod access;
 mod admin;
 mod attempt;
 mod backup;
@@ -11,6 +12,7 @@ mod draft;
 mod erase;
 mod explain;
 mod export;
+mod follow;
 mod generate;
 mod graphs;
 mod ingest;

@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
 use humantime::parse_duration;
 use tessera_client::Url;
-use tessera_node::{AllowedService, Config, TlsFiles};
+use tessera_node::{AllowedService, Config, OpenId, TlsFiles};
 use tessera_server::Sequel;
 use tracing_subscriber::EnvFilter;
 
@@ -59,6 +59,24 @@ pub struct Args {
     /// The cluster's secret: nodes prove it to each other, and clients need tokens
     #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    /// Also accept the tokens of this OpenID Connect provider; see `tessera admin grant`
+    #[arg(long, env = "TESSERA_OIDC_ISSUER", value_name = "URL")]
+    oidc_issuer: Option<String>,
+    /// The audience that those tokens must name
+    #[arg(long, env = "TESSERA_OIDC_AUDIENCE", value_name = "NAME")]
+    oidc_audience: Option<String>,
+    /// The claim that lists a user's groups, or its path, such as realm_access.roles
+    #[arg(long, env = "TESSERA_OIDC_GROUPS_CLAIM", value_name = "CLAIM", default_value = "groups")]
+    oidc_groups_claim: String,
+    /// The claim that names a user in the audit log. Users must not be able to change it
+    #[arg(long, env = "TESSERA_OIDC_NAME_CLAIM", value_name = "CLAIM", default_value = "sub")]
+    oidc_name_claim: String,
+    /// The console's client id at the provider [default: the audience]
+    #[arg(long, env = "TESSERA_OIDC_CLIENT", value_name = "ID")]
+    oidc_client: Option<String>,
+    /// The scopes that the console asks for [default: openid, and those of profile, email and groups that the provider has]
+    #[arg(long, env = "TESSERA_OIDC_SCOPE", value_name = "SCOPES")]
+    oidc_scope: Option<String>,
     /// Listen beyond loopback without a secret, open to all who can reach the node
     #[arg(long, env = "TESSERA_INSECURE")]
     insecure: bool,
@@ -195,6 +213,25 @@ impl Args {
         if self.secret_file.is_none() && !self.insecure && !is_loopback(&self.listen) {
             return Err(bad_input("a node that listens beyond loopback needs --secret-file, or --insecure"));
         }
+        let open_id = match (self.oidc_issuer, self.oidc_audience) {
+            (None, None) => None,
+            (Some(issuer), Some(audience)) if self.secret_file.is_some() => {
+                tessera_http::provider_url(&issuer).map_err(bad_input)?;
+                Some(OpenId {
+                    client: self.oidc_client.unwrap_or_else(|| audience.clone()),
+                    issuer,
+                    audience,
+                    name_claim: self.oidc_name_claim,
+                    groups_claim: self.oidc_groups_claim,
+                    scope: self.oidc_scope,
+                })
+            }
+            _ => {
+                return Err(bad_input(
+                    "--oidc-issuer and --oidc-audience go together, and need --secret-file",
+                ));
+            }
+        };
         let memory_bytes = self.memory.unwrap_or_else(host::memory_budget_bytes);
         let affordable = (memory_bytes / WORKER_BYTES_MIN).max(1) as usize;
         let usual_mbit = (!is_loopback(&self.listen)).then_some(1000);
@@ -210,6 +247,7 @@ impl Args {
             memory_bytes,
             link_bytes_per_second: link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
             secret_file: self.secret_file,
+            open_id,
             tls,
             cors_origins: self.cors_origins,
             allowed_hosts: [self.allow_host, vec![host::name()]].concat(),

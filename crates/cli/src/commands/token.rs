@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tessera_http::{Role, issue_token};
+use tessera_http::{Rights, issue_token};
 use tessera_peer::Secret;
 
 use crate::exit::bad_input;
@@ -15,9 +15,8 @@ pub struct Args {
     /// The file that the nodes were given
     #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
     secret_file: PathBuf,
-    /// What the token allows
-    #[arg(long)]
-    role: Role,
+    #[command(flatten)]
+    rights: Rights,
     /// Whose it is, for the audit log and the list of batches [default: a random name]
     #[arg(long, value_parser = parse_name)]
     name: Option<String>,
@@ -29,8 +28,9 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let secret = Secret::read(&args.secret_file)
         .map_err(|error| bad_input(format!("{}: {error}", args.secret_file.display())))?;
+    let rights = args.rights.checked().map_err(bad_input)?;
     let mut output = Output::stdout();
-    writeln!(output, "{}", issue_token(&secret, args.role, args.name, args.expires_in))?;
+    writeln!(output, "{}", issue_token(&secret, rights, args.name, args.expires_in))?;
     output.finish()
 }
 

@@ -191,7 +191,8 @@ fn a_purge_erases_from_disks_and_later_backups_and_loses_nothing() {
     (0..3).for_each(|node| assert!(!files_with(&site.data(node), KEPT).is_empty()));
     assert_eq!((site.lines(), site.quads()), (lines.clone(), quads.clone()));
     assert_eq!(site.status_of("GET", "/versions/2/triples"), 410);
-    assert_eq!(site.status_of("GET", "/versions/3/changes"), 410);
+    assert_eq!(site.status_of("GET", "/versions/2/changes"), 410);
+    assert_eq!(site.tessera(&["diff"]), "");
     site.assert_retries_change_nothing(&saved);
     site.tessera(&["verify"]);
     let proof = site.ask("GET", "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:again%3E", &[]);

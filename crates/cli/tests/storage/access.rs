@@ -187,6 +187,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
     let fields = ["who", "role", "method", "uri", "change", "status"];
     let expected = json!([
         ["alice", "admin", "POST", "/admin/init", null, 200],
+        ["alice", "read", "POST", "/sparql", null, 200],
         ["alice", "read", "POST", "/sparql", "batch refused", 403],
         ["alice", "write", "POST", "/sparql", "batch u", 200],
         ["alice", "write", "PUT", "/batches/a?graph=a:g", null, 201],

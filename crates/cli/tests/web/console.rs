@@ -8,7 +8,7 @@ use tessera_testkit::cluster::{Cluster, Signal};
 use crate::{cluster_with_a_secret, token};
 
 /// The command for a script of this folder, or `None` if the test has to be skipped.
-fn script(name: &str) -> Option<Command> {
+pub fn script(name: &str) -> Option<Command> {
     let mut script = Command::new(tessera_testkit::python()?);
     script.arg(format!("{}/tests/web/{name}", env!("CARGO_MANIFEST_DIR"))).arg(tessera_testkit::chromium()?);
     Some(script)

@@ -52,7 +52,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /versions/1", "", "", 200),
     ("get /versions/2", "", "", 404),
     ("get /versions/1/triples?form=canonical", "", "", 200),
-    ("get /versions/1/changes?since=0&form=canonical", "", "", 200),
+    ("get /versions/1/changes?since=0&wait=1&form=canonical", "", "", 200),
     ("post /versions/1/verify?sample=5", "", "", 200),
     ("get /sparql", "", "", 200),
     ("get /sparql?query=ASK%7B%7D&version=1&infer=false&timeout=100", "", "", 200),
@@ -112,6 +112,16 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("delete /drafts/other", "", "", 200),
     ("get /admin/restore", "", "", 200),
     ("get /admin/backup/batches/genes/9", "", "", 404),
+    ("post /admin/block", JSON, r#"["<x:donor>"]"#, 200),
+    ("post /admin/unblock", JSON, r#"["<x:donor>"]"#, 200),
+    ("get /whoami", "", "", 200),
+    ("get /login", "", "", 200),
+    ("put /admin/grants/curators", JSON, r#"{"role": "write", "graphs": ["x:study/*"]}"#, 200),
+    ("get /admin/grants", "", "", 200),
+    ("delete /admin/grants/curators", "", "", 200),
+    ("put /admin/revoked/mallory", "", "", 200),
+    ("get /admin/revoked", "", "", 200),
+    ("delete /admin/revoked/mallory", "", "", 200),
     ("get /status", "", "", 200),
     ("get /metrics", "", "", 200),
     (
@@ -255,6 +265,31 @@ fn every_route_is_described_with_its_methods_and_its_role() {
                 api.check_answer(&case, &operation["responses"]["default"], &answer);
             }
         }
+    }
+}
+
+#[test]
+fn a_confined_token_may_use_only_the_operations_that_say_so() {
+    let api = Described::start();
+    api.cluster.tessera(&["init", "--nodes", "3"]);
+    let cases = [("graphs", "write --graphs x:own"), ("datasets", "write --dataset name")];
+    for (kind, token) in cases.map(|(kind, rights)| (kind, token(&api.cluster, rights))) {
+        let is_closed = |method: &str, target: &str| {
+            let answer = retried(|| api.send(method, target, &token, "", ""));
+            answer.status == 403
+        };
+        for (path, item) in api.paths().filter(|(_, item)| item["get"]["security"] != json!([])) {
+            for method in METHODS {
+                let is_open =
+                    item[method]["x-confined"].as_array().is_some_and(|it| it.contains(&json!(kind)));
+                assert_ne!(
+                    is_closed(method, &path.replace(['{', '}'], "")),
+                    is_open,
+                    "{kind}: {method} {path}"
+                );
+            }
+        }
+        assert!(METHODS.iter().all(|method| is_closed(method, "/a-route-of-tomorrow")));
     }
 }
 

@@ -27,7 +27,7 @@ type Bounded = Option<()>;
 
 impl Footprint {
     /// That of a query that any change may affect.
-    pub(super) fn everything() -> Self {
+    pub fn everything() -> Self {
         let watched = vec![[0, 1, 2].map(Place::Variable)];
         Self(vec![Body { watched, context: Vec::new(), variables: 3 }])
     }

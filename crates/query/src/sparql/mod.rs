@@ -57,6 +57,17 @@ impl Query<'_> {
         choose: impl FnOnce(ResultKind) -> std::result::Result<Format, E>,
         out: &mut dyn Write,
     ) -> std::result::Result<(), E> {
+        self.answer_counting(closure, limits, choose, (out, &Default::default()))
+    }
+
+    /// The same, and counts the solutions or triples as it writes them.
+    pub fn answer_counting<E: From<Error>>(
+        self,
+        closure: &Closure,
+        limits: Limits,
+        choose: impl FnOnce(ResultKind) -> std::result::Result<Format, E>,
+        out: (&mut dyn Write, &std::cell::Cell<u64>),
+    ) -> std::result::Result<(), E> {
         let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
         let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
         let format = choose(ResultKind::of(&query))?;

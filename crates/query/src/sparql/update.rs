@@ -60,6 +60,8 @@ pub struct Outline {
     pub graph: Option<String>,
     /// What its changes depend on, if they depend on the version.
     pub reads: Option<Footprint>,
+    /// Whether it may delete a triple from every graph that has it.
+    pub deletes_everywhere: bool,
 }
 
 impl Update<'_> {
@@ -85,7 +87,17 @@ impl Update<'_> {
             [Operation::DeleteInsert { pattern, .. }] => Footprint::of(pattern),
             _ => Footprint::everything(),
         });
-        Ok(Outline { kind, graph, reads })
+        let names_no_graph = |operation: &&Operation| match operation {
+            Operation::DeleteData { data } => {
+                data.iter().any(|it| it.graph_name == spargebra::term::GraphName::DefaultGraph)
+            }
+            Operation::DeleteInsert { delete, .. } => {
+                delete.iter().any(|it| it.graph_name == GraphNamePattern::DefaultGraph)
+            }
+            _ => false,
+        };
+        let deletes_everywhere = !self.deletes_only_unnamed && operations.iter().any(names_no_graph);
+        Ok(Outline { kind, graph, reads, deletes_everywhere })
     }
 
     /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.

@@ -3,11 +3,12 @@
 //! The open records and each volume are merged by rank. Only the volume whose turn it is is in memory, so a list of the latest
 //! batches reads none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serializer;
 use serde::ser::SerializeSeq;
+use tessera_api::ListedBatch;
 use tessera_catalog::{Batch, Catalog, Volume};
 use tessera_node::Error;
 use tokio::runtime::Handle;
@@ -28,14 +29,14 @@ pub struct Ranking<R> {
 
 impl Batches {
     /// The JSON list of up to `limit` batches of the `catalog` that come after the sequence `since` and are `wanted`.
-    /// Some have `imports` that their records lack.
+    /// Each is written as `view` makes it.
     pub async fn list<R: Ord + 'static>(
         &self,
         (catalog, since): (Arc<Catalog>, u64),
         wanted: impl Fn(&str, &Batch) -> bool + Send + 'static,
         Ranking { of_batch: rank, of_volume }: Ranking<R>,
         limit: usize,
-        mut imports: BTreeMap<String, BTreeSet<String>>,
+        mut view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
     ) -> Result<Output, Error> {
         let wanted = move |id: &str, batch: &Batch| batch.sequence > since && wanted(id, batch);
         let is_long = limit > SHORT_LIST_MAX
@@ -61,12 +62,8 @@ impl Batches {
             let (mut list, mut left) = (json.serialize_seq(None).map_err(Error::unavailable)?, limit);
             let mut write = |id: &String, batch: &Batch, left: &mut usize| {
                 let Some(fewer) = left.checked_sub(1) else { return Ok(()) };
-                let (mut listed, mut unrecorded) =
-                    (catalog.listed(id, batch), imports.remove(id).unwrap_or_default());
-                unrecorded.retain(|iri| !listed.source.imports.contains(iri));
-                listed.source.imports.extend(unrecorded);
                 *left = fewer;
-                list.serialize_element(&listed).map_err(Error::unavailable)
+                list.serialize_element(&view(catalog.listed(id, batch))).map_err(Error::unavailable)
             };
             let volumes =
                 catalog.ledger.volumes.iter().filter(|it| it.through.sequence > since.max(it.after.sequence));

@@ -3,10 +3,10 @@
 //! A later batch undoes it by removing something that it adds, or by adding something that it removes. That is read from
 //! the chunks, so batches count that are only saved. Where that cannot be done, all that might undo it are listed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Catalog, Chunk};
 use tessera_node::{Error, Node};
 use tessera_rdf::{ChunkBuilder, Removals};
@@ -27,11 +27,14 @@ type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
     /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
+    /// One that only might is left out unless the asker `knows` it, or some batch certainly has. Each is written as `view` makes it.
     pub async fn undoing(
         &self,
         catalog: Arc<Catalog>,
         id: &str,
         limit: Option<usize>,
+        knows: impl Fn(&Batch) -> bool + Send + 'static,
+        view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
     ) -> Result<Output, Error> {
         let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
         let (since, mut later) = (batch.sequence, Vec::new());
@@ -53,13 +56,16 @@ impl Batches {
         drop(others);
         drop(later);
         let wanted = move |id: &str, other: &Batch| {
-            found.as_ref().map_or_else(|| may_undo(other, &batch), |it| it.contains(id))
+            found.as_ref().map_or_else(
+                || may_undo(other, &batch) && (knows(other) || batch.has_lost_triples()),
+                |it| it.contains(id),
+            )
         };
         let ranking = super::Ranking {
             of_batch: |other| (other.source.kind != BatchKind::Replace, other.sequence),
             of_volume: |volume| (!volume.has_replacements, volume.after.sequence + 1),
         };
-        self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), BTreeMap::new()).await
+        self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
     }
 }
 

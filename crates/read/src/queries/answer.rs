@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct QueryOutput {
     pub media_type: String,
     /// Its text.
     pub output: Output,
+    /// How many solutions or triples have been written to that so far.
+    pub rows: Arc<AtomicU64>,
 }
 
 impl Queries {
@@ -56,11 +59,13 @@ impl Queries {
         let permit = self.versions.admission.look_up(sender.id()).await?;
         let (listed, media_type) =
             (self.running.add(sender, &reader, &request.text), Arc::new(OnceLock::new()));
-        let (queries, chosen) = (self.clone(), media_type.clone());
+        let rows = Arc::<AtomicU64>::default();
+        let (queries, chosen, counted) = (self.clone(), media_type.clone(), rows.clone());
         let output = stream::output(reader.replicas.cancelled.clone(), move |out| {
             let supervisor = Supervisor::new(&queries, &reader, permit, request.time_limit)?;
             let mut out = supervisor.watch(out);
-            let mut write = |AnswerPart { media_type, bytes }| {
+            let mut write = |AnswerPart { media_type, bytes, rows }| {
+                counted.store(rows, Relaxed);
                 chosen.get_or_init(|| media_type);
                 Ok(out.write_all(&bytes)?)
             };
@@ -69,7 +74,7 @@ impl Queries {
         });
         let output = output.await?;
         let media_type = media_type.get().expect("the format is chosen before anything is written").clone();
-        Ok(QueryOutput { media_type, output })
+        Ok(QueryOutput { media_type, output, rows })
     }
 }
 
@@ -82,6 +87,8 @@ pub(super) struct QueryEvaluation(QueryRequest, ReadGrant);
 pub(super) struct AnswerPart {
     media_type: String,
     bytes: Bytes,
+    /// Those that have been begun, in this part and the earlier ones.
+    rows: u64,
 }
 
 impl Task for QueryEvaluation {
@@ -93,7 +100,7 @@ impl Task for QueryEvaluation {
     fn run(self, parent: Parent) -> Self::Outcome {
         let Self(QueryRequest { text, base_iri, view, dataset, plan, accept, .. }, grant) = self;
         let query = Query { text: &text, base_iri: Some(&base_iri), view, dataset: &dataset };
-        let media_type = Cell::new("text/plain");
+        let (media_type, rows) = (Cell::new("text/plain"), Cell::new(0));
         let choose = |shape: ResultKind| {
             let Some(&(name, format)) = negotiate(&accept, shape.formats()) else {
                 let names: Vec<_> = shape.formats().iter().map(|(name, _)| *name).collect();
@@ -105,10 +112,10 @@ impl Task for QueryEvaluation {
             media_type.set(name);
             Ok(format)
         };
-        let mut out = AnswerWriter { parent, media_type: &media_type, unsent: Vec::new() };
+        let mut out = AnswerWriter { parent, media_type: &media_type, rows: &rows, unsent: Vec::new() };
         grant.read(parent, |closure, limits| match plan {
             Some(detail) => Ok(out.write_all(query.plan(closure, limits, detail)?.as_bytes())?),
-            None => query.answer(closure, limits, choose, &mut out),
+            None => query.answer_counting(closure, limits, choose, (&mut out, &rows)),
         })?;
         Ok(out.cut())
     }
@@ -118,6 +125,7 @@ impl Task for QueryEvaluation {
 struct AnswerWriter<'a> {
     parent: Parent,
     media_type: &'a Cell<&'static str>,
+    rows: &'a Cell<u64>,
     unsent: Vec<u8>,
 }
 
@@ -126,6 +134,7 @@ impl AnswerWriter<'_> {
         AnswerPart {
             media_type: self.media_type.get().to_owned(),
             bytes: std::mem::take(&mut self.unsent).into(),
+            rows: self.rows.get(),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod xml;
 
+use std::cell::Cell;
 use std::io::Write;
 
 use hashbrown::HashSet;
@@ -71,28 +72,29 @@ pub(super) fn write(
     evaluator: &Evaluator,
     program: &CompiledQuery,
     format: Format,
-    out: &mut dyn Write,
+    (out, rows): (&mut dyn Write, &Cell<u64>),
 ) -> Result<()> {
     match (&program.output, format) {
         (QueryForm::Ask, Format::Solutions(format)) => {
             let found = evaluator.has_solution(&program.plan)?;
             QueryResultsSerializer::from_format(format).serialize_boolean_to_writer(out, found)?;
+            rows.set(1);
             Ok(())
         }
         (QueryForm::Select(columns), Format::Solutions(format @ QueryResultsFormat::Xml)) => {
-            select(evaluator, &program.plan, columns, format, &mut EscapeReturns(out))
+            select(evaluator, &program.plan, columns, format, &mut EscapeReturns(out), rows)
         }
         (QueryForm::Select(columns), Format::Solutions(format)) => {
-            select(evaluator, &program.plan, columns, format, out)
+            select(evaluator, &program.plan, columns, format, out, rows)
         }
         (QueryForm::Construct { template, fresh }, Format::Graph(RdfFormat::RdfXml)) => {
             let mut writer = RdfXmlWriter::start(EscapeReturns(out))?;
-            construct(evaluator, &program.plan, template, fresh, |triple| writer.triple(&triple))?;
+            construct(evaluator, &program.plan, template, fresh, rows, |triple| writer.triple(&triple))?;
             writer.finish()
         }
         (QueryForm::Construct { template, fresh }, Format::Graph(format)) => {
             let mut writer = RdfSerializer::from_format(format).for_writer(out);
-            construct(evaluator, &program.plan, template, fresh, |triple| {
+            construct(evaluator, &program.plan, template, fresh, rows, |triple| {
                 Ok(writer.serialize_triple(&triple)?)
             })?;
             writer.finish()?;
@@ -108,6 +110,7 @@ fn select(
     columns: &[(Variable, Var)],
     format: QueryResultsFormat,
     out: &mut dyn Write,
+    rows: &Cell<u64>,
 ) -> Result<()> {
     let names = columns.iter().map(|(name, _)| name.clone()).collect();
     let mut writer = QueryResultsSerializer::from_format(format).serialize_solutions_to_writer(out, names)?;
@@ -127,6 +130,7 @@ fn select(
             cells.iter().try_for_each(|(_, term)| check_characters(term))?;
         }
         (0..row.count).try_for_each(|_| {
+            rows.update(|it| it + 1);
             writer.serialize(cells.iter().map(|(name, term)| (name, term)))?;
             evaluator.budget.tick()
         })
@@ -141,6 +145,7 @@ fn construct(
     plan: &Plan,
     template: &[[Place; 3]],
     fresh: &[Var],
+    rows: &Cell<u64>,
     mut take: impl FnMut(Triple) -> Result<()>,
 ) -> Result<()> {
     let may_repeat = template.len() > 1 || !has_distinct_rows(plan);
@@ -168,6 +173,7 @@ fn construct(
                 let lasting = may_repeat && !places.iter().any(is_fresh);
                 if if lasting { in_graph.insert(hash) } else { in_solution.insert(hash) } {
                     held.grow(if lasting { REMEMBERED_BYTES } else { 0 })?;
+                    rows.update(|it| it + 1);
                     take(triple)?;
                 }
             }

@@ -1,0 +1,164 @@
+//! An erasure reaches those who follow the changes, and the next delivery does not undo it.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStdout, Stdio};
+
+use tessera_testkit::cluster::{Cluster, retried};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tessera");
+const DONORS: &str = "INSERT DATA { <x:gave> <http://www.w3.org/2000/01/rdf-schema#domain> <x:Donor> .
+    <x:ada> <x:gave> <x:s1> ; <http://www.w3.org/2002/07/owl#sameAs> <x:lovelace> . <x:bob> <x:gave> <x:s2> . <x:cy> <x:gave> <x:s3> }";
+
+/// A copy of the closure that `tessera diff --follow` keeps.
+struct Follower {
+    process: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+    version: u64,
+    triples: BTreeSet<String>,
+}
+
+impl Follower {
+    fn start(cluster: &Cluster) -> Self {
+        let mut process =
+            cluster.command(&["diff", "--follow", "--since", "0"]).stdout(Stdio::piped()).spawn().unwrap();
+        Self {
+            lines: BufReader::new(process.stdout.take().unwrap()).lines(),
+            process,
+            version: 0,
+            triples: BTreeSet::new(),
+        }
+    }
+
+    /// Reads on to the latest version, and checks the copy against it.
+    #[track_caller]
+    fn catch_up(&mut self, cluster: &Cluster) {
+        let latest = cluster.status(cluster.running()[0])["version"].as_u64().unwrap();
+        let (mut version, mut triples) = (self.version, self.triples.clone());
+        while self.version < latest {
+            let line = self.lines.next().expect("the follower goes on").unwrap();
+            match line.split_once(' ').unwrap() {
+                ("H", header) => version = header.split(' ').nth(1).unwrap().parse().unwrap(),
+                ("TX" | "TA", _) => triples.clone_from(&self.triples),
+                ("TC", _) => (self.version, self.triples) = (version, triples.clone()),
+                ("A", triple) => assert!(triples.insert(triple.to_owned()), "{line}"),
+                (_, triple) => assert!(triples.remove(triple), "{line}"),
+            }
+        }
+        assert_eq!(self.triples, cluster.tessera(&["export"]).lines().map(str::to_owned).collect());
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+#[test]
+fn a_follower_gets_each_erasure_and_goes_on_across_purges_and_failures() {
+    let mut cluster = Cluster::start(BINARY, 3);
+    let mut follower = Follower::start(&cluster);
+    cluster.tessera(&["update", DONORS]);
+    follower.catch_up(&cluster);
+    cluster.kill(0);
+    cluster.start_node(0, &[]);
+    for donor in ["<x:ada>", "<x:bob>"] {
+        cluster.tessera(&["erase", "--yes", "--no-purge", donor]);
+    }
+    follower.catch_up(&cluster);
+    assert!(!follower.triples.iter().any(|it| it.contains("lovelace") || it.contains("bob")));
+    assert!(cluster.tessera(&["diff", "--since", "1"]).contains("D <x:ada>"), "nothing has been purged");
+
+    let found = follower.version;
+    cluster.tessera(&["admin", "purge"]);
+    let changes =
+        |since: u64| retried(|| cluster.get(1, &format!("/versions/latest/changes?since={since}&wait=0.1")));
+    assert_eq!([found - 1, found, found + 1].map(|it| changes(it).status), [410, 200, 200]);
+    assert_eq!(changes(found).text, "");
+    follower.catch_up(&cluster);
+    cluster.tessera(&["update", "INSERT DATA { <x:dee> <x:gave> <x:s4> }"]);
+    follower.catch_up(&cluster);
+    assert_eq!(changes(found).text.lines().count(), 2);
+
+    cluster.tessera(&["erase", "--yes", "--grace", "15s", "<x:cy>"]);
+    follower.catch_up(&cluster);
+}
+
+#[test]
+fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
+    let cluster = Cluster::start(BINARY, 1);
+    cluster.tessera(&["update", DONORS]);
+    let earlier = "<x:ada> <x:gave> <x:s9> .\n";
+    assert_eq!(retried(|| cluster.put_batch(0, "earlier", earlier)).status, 201);
+    cluster.tessera(&["erase", "--yes", "--block", "<x:ada>"]);
+    assert_eq!(retried(|| cluster.put_batch(0, "earlier", earlier)).status, 200, "a retry takes no effect");
+
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.tessera(&["backup", &backup]);
+    let found = std::process::Command::new("grep")
+        .args(["-rl", "lovelace", &backup])
+        .arg(cluster.data(0))
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&found.stdout), "");
+    let cluster = Cluster::start(BINARY, 1);
+    cluster.tessera(&["restore", &backup, "--last-seen", "10"]);
+
+    // (method and target, media type, body, the line that is named)
+    let cases = [
+        (
+            "PUT /batches/b",
+            "application/n-triples",
+            "<x:a> <x:b> <x:c> .\n\n<x:a> <x:b> <x:\\u0061da> .",
+            Some(3),
+        ),
+        ("PUT /batches/b", "application/n-quads", "<x:a> <x:b> <x:c> <x:ada> .", Some(1)),
+        (
+            "PUT /batches/b",
+            "text/turtle",
+            "PREFIX : <x:>\n:a :b :c ;\n  :d :lovelace ;\n  :e :f .\n",
+            Some(3),
+        ),
+        ("PUT /batches/b?draft=d", "application/trig", "<x:g> {\n<x:a> <x:b> '1'^^<x:ada> .\n}", Some(2)),
+        (
+            "PUT /batches/b",
+            "application/rdf-patch",
+            "D <x:ada> <x:b> <x:c> .\nA <x:ada> <x:b> <x:c> .",
+            Some(2),
+        ),
+        ("PUT /store?graph=x:g", "text/turtle", "[] <x:b> <x:ada> .", Some(1)),
+        ("PUT /batches/b", "application/ld+json", r#"{"@id": "x:ada", "x:p": 1}"#, None),
+        (
+            "POST /sparql",
+            "application/sparql-update",
+            "INSERT { ?s <x:b> 1 } WHERE { BIND(IRI('x:ada') AS ?s) }",
+            None,
+        ),
+    ];
+    for (case, media_type, body, line) in cases {
+        let (method, target) = case.split_once(' ').unwrap();
+        let answer = retried(|| cluster.send(0, method, target, media_type, body));
+        assert_eq!((answer.status, answer.json()["line"].as_u64()), (400, line), "{body}: {}", answer.text);
+        assert!(answer.text.contains("erased and blocked"), "{}", answer.text);
+    }
+    // These are cut into pieces, and the command makes the chunks of the first itself.
+    let many = String::from_iter((0..400_000).map(|it| {
+        format!(
+            "<http://example.org/a/rather/long/name/of/sample/{it}> <http://example.org/number> \"{it}\" .\n"
+        )
+    }));
+    for name in ["large.nt", "large.ttl"] {
+        let file = cluster.directory().join(name);
+        std::fs::write(&file, format!("{many}{earlier}")).unwrap();
+        let output = cluster.command(&["ingest"]).arg(&file).output().unwrap();
+        assert!(
+            output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains(":400001:"),
+            "{output:?}"
+        );
+    }
+    cluster.tessera(&["update", "DELETE DATA { <x:ada> <x:b> 1 }; INSERT DATA { <x:adam> <x:b> 'x:ada' }"]);
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
+    assert_eq!(retried(|| cluster.put_batch(0, "again", earlier)).status, 201);
+}

@@ -1,0 +1,71 @@
+//! Who sent a request.
+
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+use tessera_catalog::Catalog;
+use tessera_node::Node;
+use tessera_read::Principal;
+
+use super::audit::AuditEntry;
+use super::rights::{Identity, Reach};
+use crate::{Problem, Role};
+
+/// The sender of one request.
+pub(crate) struct Caller {
+    pub(super) identity: Identity,
+    pub(super) reach: Reach,
+    pub audit: Arc<AuditEntry>,
+}
+
+impl std::ops::Deref for Caller {
+    type Target = Reach;
+
+    fn deref(&self) -> &Reach {
+        &self.reach
+    }
+}
+
+impl Caller {
+    /// That of a request to any route that needs a role.
+    pub fn of(head: &Parts) -> &Arc<Self> {
+        head.extensions.get().expect("the guard has identified the caller")
+    }
+
+    /// As a batch records it.
+    pub fn sender(&self) -> String {
+        let address = self.audit.address;
+        self.identity.name.as_ref().map_or(address.to_string(), |name| format!("{name} at {address}"))
+    }
+
+    /// Whether a token of the same name has sent this batch.
+    pub fn has_sent(&self, source: &tessera_api::Source) -> bool {
+        source.sender.rsplit_once(" at ").is_some_and(|(name, _)| Some(name) == self.identity.name.as_deref())
+    }
+
+    /// As the list of running queries knows it.
+    pub fn principal(&self) -> Principal {
+        let (name, is_admin) = (self.identity.name.clone(), self.role == Role::Admin);
+        Principal { description: self.sender(), name, is_admin }
+    }
+
+    /// Says what the request changes, where its method and URI do not.
+    pub fn changes(&self, what: String) {
+        self.audit.change.get_or_init(|| what);
+    }
+
+    /// Fails if this node has admitted the caller only because its copy of the catalog was behind.
+    pub async fn confirm(&self, node: &Node) -> Result<(), Problem> {
+        match self.identity.name {
+            Some(_) => self.check_unchanged(&*node.consensus.read().await?),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn check_unchanged(&self, catalog: &Catalog) -> Result<(), Problem> {
+        if self.identity.reach(catalog)? != self.reach {
+            return Err(Problem::retry("what the token may do has just changed"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Tessera's own tokens: JSON Web Tokens (RFC 7519), signed with HMAC-SHA-256 under a key derived from the cluster's secret,
+//! so any node can check one without asking another.
+
+use std::time::Duration;
+
+use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Serialize};
+use tessera_peer::Secret;
+
+use super::rights::{Entitlement, Identity, Rights, Role};
+
+const KEY_PURPOSE: &str = "client tokens";
+/// A release that knows nothing of confinement refuses a token with an audience, and so cannot take it for a free one.
+const CONFINED_AUDIENCE: &str = "tessera-confined";
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    role: Role,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    datasets: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    graphs: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    aud: Option<String>,
+    /// Whose token it is. Those of 0.1 do not say.
+    sub: Option<String>,
+    exp: u64,
+}
+
+/// Makes a token that the cluster with this secret accepts for `lifetime`. Without a `name` it gets a random one.
+pub fn issue_token(secret: &Secret, rights: Rights, name: Option<String>, lifetime: Duration) -> String {
+    let claims = Claims {
+        aud: rights.is_confined().then(|| CONFINED_AUDIENCE.to_owned()),
+        role: rights.role,
+        datasets: rights.datasets,
+        graphs: rights.graphs,
+        sub: name.or_else(|| Some(format!("token-{:08x}", fastrand::u32(..)))),
+        exp: jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs()),
+    };
+    let key = EncodingKey::from_secret(&secret.derive_key(KEY_PURPOSE));
+    jsonwebtoken::encode(&Header::default(), &claims, &key).expect("the claims are plain JSON")
+}
+
+pub(super) struct OwnTokens {
+    key: DecodingKey,
+    validation: Validation,
+}
+
+impl OwnTokens {
+    pub fn new(secret: &Secret) -> Self {
+        let mut validation = Validation::default();
+        validation.leeway = 0;
+        validation.set_audience(&[CONFINED_AUDIENCE]);
+        Self { key: DecodingKey::from_secret(&secret.derive_key(KEY_PURPOSE)), validation }
+    }
+
+    pub fn identify(&self, token: &str) -> jsonwebtoken::errors::Result<Identity> {
+        let Claims { role, datasets, graphs, sub, .. } =
+            jsonwebtoken::decode(token, &self.key, &self.validation)?.claims;
+        Ok(Identity::new(sub, Entitlement::Own(Rights { role, datasets, graphs })))
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps a sender's changes within the graphs that it may change. It goes by the rows, whatever request has brought them.
+
+use std::sync::Arc;
+
+use tessera_api::{BatchKind, GraphPatterns};
+use tessera_catalog::Batch;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+use tokio::task::spawn_blocking;
+
+/// Some graphs, or all.
+#[derive(Clone, PartialEq)]
+pub struct Graphs(Option<Arc<GraphPatterns>>);
+
+impl Graphs {
+    /// Every graph.
+    pub const ALL: Self = Self(None);
+
+    /// The graphs of these patterns.
+    pub fn matching(patterns: Vec<String>) -> Self {
+        Self(Some(Arc::new(GraphPatterns(patterns))))
+    }
+
+    /// Whether this is [`Graphs::ALL`].
+    pub fn is_all(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Its patterns, unless it is that.
+    pub fn patterns(&self) -> Option<&[String]> {
+        self.0.as_ref().map(|it| &*it.0)
+    }
+
+    /// Whether it has the graph with this IRI, or else the unnamed one.
+    pub fn has(&self, iri: Option<&str>) -> bool {
+        self.0.as_ref().is_none_or(|it| it.covers(iri.unwrap_or(UNNAMED_GRAPH)))
+    }
+
+    /// Refuses a change to any other graph.
+    pub fn check(&self, iri: Option<&str>) -> Result<(), Error> {
+        self.has(iri)
+            .then_some(())
+            .ok_or_else(|| refusal(iri.map_or("the unnamed graph".into(), |it| format!("<{it}>"))))
+    }
+
+    /// For the graph that a request names.
+    pub(crate) fn check_target(&self, kind: BatchKind, graph: Option<&str>) -> Result<(), Error> {
+        if kind == BatchKind::Replace || graph.is_some() { self.check(graph) } else { Ok(()) }
+    }
+
+    pub(crate) fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
+        chunk.changes().take_while(|_| !self.is_all()).try_for_each(|(action, graph, _)| match action {
+            Action::DeleteEverywhere => Err(refusal("every graph".into())),
+            _ => self.check(crate::protection::iri_of(chunk, graph).as_deref()),
+        })
+    }
+
+    /// For a batch that has been saved. Withdrawing or publishing it changes the graphs that it changes.
+    pub async fn check_batch(&self, node: &Node, batch: &Batch) -> Result<(), Error> {
+        self.check_target(batch.source.kind, batch.source.graph.as_deref())?;
+        if self.is_all() || batch.source.kind == BatchKind::Replace {
+            return Ok(());
+        }
+        for &chunk in &batch.chunks {
+            let (bytes, graphs) = (node.read_chunk(chunk).await?, self.clone());
+            let check = move || graphs.check_rows(&Chunk::decode(&bytes).map_err(Error::internal)?);
+            spawn_blocking(check).await.map_err(Error::internal)??;
+        }
+        Ok(())
+    }
+}
+
+fn refusal(graph: String) -> Error {
+    Error::Forbidden(format!("nothing was changed, as this token may not change {graph}"))
+}
