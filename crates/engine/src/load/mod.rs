@@ -39,8 +39,9 @@ use crate::{
 pub(crate) enum Loaded {
     /// The candidates, if no triple has lost its last graph and no batch is withdrawn.
     Gained(Candidates),
-    /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads.
-    Lost { triples: Vec<SortedRun>, on_all_workers: u64 },
+    /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads, and have also been made
+    /// candidates unless a batch is withdrawn.
+    Lost { triples: Vec<SortedRun>, on_all_workers: u64, gained: Option<Candidates> },
     /// Nothing yet, since further portions are to come.
     Partly,
 }
@@ -114,7 +115,8 @@ pub(crate) fn load(
     let (candidates, lost) = exchange.complete((Candidates::port(), lost));
     // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
     Ok(if !is_new && (lost > 0 || !changeset.forgotten.is_empty()) {
-        Loaded::Lost { triples: losses, on_all_workers: lost }
+        let gained = changeset.forgotten.is_empty().then_some(candidates);
+        Loaded::Lost { triples: losses, on_all_workers: lost, gained }
     } else {
         Loaded::Gained(candidates)
     })

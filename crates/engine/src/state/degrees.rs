@@ -105,7 +105,7 @@ fn answer_here(
         stored
             .segments
             .iter()
-            .for_each(|segment| segment.run(order).sample(predicate, stride, &mut skip, &mut sample));
+            .for_each(|segment| segment.run(order).sample(predicate, (stride, 1), &mut skip, &mut sample));
         sample.sort_unstable();
         let mut reader = stored.stored_reader(order);
         for same in sample.chunk_by(|a, b| a.key() == b.key()) {

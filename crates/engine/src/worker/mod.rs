@@ -173,10 +173,13 @@ impl<'a> Worker<'a> {
                     continue;
                 }
                 Loaded::Gained(candidates) if self.program.removed.is_empty() => candidates,
-                Loaded::Gained(_) => {
-                    self.delete(&Vec::from_iter(self.store.stored().map(|_| SortedRun::default())), 0)?
+                Loaded::Gained(gained) => {
+                    let none = Vec::from_iter(self.store.stored().map(|_| SortedRun::default()));
+                    self.delete(&none, 0, Some(gained))?
                 }
-                Loaded::Lost { triples, on_all_workers } => self.delete(&triples, on_all_workers)?,
+                Loaded::Lost { triples, on_all_workers, gained } => {
+                    self.delete(&triples, on_all_workers, gained)?
+                }
             };
             self.derive(candidates)?;
             self.is_first_changeset = false;
@@ -190,7 +193,7 @@ impl<'a> Worker<'a> {
             Some(from) => {
                 let mut deletion = self.lend(LOAD, |it| Deletion::begin(from, 0, it));
                 let next = self.lend(JOIN, |it| deletion.resume(it))?;
-                self.retract(deletion, next)?
+                self.retract(deletion, next, None)?
             }
             None if self.execution.start.fixpoint => return Ok(()),
             None if self.upper.is_under_way() => return self.follow_with_upper_layer(),
@@ -200,15 +203,26 @@ impl<'a> Worker<'a> {
     }
 
     /// Takes back the `lost` triples of each partition, and the rules that are being removed.
-    fn delete(&mut self, lost: &[SortedRun], on_all_workers: u64) -> Result<Candidates, Error> {
+    fn delete(
+        &mut self,
+        lost: &[SortedRun],
+        on_all_workers: u64,
+        gained: Option<Candidates>,
+    ) -> Result<Candidates, Error> {
         let columns = self.pending.as_ref().map_or(Vec::new(), |it| it.change.lost_columns.clone());
         let mut deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
         let first = self.lend(LOAD, |it| deletion.start(&columns, lost, it))?;
-        self.retract(deletion, first)
+        self.retract(deletion, first, gained)
     }
 
-    /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again.
-    fn retract(&mut self, mut deletion: Deletion, mut next: Retirements) -> Result<Candidates, Error> {
+    /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again, with
+    /// the changeset's additions. Those are read from its quads, unless the candidates that it `gained` are at hand.
+    fn retract(
+        &mut self,
+        mut deletion: Deletion,
+        mut next: Retirements,
+        gained: Option<Candidates>,
+    ) -> Result<Candidates, Error> {
         loop {
             self.begin_delta();
             let retired = self.lend(INSERT, |it| deletion.retire(next, it))?;
@@ -219,7 +233,7 @@ impl<'a> Worker<'a> {
             next = self.lend(JOIN, |it| deletion.consequences(&retired, it))?;
         }
         self.timed(UPKEEP, Self::forget_retired)?;
-        self.lend(JOIN, |it| deletion.rederive(it))
+        self.lend(JOIN, |it| deletion.rederive(gained, it))
     }
 
     /// Rounds that add triples, until the fixpoint.

@@ -18,7 +18,7 @@ use crate::{
     load::{Numbered, assert_triple, for_each_numbered},
     maintain::{Context, Triples},
     operators::{CandidateOutbox, Candidates},
-    state::{SPILLED_BYTES_MIN, Store},
+    state::{SPILLED_BYTES_MIN, Store, keep_briefly},
 };
 
 /// Subjects whose aliases are wanted, each with a predicate.
@@ -52,14 +52,15 @@ pub(super) fn retract(
     retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
 }
 
-/// Adds to the `candidates` the asserted triples that the `retired` ones stood for in the closure `before`, and what the
-/// changeset adds.
+/// The candidates for the asserted triples that the `retired` ones stood for in the closure `before`, and for what the changeset adds.
+///
+/// A deletion makes no term an alias. So of the candidates that were `gained` before it, only those with an alias are made anew.
 pub(super) fn reassert(
     retired: &Triples,
     before: &Store,
-    candidates: &mut Candidates,
+    mut gained: Option<Candidates>,
     worker: &mut Context,
-) -> Result<(), Error> {
+) -> Result<Candidates, Error> {
     let mut arrivals =
         worker.has_aliases().then(|| find_written_terms(retired, before, worker)).transpose()?;
     let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
@@ -87,19 +88,28 @@ pub(super) fn reassert(
                 hidden(stored, &mut pairs.into_iter().map(|(predicate, key)| Span::key(predicate, key)))
             })),
         };
-        let mut added = writer();
-        let (mut quads, mut last) = (since.quads(), None);
-        let triples = quads.within(Span::ALL).map(|quad| quad.triple);
-        triples.filter(|&it| last.replace(it) != Some(it)).for_each(|it| added.push(it));
-        runs.push(added.finish());
+        if gained.is_none() {
+            let mut added = writer();
+            let (mut quads, mut last) = (since.quads(), None);
+            let triples = quads.within(Span::ALL).map(|quad| quad.triple);
+            triples.filter(|&it| last.replace(it) != Some(it)).for_each(|it| added.push(it));
+            runs.push(added.finish());
+        }
         runs
     };
-    let triples = Vec::from_iter(store.stored().zip(&retired.partitions).map(of_partition));
+    let mut triples = Vec::from_iter(store.stored().zip(&retired.partitions).map(of_partition));
+    if let Some(gained) = &mut gained {
+        gained.sift(exchange, &mut statistics.work, |place, tuples| {
+            let mut written = tuples.clone();
+            written.retain(|_| true, |it| !it.is_live() && it < Span::FACTS.end);
+            triples[place.unwrap_or(0)].push(keep_briefly(SortedRun::of_tuples(&written), store.execution));
+            tuples.retain(|_| true, |it| it.is_live() && it.flags().has(Flags::ASSERTED));
+        });
+    }
     let (triples, layout) = (Vec::from_iter(triples.iter().map(|runs| &runs[..])), store.layout.clone());
     let mut outbox = CandidateOutbox::new(&layout, exchange);
     with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
-    candidates.append(outbox.deliver(worker.exchange));
-    Ok(())
+    Ok(gained.unwrap_or_else(|| Candidates::none(worker.store)).with(outbox.deliver(worker.exchange)))
 }
 
 /// Sends the predicate and the subject of each retired triple, under all their aliases, to the partitions that hold such triples.

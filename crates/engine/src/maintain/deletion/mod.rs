@@ -157,7 +157,7 @@ impl<'a> Deletion<'a> {
 
     /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of
     /// what is left.
-    pub fn rederive(self, worker: &mut Context) -> Result<Candidates, Error> {
+    pub fn rederive(self, gained: Option<Candidates>, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, mut candidates) = (self.retired(worker), Candidates::none(worker.store));
         let Self { doubtful, unsupported: mut both, support, before, .. } = self;
         both.extend([doubtful.share()]);
@@ -171,7 +171,6 @@ impl<'a> Deletion<'a> {
                 candidates.append(worker.join(&plans, &asked, None)?);
             }
         }
-        input::reassert(&retired, &before.store, &mut candidates, worker)?;
-        Ok(candidates)
+        Ok(input::reassert(&retired, &before.store, gained, worker)?.with(candidates))
     }
 }

@@ -17,8 +17,8 @@ pub(super) fn of(entry: Entry) -> [Id; 3] {
     [subject, predicate.helper_argument().map_or(predicate, |(_, argument)| argument), object]
 }
 
-/// Has each term of the `triples` of each partition looked up at its owner, where `answer` makes [`Id::ALIAS_OF`] entries for
-/// some of them. Returns those entries for each of this worker's partitions, unless no worker had a triple.
+/// Has each term of the `triples` of each partition looked up at its owner, where `answer` gets them sorted, and makes
+/// [`Id::ALIAS_OF`] entries for some of them, in order. Returns those entries for each of this worker's partitions, unless no worker had a triple.
 pub(super) fn ask<'r>(
     triples: impl Iterator<Item = Reader<'r>>,
     store: &Store,
@@ -48,11 +48,21 @@ pub(super) fn ask<'r>(
 
     let mut answers = Outbox::new(ALIASES, exchange);
     for stored in store.stored() {
-        for message in questions.take(Address::Partition(stored.index)) {
-            for questions in message.open().chunk_by(|a, b| a.1 == b.1) {
-                let entries = answer(stored, questions.iter().map(|&(term, _)| term).collect());
-                entries.into_iter().for_each(|entry| answers.push(exchange, questions[0].1 as usize, entry));
+        // The questions of many partitions are answered together, or each partition's would be a pass over the same blocks.
+        let (mut messages, mut asked) =
+            (questions.take(Address::Partition(stored.index)).into_iter(), Vec::new());
+        while let Some(message) = messages.next() {
+            asked.extend(message.open());
+            if messages.len() > 0 && 4 * size_of_val(&asked[..]) < exchange.budget.portion_bytes {
+                continue;
             }
+            asked.sort_by_key(|&(term, _)| term);
+            let mut by_term = asked.chunk_by(|a, b| a.0 == b.0);
+            for entry in answer(stored, by_term.clone().map(|same| same[0].0).collect()) {
+                let same = by_term.find(|same| same[0].0 == entry.key()).expect("it was asked about");
+                same.iter().for_each(|&(_, asker)| answers.push(exchange, asker as usize, entry));
+            }
+            asked.clear();
         }
     }
     let mut answers = exchange.complete(answers);

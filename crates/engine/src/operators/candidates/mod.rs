@@ -91,16 +91,28 @@ impl Candidates {
         exchange: &mut Exchange,
         work: &mut u64,
     ) -> usize {
-        let lists = self.by_partition.iter_mut().zip(store.partitions.iter().map(Some));
+        self.sift(exchange, work, |place, tuples| {
+            if let Some(place) = place.filter(|_| !keeps_known) {
+                let mut found = store.partitions[place].find_tuples(tuples).into_iter();
+                tuples.retain(|_| true, |_| !found.next().flatten().is_some_and(Flags::is_live));
+            }
+        })
+    }
+
+    /// Has `sift` drop some of each sorted portion, given the place of its partition unless it is withheld. Returns how many are left.
+    pub fn sift(
+        &mut self,
+        exchange: &mut Exchange,
+        work: &mut u64,
+        mut sift: impl FnMut(Option<usize>, &mut Tuples),
+    ) -> usize {
+        let lists = self.by_partition.iter_mut().zip((0..).map(Some));
         let mut left = 0;
-        for (waiting, stored) in lists.chain([(&mut self.withheld, None)]) {
-            let mut unreduced = mem::take(waiting);
-            while !unreduced.is_empty() {
-                let mut tuples = unreduced.take_tuples(exchange, work);
-                if let Some(stored) = stored.filter(|_| !keeps_known) {
-                    let mut found = stored.find_tuples(&tuples).into_iter();
-                    tuples.retain(|_| true, |_| !found.next().flatten().is_some_and(Flags::is_live));
-                }
+        for (waiting, place) in lists.chain([(&mut self.withheld, None)]) {
+            let mut unsifted = mem::take(waiting);
+            while !unsifted.is_empty() {
+                let mut tuples = unsifted.take_tuples(exchange, work);
+                sift(place, &mut tuples);
                 tuples.shrink_to_fit();
                 left += tuples.len();
                 waiting.tuples.push_back(exchange.keep(tuples));
