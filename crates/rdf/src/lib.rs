@@ -53,6 +53,7 @@ pub use lines::LineEncoder;
 pub use opening::Opening;
 pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
+pub use prefetch::prefetch;
 pub use removals::{Deletions, Removals, Survivors};
 pub use scope::Scope;
 pub use source::{BadLines, Source};

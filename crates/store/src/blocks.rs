@@ -12,7 +12,10 @@ use std::{
     io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock, PoisonError},
+    sync::{
+        Arc, Mutex, OnceLock, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -42,11 +45,13 @@ pub(crate) struct OpenFile {
     pub path: PathBuf,
     /// Where another list of blocks may begin, if this is a [scratch] file, and nobody is writing to it.
     end: Mutex<Option<u64>>,
+    /// The ends of some stretches that were lately fetched around pages of tables.
+    fetched: [AtomicU64; 16],
 }
 
 impl OpenFile {
     pub fn new(file: File, path: &Path) -> Arc<Self> {
-        Arc::new(Self { file, path: path.to_owned(), end: Mutex::default() })
+        Arc::new(Self { file, path: path.to_owned(), end: Mutex::default(), fetched: Default::default() })
     }
 
     pub fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
@@ -76,7 +81,11 @@ impl OpenFile {
     /// The same for a page of a table, whose neighbours come from the disk with it.
     pub fn read_page(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, Error> {
         let around = 2 * SEEK_BYTES;
-        disk::fetch(&self.file, offset - offset % around..(offset - offset % around).saturating_add(around));
+        let (start, known) = (offset - offset % around, &self.fetched);
+        let end = start.saturating_add(around);
+        if known[(offset / around) as usize % known.len()].swap(end, Relaxed) != end {
+            disk::fetch(&self.file, start..end);
+        }
         self.read(offset, bytes)
     }
 

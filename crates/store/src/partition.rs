@@ -2,12 +2,15 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tessera_rdf::{Kind, Terms, packing::PackedTerms};
+use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
     Tuples, dictionary::WantedTerm, id::TERMS_MAX, sorted_run::Scan, term_list::Key,
 };
+
+/// The wanted terms are compared in the order of the stored ones, so each is brought into the core's cache so many terms before its turn.
+const TERMS_AHEAD: usize = 8;
 
 /// The terms that hash to one partition, and the entries filed under them. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -157,17 +160,28 @@ impl Partition {
         for (number, group) in groups.iter().enumerate() {
             let mut span = span_of(group);
             index.announce(groups[number..].iter().map(|group| span_of(group).start));
+            // The position of the only term with this hash, or else the number of the group, after all positions.
+            let wanted = if let [only] = group { only.position() } else { ids.len() + number };
             while index.read(&mut span, &mut entries) {
-                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, number)));
+                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, wanted)));
             }
         }
-        let mut buffer = Vec::new();
-        self.visit_terms(candidates, usize::MAX, |(sequence, number), text| {
-            let group = groups[number];
-            if let Ok(found) =
-                group.binary_search_by(|key| list.compare_with(key.position(), text, &mut buffer))
-            {
-                ids[group[found].position()] = Some(Id::new(Kind::of(text), self.index, sequence));
+        candidates.sort_unstable_by_key(|&(sequence, _)| sequence);
+        let (mut buffer, mut visited) = (Vec::new(), 0);
+        self.visit_terms(&candidates, usize::MAX, |(sequence, wanted), text| {
+            visited += 1;
+            let ahead = |steps: usize| candidates.get(visited + steps * TERMS_AHEAD).map_or(0, |it| it.1);
+            prefetch(&list.terms, ahead(2));
+            list.terms.get(ahead(1)).inspect(|term| prefetch(list.bodies_from(term), 0));
+            let mut compare = |position| list.compare_with(position, text, &mut buffer);
+            let found = match wanted.checked_sub(ids.len()).map(|number| groups[number]) {
+                None => compare(wanted).is_eq().then_some(wanted),
+                Some(group) => {
+                    group.binary_search_by(|key| compare(key.position())).ok().map(|it| group[it].position())
+                }
+            };
+            if let Some(position) = found {
+                ids[position] = Some(Id::new(Kind::of(text), self.index, sequence));
             }
         });
         ids
@@ -182,8 +196,9 @@ impl Partition {
     /// The same, but a term of more than `bytes_max` may be left out, to save the memory that unpacking it takes.
     pub fn texts_within(&self, ids: &[Id], bytes_max: usize, mut take: impl FnMut(usize, &[u8])) {
         assert!(ids.iter().all(|id| id.partition() == self.index), "a term of another partition");
-        let wanted = ids.iter().map(|id| id.sequence()).zip(0..).collect();
-        self.visit_terms(wanted, bytes_max, |(_, position), text| take(position, text));
+        let mut wanted = Vec::from_iter(ids.iter().map(|id| id.sequence()).zip(0..));
+        wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
+        self.visit_terms(&wanted, bytes_max, |(_, position), text| take(position, text));
     }
 
     /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
@@ -195,8 +210,15 @@ impl Partition {
         }
         let mut rising = Vec::from_iter(ids.iter().copied().zip(0..));
         rising.sort_unstable_by_key(|&(id, _)| id);
+        let mut next_alias = Entry::default();
         for same in rising.chunk_by(|a, b| a.0 == b.0) {
             let mut span = Span::key(Id::ALIAS_OF, same[0].0);
+            if next_alias < span.start {
+                next_alias = reader.first_from(span.start).unwrap_or(Entry::END);
+            }
+            if next_alias >= span.end {
+                continue;
+            }
             while reader.read(&mut span, &mut entries) {
                 if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
                     same.iter().for_each(|&(_, position)| representatives[position] = alias.value());
@@ -206,16 +228,14 @@ impl Partition {
         representatives
     }
 
-    /// Reads each block of text once, however many of the `wanted` lie in it.
+    /// Reads each block of text once, however many of the sorted `wanted` lie in it.
     fn visit_terms(
         &self,
-        mut wanted: Vec<WantedTerm>,
+        mut wanted: &[WantedTerm],
         bytes_max: usize,
         mut take: impl FnMut(WantedTerm, &[u8]),
     ) {
-        wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
-        let (dictionaries, mut wanted) =
-            (self.segments.iter().map(|segment| &segment.dictionary), &wanted[..]);
+        let dictionaries = self.segments.iter().map(|segment| &segment.dictionary);
         while let Some((sequence, _)) = wanted.first() {
             let Some(holder) = dictionaries.clone().find(|it| it.sequences().contains(sequence)) else {
                 dictionaries.for_each(Dictionary::check_index);

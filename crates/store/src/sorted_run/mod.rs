@@ -143,16 +143,25 @@ impl SortedRun {
         })
     }
 
-    /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`. Leaves in `skip`
-    /// how many to pass over in the next run.
-    pub fn sample(&self, predicate: Id, stride: u64, skip: &mut u64, sample: &mut Vec<Entry>) {
+    /// Passes over `skip` entries of `predicate`, and then appends every `stride`th to `sample`, each in a `clump` of so many that
+    /// are spread over its block. Leaves in `skip` how many to pass over in the next run.
+    pub fn sample(
+        &self,
+        predicate: Id,
+        (stride, clump): (u64, u64),
+        skip: &mut u64,
+        sample: &mut Vec<Entry>,
+    ) {
         let start = self.firsts.partition_point(|first| first.predicate() < predicate);
         let (mut block, mut ahead) = (Block::default(), ReadAhead::default());
         for (index, (_, entries)) in (start..).zip(self.block_sizes(start).take_while(|it| it.0 == predicate))
         {
-            while *skip < entries {
+            if *skip < entries {
                 block.open(self, index, &mut ahead);
-                sample.push(block.entry(*skip as usize));
+            }
+            while *skip < entries {
+                let rows = (0..clump).map(|part| (*skip + part * entries / clump) % entries);
+                sample.extend(rows.map(|row| block.entry(row as usize)));
                 *skip += stride;
             }
             *skip -= entries;
