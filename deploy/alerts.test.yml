@@ -13,6 +13,7 @@ tests:
       - { series: tessera_disk_room_bytes, values: 20e9x30 1e9x30 }
       - { series: tessera_new_contradictions, values: 0x30 2x30 }
       - { series: tessera_unfinished_purge, values: 0x30 1x30 }
+      - { series: tessera_archive_lag_seconds, values: 7x30 60+60x30 }
       - { series: tessera_run_in_progress, values: 1x60 }
       - { series: tessera_run_round, values: 0+1x30 30x30 }
       - { series: tessera_run_lost_seconds, values: 0x10 5x19 1200x30 }
@@ -31,6 +32,7 @@ tests:
           - { labels: '{alertname="TesseraDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="TesseraNewContradictions"}', value: 1 }
           - { labels: '{alertname="TesseraPurgeUnfinished"}', value: 1 }
+          - { labels: '{alertname="TesseraArchiveBehind"}', value: 1 }
           - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
           - { labels: '{alertname="TesseraRunKeepsRestarting"}', value: 1 }
 

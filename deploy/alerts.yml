@@ -28,6 +28,8 @@ groups:
         expr: max(tessera_new_contradictions) > 0
       - alert: TesseraPurgeUnfinished
         expr: max(tessera_unfinished_purge) > 0
+      - alert: TesseraArchiveBehind
+        expr: max(tessera_archive_lag_seconds) > 60
       - alert: TesseraRunStalled
         expr: max(tessera_run_in_progress) == 1 and max(changes(tessera_run_round[5m]) + changes(tessera_version[5m])) == 0
         for: 15m

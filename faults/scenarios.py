@@ -159,6 +159,7 @@ SUITE = {
     ),
     "sealed-purges": Scenario(5, [purges.away_and_old, processes.storm], beginning=sealing.begin),
     "sealed-restore": Scenario(5, [processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3)),
+    "archive": Scenario(5, [], beginning=sealing.begin, ending=backups.back_up_and_restore(3, backups.archive)),
     "sealed-salvage": Scenario(
         5, [processes.storm], beginning=sealing.begin, ending=backups.back_up_and_restore(3, catalogs.salvage_without_catalog)
     ),

@@ -680,6 +680,18 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/archive:
+    put:
+      summary: Have the nodes write backups by themselves, or stop that
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: [string, "null"], description: "A folder that all nodes share, or s3://BUCKET/PREFIX. Null stops." }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/protected:
     get:
       summary: The patterns of the graphs that change only by publishing a draft
@@ -1481,6 +1493,16 @@ components:
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }
+        archive:
+          description: Present if the nodes write an archive.
+          type: object
+          required: [place, backup, version, lag_seconds, error]
+          properties:
+            place: { type: string }
+            backup: { type: [string, "null"], description: The name of its last backup. }
+            version: { type: integer, description: The latest version in that backup. }
+            lag_seconds: { type: integer, description: For how long it has lacked something. }
+            error: { type: [string, "null"], description: Why the last try to write it failed. }
         lost_batches:
           description: Present if some chunk of a batch is on no node, or only on nodes that are gone.
           type: object

@@ -60,6 +60,21 @@ def back_up(t, folder):
     return began
 
 
+def archive(t, folder):
+    """The nodes write the backups themselves while they die. Returns a time that the archive has passed, and stops it."""
+    succeed(t, "admin", "archive", folder)
+    for _ in range(3):
+        storm(t)
+    began = t.history.now()
+    t.carry_on()
+    version = t.progress.latest(t.others())
+    t.progress.status("the archive catches up", t.others(), lambda status: status["archive"]["version"] >= version)
+    succeed(t, "admin", "archive", "--off")
+    t.carry_on()
+    t.carry_on()
+    return began
+
+
 def spoil_and_mend(t, folder):
     """The restore shows whether the chunks were made good."""
     missing, corrupt = t.side_rng().sample(sorted(path for path in folder.rglob("*") if path.is_file()), 2)

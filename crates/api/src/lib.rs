@@ -29,7 +29,7 @@ pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, 
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
 pub use source::{KeyedHash, Source, Traces};
-pub use status::{LostBatches, NodeStatus, Status};
+pub use status::{ArchiveStatus, LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.
 pub const VERSION_HEADER: &str = "tessera-version";

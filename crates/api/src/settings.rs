@@ -18,12 +18,15 @@ pub enum SettingKind {
     Revoked,
     /// The name is a key, and the hash under it of a term that no batch may add.
     Blocked,
+    /// The name is the number of a cluster, and the value is the place of its archive.
+    Archive,
 }
 
 impl fmt::Display for SettingKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Protected => "protected graph",
+            Self::Archive => "place for the archive",
             Self::Tag => "tag",
             Self::Grant => "grant",
             Self::Revoked => "revocation",

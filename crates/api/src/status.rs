@@ -47,8 +47,27 @@ pub struct Status {
     pub versions_kept: u64,
     /// How long the changes between versions are kept.
     pub changes_kept_seconds: u64,
+    /// The archive that the nodes write, if they write one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveStatus>,
     /// The nodes.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// How far a cluster's archive has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ArchiveStatus {
+    /// A folder or a bucket.
+    pub place: String,
+    /// The name of its last backup, once it has one.
+    pub backup: Option<String>,
+    /// The latest version in that backup.
+    pub version: u64,
+    /// For how long it has lacked something. It is 0 only if the leader knows of nothing that it lacks.
+    pub lag_seconds: u64,
+    /// Why the last try to write it failed, if it did.
+    pub error: Option<String>,
 }
 
 /// Batches of which some chunk is on no node, or only on nodes that are gone.

@@ -11,6 +11,7 @@
 //! Commands are free to change, since no release replays another's log. Between nodes, which all run one build, fields go by
 //! position: `skip_serializing_if`, `flatten` and `untagged` do not work there.
 
+mod archive;
 mod batches;
 mod branch;
 mod change_log;
@@ -57,6 +58,7 @@ use simulation::planted;
 #[cfg(not(test))]
 use tessera_failpoints::planted;
 
+pub use archive::{ArchiveNote, ArchiveState};
 pub use batches::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};

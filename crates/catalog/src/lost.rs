@@ -56,7 +56,7 @@ pub enum Event {
 pub struct LostHistory {
     /// What the catalog lacks.
     pub events: BTreeSet<Event>,
-    /// The addresses of the nodes that know of it.
+    /// The addresses of the nodes that know of it, and the place of the archive if that does.
     pub known_to: BTreeSet<String>,
     /// What raises no alarm, though no other record tells of it: the [changes](Catalog::changes), and what an operator
     /// has chosen to go on without.
@@ -138,9 +138,15 @@ impl Catalog {
     pub fn check_serving(&self) -> Result<(), Refusal> {
         if !self.is_created() {
             Err(Refusal::NotCreated)
+        } else if let Some(archive) = self.awaited_archive() {
+            Err(Refusal::ComparingArchive(archive.place.clone()))
         } else if self.has_lost_history() {
             let nodes = summary(self.lost.known_to.iter());
-            Err(Refusal::LostHistory { lost: summary(self.lost.events.iter()), nodes })
+            let lost = summary(self.lost.events.iter());
+            Err(match self.archive.as_ref().filter(|archive| archive.place == nodes) {
+                Some(_) => Refusal::ArchiveAhead { lost, place: nodes },
+                None => Refusal::LostHistory { lost, nodes },
+            })
         } else {
             Ok(())
         }
@@ -190,7 +196,8 @@ impl Catalog {
         self.has_lost_history() || self.awaits_any()
     }
 
-    pub(crate) fn has_lost_history(&self) -> bool {
+    /// Whether the alarm has been raised.
+    pub fn has_lost_history(&self) -> bool {
         !self.lost.events.is_empty()
     }
 

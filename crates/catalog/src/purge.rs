@@ -313,6 +313,7 @@ impl Catalog {
         let is_done = |report: &Report| {
             let mut unerased = self.nodes.iter().filter(|(_, node)| node.erased < report.version);
             !unerased.any(|(_, node)| node.health == Health::Up || node.holds_up_purges)
+                && self.unerased_archive(report.version).is_none()
         };
         for run in Vec::from_iter(erasing.filter(|(_, report)| is_done(report)).map(|(run, _)| *run)) {
             Arc::make_mut(&mut self.reports[&run]).state = RunState::Published;

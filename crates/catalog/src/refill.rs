@@ -20,9 +20,20 @@ impl Catalog {
 
     /// The batches of which that is so, unless there are none.
     pub fn lost_batches(&self) -> Option<LostBatches> {
-        // Quicker than to look up each batch's files.
-        self.files.values().find(|file| file.content == Content::Chunk && self.has_no_copy(file))?;
-        self.describe_lost(self.batches.keys())
+        self.has_lost_a_chunk().then(|| self.describe_lost(self.batches.keys()))?
+    }
+
+    /// Whether any batch may be lost. It is quicker than to look up each batch's files.
+    pub fn has_lost_a_chunk(&self) -> bool {
+        self.files.values().any(|file| file.content == Content::Chunk && self.has_no_copy(file))
+    }
+
+    /// The first draft that has a lost batch with this id, unless a restore awaits such a batch.
+    pub fn draft_that_lost(&self, id: &str) -> Option<&str> {
+        let mut drafts = self.drafts.iter().filter(|_| !self.awaits(id));
+        drafts
+            .find(|(_, it)| it.batch(id).is_some_and(|it| self.is_batch_lost(it)))
+            .map(|(name, _)| name.as_str())
     }
 
     /// Those of them that the run in progress waits for.

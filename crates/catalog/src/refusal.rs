@@ -64,6 +64,12 @@ pub enum Refusal {
         "the cluster has lost {lost}, which is on the disk of {nodes}; take it back with `tessera salvage` and `tessera restore`"
     )]
     LostHistory { lost: String, nodes: String },
+    #[error(
+        "the cluster has lost {lost}, which is in its archive; take it back with `tessera restore {place}`"
+    )]
+    ArchiveAhead { lost: String, place: String },
+    #[error("the cluster has restarted, and is being compared with its archive in {0}")]
+    ComparingArchive(String),
     #[error("the cluster would still lack {0}; salvage from more disks, or say --accept-data-loss")]
     StillLost(String),
     #[error(

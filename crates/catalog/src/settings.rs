@@ -83,6 +83,7 @@ impl Catalog {
     pub(crate) fn take_effect(&mut self, kind: SettingKind) -> Result<(), Refusal> {
         match kind {
             SettingKind::Protected => self.follow_protected(),
+            SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),
             SettingKind::Grant | SettingKind::Revoked => self.access_changes += 1,
             SettingKind::Blocked => {}

@@ -88,6 +88,9 @@ pub struct Catalog {
     /// What the latest updates did, by their sequence numbers and ids.
     #[serde(deserialize_with = "read_map")]
     pub(crate) effects: OrdMap<(u64, String), tessera_api::Effect>,
+    /// The archive that the nodes write, if they write one.
+    #[serde(default)]
+    pub archive: Option<Arc<crate::ArchiveState>>,
     /// The standing settings.
     #[serde(default, deserialize_with = "read_map")]
     pub settings: crate::Settings,
@@ -171,11 +174,14 @@ impl Catalog {
             | C::DiscardDraft { .. }
             | C::RestoreInDraft { .. }
             | C::Purge { .. }
-                if self.has_lost_history() =>
+                if self.has_lost_history() || self.awaited_archive().is_some() =>
             {
                 self.check_serving()?
             }
+            C::Restore { .. } if self.awaited_archive().is_some() => self.check_serving()?,
+            C::NoteArchive { place, term, note } => self.note_archive(place, *term, note)?,
             C::Recovered { jobs_skipped } => {
+                self.await_archive();
                 // A history that was lost may have had the same terms.
                 Slot::ALL.into_iter().for_each(|slot| self.end_attempt(slot, "the voters were restarted"));
                 self.forget_spared();

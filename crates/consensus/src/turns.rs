@@ -125,6 +125,7 @@ impl Ordering {
             | C::RaiseCopies { .. } => return None,
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
+            | C::NoteArchive { .. }
             | C::RestorePart { .. }
             | C::RestoreInDraft { .. }
             | C::RewriteDrafts { .. }

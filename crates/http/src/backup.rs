@@ -1,4 +1,4 @@
-//! The routes of backup and restore. The client carries the bytes, so nodes need no keys to a bucket.
+//! The routes of backup and restore. The client carries the bytes, so for these the nodes need no keys to a bucket.
 
 use std::io;
 use std::sync::Arc;

@@ -76,6 +76,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
         .route("/admin/protected", get(protection::list).put(protection::set))
+        .route("/admin/archive", put(admin::set_archive))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))
         .route("/admin/versions-kept", put(admin::keep_versions))
@@ -97,12 +98,19 @@ fn open_routes() -> Router<Arc<Node>> {
 }
 
 /// All routes, behind the check of tokens. What they answer is logged.
-pub fn routes(node: &Arc<Node>, uploads: Arc<Uploads>, reads: Arc<Reads>, secret: Option<&Secret>) -> Router {
+pub fn routes(
+    node: &Arc<Node>,
+    uploads: Arc<Uploads>,
+    archiver: Arc<tessera_backup::Archiver>,
+    reads: Arc<Reads>,
+    secret: Option<&Secret>,
+) -> Router {
     let (origins, gate) = (&node.config.cors_origins, access::Gate::start(node, secret));
     let routes = open_routes()
         .layer(middleware::from_fn(turn::keep))
         .layer(middleware::map_request_with_state(node.clone(), if_match::check_history))
         .layer(Extension(gate.clone()))
+        .layer(Extension(archiver))
         .layer(Extension(uploads))
         .layer(Extension(reads))
         .layer(Extension(Arc::<update::Updates>::default()))

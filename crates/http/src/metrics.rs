@@ -181,6 +181,11 @@ fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
             "Whether a purge has stopped, and is to be asked for again.",
             status.unfinished_purge.into(),
         ),
+        (
+            "archive_lag_seconds",
+            "For how long the archive has lacked something.",
+            status.archive.as_ref().map_or(0, |it| it.lag_seconds),
+        ),
         ("run_in_progress", "Whether a run is in progress.", status.run.is_some().into()),
         ("run_round", "The last round of that run that has a checkpoint.", round.into()),
         (

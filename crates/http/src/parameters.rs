@@ -37,6 +37,7 @@ const UPDATE_PARAMETERS: [&str; 9] = [
 
 /// The writes whose body is JSON, beside those of a restore.
 const JSON_ROUTES: &[&str] = &[
+    "/admin/archive",
     "/admin/block",
     "/admin/unblock",
     "/admin/protected",

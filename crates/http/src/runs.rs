@@ -134,7 +134,10 @@ async fn report(
     let keeping =
         catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
     let lost_input = || catalog.lost_input().filter(|_| is_running(&catalog)).map(|lost| lost.to_string());
-    let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or_else(lost_input);
+    let archive = catalog.unerased_archive(report.version).filter(|_| report.state == RunState::Erasing);
+    let archive = archive
+        .and_then(|it| Some(format!("the archive in {} to be erased: {}", it.place, it.error.as_ref()?)));
+    let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or(archive).or_else(lost_input);
     let draft = catalog.draft_of_run(run).map(|(name, _)| name.clone());
     Ok(Json(api::Run { draft, unfinished_purge, waiting_for, no_changes_because, ..described }))
 }

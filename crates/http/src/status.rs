@@ -89,6 +89,16 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         segment_copies: catalog.copies.segment,
         versions_kept: catalog.versions_kept,
         changes_kept_seconds: catalog.changes_kept_ms / 1000,
+        archive: catalog.archive.as_ref().map(|state| tessera_api::ArchiveStatus {
+            place: state.place.clone(),
+            backup: state.backup.clone(),
+            version: state.version,
+            lag_seconds: match state.behind_since_ms {
+                Some(since_ms) => 1 + tessera_node::now_ms().saturating_sub(since_ms) / 1000,
+                None => (state.backup.is_none() || state.version < latest.version).into(),
+            },
+            error: state.error.clone(),
+        }),
         nodes: nodes.collect(),
     }
 }

@@ -18,7 +18,7 @@ use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
 
-pub use crate::history::history_in_json;
+pub use crate::history::{checksum_of, describe_standing, history_in_json, versions_in, with_checksums};
 use crate::{Uploads, record};
 
 /// A long history goes to a client, and into the catalog's log, in parts of so many batches or versions.
@@ -141,7 +141,7 @@ pub async fn begin_restore(
     }
     // Lost batches are put among all the cluster's own, which may then be numbered anew.
     let catalog = node.consensus.read().await?;
-    if catalog.check_serving().is_err() && part.is_none() {
+    if catalog.has_lost_history() && part.is_none() {
         for volume in catalog.ledger.volumes.iter() {
             node.reopen(&catalog, volume).await?;
         }
@@ -227,7 +227,8 @@ impl Uploads {
     ) -> Result<api::Batch, Error> {
         let catalog = self.node.catalog_with_batch(&id).await?;
         let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
-        let record = awaited.or(catalog.batches.get(&id).map(Arc::as_ref)).cloned();
+        let record =
+            awaited.or(catalog.batch_seen_from(catalog.draft_that_lost(&id), &id).map(Arc::as_ref)).cloned();
         let record = record.ok_or_else(|| Error::NotFound(format!("no restore awaits the batch {id}")))?;
         let survivors = match catalog.restore.as_ref().and_then(|restore| restore.left_here.get(&id)) {
             Some(chunks) => Some(survivors_in(&self.node, chunks).await?),

@@ -1,10 +1,11 @@
 //! Writes the history for a backup as its client takes it, a volume at a time.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tessera_api as api;
-use tessera_catalog::{Batch, Catalog, Records, RuleSets};
+use tessera_catalog::{Batch, Catalog, Chunk, Records, RuleSets, RulesId};
 use tessera_node::{Error, Node};
 
 use crate::backup::{RECORDS_PER_PART, describe_batch, describe_changes, describe_history, describe_version};
@@ -16,11 +17,8 @@ pub fn history_in_json(
     catalog: Arc<Catalog>,
     complete: impl FnOnce(&mut api::History),
 ) -> impl Stream<Item = Result<String, Error>> {
-    let mut history = describe_history(&catalog.main.rules, std::iter::empty(), std::iter::empty());
-    describe_changes(&mut history, catalog.changes(), &RuleSets::new());
-    (history.cluster, history.revision) = (Some(catalog.cluster), catalog.revision);
-    history.drafts = crate::drafts::backup::describe(&catalog.draft_records_since(&Catalog::default()));
-    history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
+    let mut history = describe_standing(&catalog);
+    history.revision = catalog.revision;
     complete(&mut history);
     let mut fields = serde_json::json!(history);
     fields.as_object_mut().expect("it is a struct").retain(|name, _| name != "versions" && name != "batches");
@@ -29,13 +27,10 @@ pub fn history_in_json(
 
     let (read, mut next, mut rules_before) = (catalog.clone(), 0, None);
     let versions = volumes(node.clone(), catalog.clone()).map_ok(move |((_, last), sealed)| {
-        let mut view = Catalog::clone(&read);
-        let (versions, rule_sets) = (sealed.versions.clone(), sealed.rule_sets.clone());
-        view.put_in_view(&Records { batches: Vec::new(), versions, rule_sets });
-        let records = view.main.versions.range(std::mem::replace(&mut next, last.saturating_add(1))..);
-        let within = records.take_while(|(version, _)| **version <= last);
-        let described = within.map(|(_, it)| describe_version(it, view.rules_of(it), &mut rules_before));
-        Vec::from_iter(described.map(|version| serde_json::to_string(&version)))
+        let range = std::mem::replace(&mut next, last.saturating_add(1))..=last;
+        Vec::from_iter(
+            versions_in(&read, range, &sealed, &mut rules_before).iter().map(serde_json::to_string),
+        )
     });
     let (read, mut next) = (catalog.clone(), 0);
     let batches = volumes(node, catalog).map_ok(move |((last, _), sealed)| {
@@ -46,6 +41,31 @@ pub fn history_in_json(
     });
     let text = |text: &str| stream::iter([Ok(text.to_owned())]);
     text(&start).chain(list(versions)).chain(text(r#"],"batches":["#)).chain(list(batches)).chain(text("]}"))
+}
+
+/// The history of `catalog`, but for its versions, its batches, its shapes and its revision.
+pub fn describe_standing(catalog: &Catalog) -> api::History {
+    let mut history = describe_history(&catalog.main.rules, std::iter::empty(), std::iter::empty());
+    describe_changes(&mut history, catalog.changes(), &RuleSets::new());
+    history.cluster = Some(catalog.cluster);
+    history.drafts = crate::drafts::backup::describe(&catalog.draft_records_since(&Catalog::default()));
+    history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
+    history
+}
+
+/// The versions of a `range`, given the volume that has those which are `sealed`.
+pub fn versions_in(
+    catalog: &Catalog,
+    range: RangeInclusive<u64>,
+    sealed: &Records,
+    rules_before: &mut Option<RulesId>,
+) -> Vec<api::PastVersion> {
+    let mut view = catalog.clone();
+    let (versions, rule_sets) = (sealed.versions.clone(), sealed.rule_sets.clone());
+    view.put_in_view(&Records { batches: Vec::new(), versions, rule_sets });
+    let within =
+        view.main.versions.range(*range.start()..).take_while(|(version, _)| *version <= range.end());
+    within.map(|(_, it)| describe_version(it, view.rules_of(it), rules_before)).collect()
 }
 
 /// The last sequence number and version of each volume, with its records. One more stands for all later ones.
@@ -69,10 +89,13 @@ fn list(
     parts.map(|(number, items)| Ok(format!("{}{}", if number == 0 { "" } else { "," }, items?.join(","))))
 }
 
-fn with_checksums(catalog: &Catalog, id: &str, batch: &Batch) -> api::PastBatch {
-    let checksums = batch.chunks.iter().map(|chunk| chunk.checksum(catalog.files[&chunk.file].checksums));
-    api::PastBatch {
-        checksums: checksums.map(|it| format!("{it:016x}")).collect(),
-        ..describe_batch(id, batch)
-    }
+/// The record of a batch as a backup has it.
+pub fn with_checksums(catalog: &Catalog, id: &str, batch: &Batch) -> api::PastBatch {
+    let checksums = batch.chunks.iter().map(|chunk| checksum_of(catalog, chunk)).collect();
+    api::PastBatch { checksums, ..describe_batch(id, batch) }
+}
+
+/// By this a backup knows one of the cluster's chunks again.
+pub fn checksum_of(catalog: &Catalog, chunk: &Chunk) -> String {
+    format!("{:016x}", chunk.checksum(catalog.files[&chunk.file].checksums))
 }

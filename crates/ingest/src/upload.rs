@@ -341,7 +341,10 @@ impl Uploads {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
         let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog_with_batch(id).await?;
-        let draft = new.and_then(|new| Some(new.draft.as_ref()?.name.clone()));
+        let draft = match new {
+            Some(new) => new.draft.as_ref().map(|draft| draft.name.clone()),
+            None => catalog.draft_that_lost(id).map(str::to_owned),
+        };
         let saved = catalog.batch_seen_from(draft.as_deref(), id);
         let unreadable = match saved {
             Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),

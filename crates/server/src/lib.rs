@@ -58,11 +58,12 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
         }),
     );
     files::start(&node, reads.clone());
+    let archiver = tessera_backup::Archiver::start(&uploads, tessera_http::past_shapes);
     tessera_run::start(&node);
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();
-    let routes = tessera_http::routes(&node, uploads, reads, secret.as_ref());
+    let routes = tessera_http::routes(&node, uploads, archiver, reads, secret.as_ref());
     let server = tokio::spawn(tessera_http::serve(clients, tls, routes, closing.clone()));
     tracing::info!(listen = node.config.listen, machine = node.config.machine, "started");
 

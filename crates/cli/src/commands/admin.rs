@@ -49,6 +49,17 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Have the nodes write backups by themselves, within seconds of each change
+    Archive {
+        /// A folder that all nodes share, or s3://BUCKET/PREFIX with the usual AWS_ variables set on the nodes
+        #[arg(required_unless_present = "off")]
+        place: Option<String>,
+        /// Stop. What is in the archive stays there
+        #[arg(long, conflicts_with = "place")]
+        off: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Have graphs change only by publishing a draft, and list those that are so protected
     Protect {
         /// The IRI of a graph, or the start of one followed by *
@@ -134,6 +145,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             connection.client()?.call(Method::PUT, &["admin", "shapes"], |it| {
                 it.query(&[("infer", infer)]).body(shapes.clone())
             })?
+        }
+        Args::Archive { place, connection, .. } => {
+            connection.client()?.call(Method::PUT, &["admin", "archive"], |it| it.json(&place))?
         }
         Args::Protect { patterns, remove, connection } => {
             return protect(&connection.client()?, &patterns, remove);

@@ -64,7 +64,22 @@ pub fn describe(status: &Status) -> String {
         String::new()
     };
     let lost = status.lost_batches.as_ref().map(|lost| format!("\n\nNO NODE HAS {lost}."));
-    lines.join("\n") + &lost.unwrap_or_default() + &purge + &contradictions.unwrap_or_default() + &uncounted
+    lines.join("\n")
+        + &status.archive.as_ref().map(archive).unwrap_or_default()
+        + &lost.unwrap_or_default()
+        + &purge
+        + &contradictions.unwrap_or_default()
+        + &uncounted
+}
+
+fn archive(
+    tessera_api::ArchiveStatus { place, backup, version, lag_seconds, error }: &tessera_api::ArchiveStatus,
+) -> String {
+    let has =
+        if backup.is_some() { format!("has version {version}") } else { "has no backup yet".to_owned() };
+    let lag = if *lag_seconds == 0 { String::new() } else { format!(", and is {lag_seconds} s behind") };
+    let error = error.as_ref().map(|error| format!(" THE LAST TRY FAILED: {error}"));
+    format!("\n\nThe archive in {place} {has}{lag}.{}", error.unwrap_or_default())
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {

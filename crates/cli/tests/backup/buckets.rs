@@ -10,13 +10,17 @@ use tessera_testkit::cluster::{Cluster, request, retried};
 
 use crate::{TESSERA, back_up, save, there_and_back};
 
-struct Bucket {
+pub struct Bucket {
     server: Child,
     ports: Cluster,
 }
 
 impl Bucket {
-    fn start() -> Option<Self> {
+    pub fn environment(&self) -> [(String, String); 4] {
+        environment(&self.ports.address(0))
+    }
+
+    pub fn start() -> Option<Self> {
         let (mut moto, ports) = (Command::new(tessera_testkit::python()?), Cluster::stopped(TESSERA, 1));
         moto.args([
             "-m",
@@ -39,12 +43,12 @@ impl Drop for Bucket {
     }
 }
 
-fn environment(address: &str) -> [(String, String); 4] {
+pub fn environment(address: &str) -> [(String, String); 4] {
     [
         ("AWS_ENDPOINT", format!("http://{address}").as_str()),
         ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", "test"),
-        ("AWS_SECRET_ACCESS_KEY", "test"),
+        ("AWS_ACCESS_KEY_ID", "hush-id"),
+        ("AWS_SECRET_ACCESS_KEY", "hush-key"),
     ]
     .map(|(name, value)| (name.to_owned(), value.to_owned()))
 }

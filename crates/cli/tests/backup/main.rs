@@ -1,5 +1,6 @@
 //! Backups of real clusters, restored into others.
 
+mod archive;
 mod buckets;
 mod places;
 mod third_release;

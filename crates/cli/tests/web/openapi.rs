@@ -104,6 +104,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /graphs?at=2999-01-01T00:00:00Z", "", "", 200),
     ("delete /tags/release", "", "", 200),
     ("put /admin/protected", JSON, r#"["x:ontology/*"]"#, 200),
+    ("put /admin/archive", JSON, "null", 200),
     ("get /admin/protected", "", "", 200),
     ("get /drafts/edit", "", "", 200),
     ("get /admin/backup", "", "", 200),

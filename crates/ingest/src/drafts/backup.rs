@@ -46,7 +46,7 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
 }
 
 /// The name under which a backup has the chunks of a draft's batch.
-pub(crate) fn key_of(draft: u64, batch: &str) -> String {
+pub fn key_of(draft: u64, batch: &str) -> String {
     format!("{draft}{SEPARATOR}{batch}")
 }
 

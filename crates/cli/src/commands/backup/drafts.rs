@@ -4,10 +4,10 @@ use std::io;
 
 use anyhow::Context;
 use tessera_api::{History, PastChange, PastDraft, RestoredChange};
+use tessera_backup::{Archive, Chunks};
 use tessera_client::{Client, Error};
 
-use super::archive::Archive;
-use super::{Chunks, copy_missing};
+use super::copy_missing;
 use crate::progress::Progress;
 
 /// Copies the chunks that are not `present`. A draft that is discarded meanwhile is taken out of the `history`.

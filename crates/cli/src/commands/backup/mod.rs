@@ -1,32 +1,28 @@
 //! `tessera backup`: copies the batches that the last backup lacks, and then writes a manifest.
 
-mod archive;
-mod bucket;
 mod drafts;
 mod parts;
 pub mod restore;
 pub mod salvage;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use tessera_api::{History, PastBatch};
+use tessera_backup::{Archive, Chunks, Manifest, Place};
 use tessera_catalog::{has_setting, last_settings};
 use tessera_client::Client;
 
-use self::archive::{Archive, Manifest, Place, StoredChunk};
 use crate::connection::Connection;
 use crate::exit::bad_input;
-use crate::output::print;
+use crate::output::{print, tell};
 use crate::parallel::in_parallel;
 use crate::progress::Progress;
 use crate::units::size;
 
 const TRANSFERS_AT_ONCE: usize = 8;
-
-type Chunks = BTreeMap<String, Vec<StoredChunk>>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,11 +39,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, archive) = (args.connection.client()?, Archive::open(&args.to, true)?);
+    let (client, archive) = (args.connection.client()?, open_to_write(&args.to)?);
     // In this order, so that the last backup is never newer than the history.
     let earlier = archive.backups()?;
     let mut history = client.history()?;
-    let (place, progress) = (Place::after(earlier.last().map(String::as_str), &history)?, Progress::start());
+    let (place, progress) = (
+        Place::after(earlier.last().map(String::as_str), history.revision).map_err(bad_input)?,
+        Progress::start(),
+    );
 
     let (mut last_chunks, mut unchanged) = (Chunks::new(), HashSet::new());
     if let Some(last) = last_sound(&archive, &earlier, &progress)? {
@@ -92,6 +91,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
     print(last_if_whole(&archive, written)?)
+}
+
+fn open_to_write(place: &str) -> anyhow::Result<Archive> {
+    let archive = Archive::open(place, true).map_err(bad_input)?;
+    if archive.mark()?.is_some() {
+        return Err(bad_input(format!(
+            "{place} is a cluster's archive, to which only its nodes write; choose another place"
+        )));
+    }
+    archive.shut_out_others().into_iter().for_each(tell);
+    Ok(archive)
 }
 
 /// Reads new chunks once more before their manifest is written, since the first of them may be hours old.

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
 use tessera_api::{LostBatches, PastBatch, Restore, RestorePart};
+use tessera_backup::{Archive, Chunks, Manifest};
 use tessera_catalog::Refusal;
 use tessera_client::Client;
 
-use super::archive::{Archive, Manifest};
+use super::TRANSFERS_AT_ONCE;
 use super::parts::parts;
-use super::{Chunks, TRANSFERS_AT_ONCE};
 use crate::commands::init::rule_sets;
 use crate::commands::run::publish;
 use crate::connection::Connection;
@@ -50,7 +50,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, archive) = (args.connection.client()?, Archive::open(&args.from, false)?);
+    let (client, archive) = (args.connection.client()?, Archive::open(&args.from, false).map_err(bad_input)?);
     let backups = archive.backups()?;
     let backup = backups.iter().rfind(|name| args.backup.as_ref().is_none_or(|it| it == *name)).cloned();
     let backup = backup.ok_or_else(|| bad_input(format!("{} has no such complete backup", args.from)))?;

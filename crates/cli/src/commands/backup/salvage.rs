@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+use tessera_backup::{Archive, Manifest, Place};
 use tessera_ingest::salvage::Disks;
 
-use super::archive::{Archive, Manifest, Place};
-use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound};
+use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound, open_to_write};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -28,7 +28,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let disks = Disks::read(&args.directories).map_err(bad_input)?;
-    let (archive, progress) = (Archive::open(&args.to, true)?, Progress::start());
+    let (archive, progress) = (open_to_write(&args.to)?, Progress::start());
     disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(last) = last_sound(&archive, &earlier, &progress)? {
         check_not_buried(&last.history, &history)?;
     }
-    let place = Place::after(earlier.last().map(String::as_str), &history)?;
+    let place = Place::after(earlier.last().map(String::as_str), history.revision).map_err(bad_input)?;
     let name = archive.add_manifest(place, &Manifest { history, chunks })?;
     let doubt = if may_lose { " that have a record; more may be missing, as said above" } else { "" };
     progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));

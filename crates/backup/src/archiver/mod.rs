@@ -1,0 +1,206 @@
+//! The nodes write backups by themselves, all the time. The leader writes the records, and any holder of a chunk writes that.
+//!
+//! Invariants:
+//! - A node uses a place only while that has the mark of its cluster, which only an operator's request makes. So a folder that is not
+//!   mounted is never taken for an empty archive.
+//! - The leader adds a backup only after it has compared the last one with the catalog, and the catalog lacks nothing of it.
+//! - The keys to a bucket are in the nodes' environment. They go into no command, answer or log.
+
+mod chunks;
+mod compare;
+mod leader;
+mod refill;
+mod spans;
+mod writer;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_api::{PastShapes, SettingKind};
+use tessera_catalog::{Command, StandingShapes};
+use tessera_ingest::Uploads;
+use tessera_node::{Error, Node, now_ms};
+use tessera_peer::Call;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::Archive;
+
+const PLACE_BYTES_MAX: usize = 1024;
+const ERROR_CHARACTERS_MAX: usize = 1000;
+const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
+/// A node writes one chunk at a time for each such part of its memory, within these bounds.
+const MEMORY_PER_WRITE_BYTES: u64 = 1 << 30;
+const WRITES_MAX: usize = 4;
+
+/// A node's part in the archive.
+pub struct Archiver {
+    node: Arc<Node>,
+    uploads: Arc<Uploads>,
+    describe_shapes: fn(&StandingShapes) -> Option<PastShapes>,
+    /// The place that was used last, with its connections.
+    opened: Mutex<Option<(String, Arc<Archive>)>>,
+    writes: Semaphore,
+}
+
+/// Asks for the mark that a node sees in a place.
+#[derive(Serialize, Deserialize)]
+struct ReadMark(String);
+
+impl Call for ReadMark {
+    const NAME: &'static str = "archive.read_mark";
+    type Reply = Result<Option<String>, String>;
+}
+
+impl Archiver {
+    /// Starts it. Nothing is written until an operator has [named a place](Self::set_place).
+    pub fn start(
+        uploads: &Arc<Uploads>,
+        describe_shapes: fn(&StandingShapes) -> Option<PastShapes>,
+    ) -> Arc<Self> {
+        let node = &uploads.node;
+        let writes = ((node.config.memory_bytes / MEMORY_PER_WRITE_BYTES) as usize).clamp(1, WRITES_MAX);
+        let archiver = Arc::new(Self {
+            node: node.clone(),
+            uploads: uploads.clone(),
+            describe_shapes,
+            opened: Mutex::default(),
+            writes: Semaphore::new(writes),
+        });
+        node.network.handle(|ReadMark(place)| async move {
+            blocking(move || Archive::open(&place, false)?.mark()).await.map_err(|error| without_keys(&error))
+        });
+        archiver.serve_writes();
+        node.spawn("archive", leader::whenever_leading(archiver.clone()));
+        archiver
+    }
+
+    /// Has the cluster archive to a place that all its nodes can use, or to none.
+    pub async fn set_place(&self, place: Option<String>) -> Result<(), Error> {
+        let catalog = self.node.catalog().await?;
+        if let Some(place) = &place {
+            let mark =
+                &self.take(place, catalog.cluster).await.map_err(|it| Error::bad_input(without_keys(&it)))?;
+            let members = catalog.nodes.keys().filter(|member| catalog.is_up(**member));
+            let members =
+                members.map(|it| (catalog.name(*it), self.node.consensus.latest_addressee(&catalog, *it)));
+            let checks = Vec::from_iter(members.map(|(name, to)| async move {
+                let why = match self.node.network.call(&to, &ReadMark(place.clone()), CHECK_TIME_MAX).await {
+                    Ok(Ok(Some(seen))) if seen == *mark => return Ok(()),
+                    Ok(seen) => seen.err().unwrap_or_else(|| "it sees other files there".to_owned()),
+                    Err(error) => {
+                        return Err(Error::unavailable(format!("{name} has not read {place}: {error}")));
+                    }
+                };
+                Err(Error::bad_input(format!("all nodes must share {place}, and {name} does not: {why}")))
+            }));
+            try_join_all(checks).await?;
+        }
+        let changes = vec![(catalog.cluster.to_string(), place)];
+        self.node
+            .propose(Command::Set { kind: SettingKind::Archive, changes, at_ms: now_ms() })
+            .await
+            .map(drop)
+    }
+
+    /// Marks a place as this cluster's, unless it has that mark already. Returns the mark.
+    async fn take(&self, place: &str, cluster: u32) -> anyhow::Result<String> {
+        ensure!(
+            place.len() <= PLACE_BYTES_MAX && !place.contains(char::is_control),
+            "a place has at most {PLACE_BYTES_MAX} bytes, and no control characters"
+        );
+        match place.split_once("://") {
+            Some((_, rest)) => ensure!(
+                !rest.contains(['@', '?']),
+                "a bucket is s3://BUCKET/PREFIX, with no @ or ?. Its keys belong in the nodes' environment"
+            ),
+            None => {
+                ensure!(Path::new(place).is_absolute(), "expected an absolute path, or s3://BUCKET/PREFIX")
+            }
+        }
+        let data = std::path::absolute(&self.node.config.data)?;
+        ensure!(!Path::new(place).starts_with(data), "{place} is within a node's data directory");
+        let place = place.to_owned();
+        let marked = blocking(move || {
+            let archive = Archive::open(&place, true)?;
+            if archive.mark()?.is_none() {
+                ensure!(
+                    archive.backups()?.is_empty(),
+                    "{place} has backups, which an archive would delete; choose another place"
+                );
+                archive.set_mark(format!("{}{:016x}\n", mark_of(cluster), fastrand::u64(..)))?;
+            }
+            own_mark(&archive, &place, cluster)
+        });
+        timeout(CHECK_TIME_MAX, marked).await.map_err(|_| anyhow::anyhow!("that place does not answer"))?
+    }
+
+    /// A place that has this cluster's mark at this moment.
+    async fn open(&self, place: &str) -> anyhow::Result<Arc<Archive>> {
+        let (last, cluster) = (self.opened.lock().clone(), self.node.consensus.local().cluster);
+        let name = place.to_owned();
+        let archive = blocking(move || {
+            let archive = match last.filter(|(opened, _)| *opened == name) {
+                Some((_, archive)) => archive,
+                None => Arc::new(Archive::open(&name, false)?),
+            };
+            own_mark(&archive, &name, cluster).map(|_| archive)
+        });
+        let archive = archive.await?;
+        *self.opened.lock() = Some((place.to_owned(), archive.clone()));
+        Ok(archive)
+    }
+}
+
+/// How a cluster's mark begins. A random number follows, by which nodes tell that they see one and the same folder.
+fn mark_of(cluster: u32) -> String {
+    format!("This is the archive of tessera cluster {cluster}.\n")
+}
+
+fn own_mark(archive: &Archive, place: &str, cluster: u32) -> anyhow::Result<String> {
+    let Some(mark) = archive.mark()? else {
+        anyhow::bail!(
+            "the archive is not at {place}; mount it, or begin anew with `tessera admin archive {place}`"
+        )
+    };
+    ensure!(
+        mark.starts_with(&mark_of(cluster)),
+        "{place} is the archive of another cluster; choose another place"
+    );
+    Ok(mark)
+}
+
+impl Archive {
+    /// Calls blocking methods from a task.
+    async fn with<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let archive = self.clone();
+        blocking(move || work(&archive)).await
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    spawn_blocking(work).await?
+}
+
+/// An error as any client may see it. A bucket's refusal may quote the key that it was shown.
+fn without_keys(error: &anyhow::Error) -> String {
+    let variables = ["AWS_SESSION_TOKEN", "AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"];
+    let keys = variables
+        .into_iter()
+        .filter_map(|name| Some((name, std::env::var(name).ok().filter(|it| !it.is_empty())?)));
+    let text = keys.fold(format!("{error:#}"), |text, (name, key)| text.replace(&key, &format!("${name}")));
+    // What follows the code may be the whole request, with keys that came from elsewhere.
+    let text = text.split_inclusive("</Code>").next().unwrap_or_default();
+    text.chars().take(ERROR_CHARACTERS_MAX).collect()
+}

@@ -1,0 +1,302 @@
+//! Backups as they lie in a directory or a bucket.
+//!
+//! `chunks/` holds each chunk once, named by its checksum. `manifests/` holds one file for each backup,
+//! whose name ends in its checksum too. A manifest is written after all its chunks are durable and read back, and every
+//! write is whole or absent, so a backup exists exactly when it is complete. Pruning deletes in the other order.
+//! A file that is sound is never written again, and a file that is not a backup's is never deleted.
+//!
+//! A file is written as a *draft*, which only its writer knows of, and gets its name once that has been read back. Other backups
+//! may rely on it from then on, and a reader cannot tell a bad file from a bad reading. So only pruning deletes a file that has its name.
+//!
+//! A manifest's name begins with its [`Place`], which is settled before anything is copied. So of backups that overlap,
+//! the last has all that the others had to have, whichever of them ends first.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+use std::fs::{DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::local::LocalFileSystem;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use tessera_disk as disk;
+use tessera_node::data_directory::shut_out_others;
+use tokio::runtime::Runtime;
+
+use crate::bucket;
+use crate::manifest::{Part, Place, StoredChunk};
+
+/// The file that says which cluster writes here by itself.
+const MARK: &str = "archive.txt";
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()
+        .expect("threads can be started")
+});
+
+/// How often a chunk is written before the place is given up as faulty.
+const WRITES_MAX: usize = 3;
+
+/// A draft's name is this, 32 random digits, a dash, and the name that it is to get.
+const DRAFT: &str = "unchecked-";
+
+/// A file was read, and is not what its name says.
+#[derive(Debug)]
+pub(crate) struct Damaged(String);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of the backup fails its checksum", self.0)
+    }
+}
+
+impl std::error::Error for Damaged {}
+
+/// A place for backups. Every method blocks, and any number of threads may call them.
+pub struct Archive {
+    store: Box<dyn ObjectStore>,
+    /// The same bucket, for writes that may take long.
+    for_long_writes: Option<Box<dyn ObjectStore>>,
+    /// Unless it is a bucket.
+    pub(crate) folder: Option<PathBuf>,
+}
+
+impl Archive {
+    /// Opens `s3://BUCKET/PREFIX`, or a directory, which is made if it is missing and `create` says so.
+    pub fn open(location: &str, create: bool) -> anyhow::Result<Self> {
+        let stores = match location.split_once("://") {
+            Some(("s3", rest)) => bucket::open(rest).map(|[store, patient]| (store, Some(patient))),
+            Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
+            None => directory(location.as_ref(), create).map(|store| (store, None)),
+        };
+        let (store, for_long_writes) = stores.with_context(|| format!("cannot use {location}"))?;
+        Ok(Self { store, for_long_writes, folder: (!location.contains("://")).then(|| location.into()) })
+    }
+
+    /// Closes the folders of the backups to other users. Returns a warning for each with which that fails.
+    /// The directory itself may hold other things, and its group may be meant to read backups.
+    pub fn shut_out_others(&self) -> Vec<String> {
+        let folders = self.folder.iter().flat_map(|root| ["chunks", "manifests"].map(|name| root.join(name)));
+        let warnings = folders.filter(|it| it.exists()).filter_map(|folder| {
+            let error = shut_out_others(&folder).err()?;
+            Some(format!("every user of this machine may be able to read {}: {error}", folder.display()))
+        });
+        warnings.collect()
+    }
+
+    /// What a cluster has put here, if it has made this place its archive.
+    pub fn mark(&self) -> anyhow::Result<Option<String>> {
+        match self.read(MARK, None) {
+            Err(error) if is_missing(&error) => Ok(None),
+            bytes => Ok(Some(String::from_utf8_lossy(&bytes?).into())),
+        }
+    }
+
+    pub(crate) fn set_mark(&self, mark: String) -> anyhow::Result<()> {
+        self.put(MARK, mark.into())
+    }
+
+    /// The size of each chunk that is here, by its checksum.
+    pub fn chunk_sizes(&self) -> anyhow::Result<HashMap<String, u64>> {
+        Ok(self.list("chunks")?.into_iter().filter(|(name, _)| is_checksum(name)).collect())
+    }
+
+    /// The checksums of the chunks that a backup has tried to write, and perhaps to mend, without success.
+    pub fn doubtful_chunks(&self) -> anyhow::Result<HashSet<String>> {
+        Ok(self.list("chunks")?.keys().filter_map(|file| Some(drafted_name(file)?.to_owned())).collect())
+    }
+
+    /// The checked bytes of a chunk.
+    pub fn chunk(&self, StoredChunk { checksum, part, .. }: &StoredChunk) -> anyhow::Result<Bytes> {
+        let (expected, range) =
+            part.as_ref().map_or((checksum, None), |it| (&it.checksum, Some(it.range.clone())));
+        self.get_part(&format!("chunks/{checksum}"), expected, range)
+    }
+
+    /// Adds some chunks as one file.
+    pub(crate) fn add_pack(&self, chunks: &[Bytes]) -> anyhow::Result<Vec<StoredChunk>> {
+        if let [only] = chunks {
+            return Ok(vec![self.add_chunk(only.clone())?]);
+        }
+        let (pack, mut end) = (self.add_chunk(chunks.concat().into())?, 0);
+        let parts = chunks.iter().map(|bytes| {
+            let start = end;
+            end += bytes.len() as u64;
+            StoredChunk { part: Some(Part { range: start..end, checksum: checksum(bytes) }), ..pack.clone() }
+        });
+        Ok(parts.collect())
+    }
+
+    /// Returns once the chunk is here, and has been read back.
+    pub fn add_chunk(&self, bytes: Bytes) -> anyhow::Result<StoredChunk> {
+        let stored = StoredChunk { checksum: checksum(&bytes), bytes: bytes.len() as u64, part: None };
+        self.write_unless_sound("chunks", &stored.checksum, bytes, WRITES_MAX)?;
+        Ok(stored)
+    }
+
+    pub(crate) fn write_unless_sound(
+        &self,
+        folder: &str,
+        name: &str,
+        bytes: Bytes,
+        writes_max: usize,
+    ) -> anyhow::Result<()> {
+        let (path, expected) = (format!("{folder}/{name}"), checksum(&bytes));
+        let draft =
+            format!("{folder}/{DRAFT}{}-{name}", checksum(&RandomState::new().hash_one(()).to_le_bytes()));
+        let (mut found, mut was_damaged) = (self.get(&path, &expected), false);
+        for _ in 0..writes_max {
+            let Err(error) = &found else { break };
+            was_damaged |= error.is::<Damaged>();
+            // A bucket cannot rename, and may keep all that it is told to delete. A new chunk is in no manifest yet.
+            let target = if is_missing(error) && self.folder.is_none() && folder != "manifests" {
+                &path
+            } else {
+                &draft
+            };
+            self.put(target, bytes.clone())?;
+            tessera_failpoints::failpoint("backup-after-write");
+            found = self.get(target, &expected);
+            if *target == draft {
+                found =
+                    found.and_then(|_| self.rename(&draft, &path)).and_then(|()| self.get(&path, &expected));
+                // It may be gone. If it stays, pruning takes it.
+                let _ = self.delete(&draft);
+            }
+        }
+        if found.is_err() && was_damaged && folder == "chunks" {
+            // The next backup would otherwise take the chunk for sound by its size. The first error says more than this one's.
+            let _ = self.put(&draft, Bytes::new());
+        }
+        ensure!(found? == bytes, "{path} of the backup has other content with the same checksum");
+        // Another backup may have just named it, and not yet synced that.
+        self.sync(folder)
+    }
+
+    /// In a bucket the draft stays.
+    fn rename(&self, draft: &str, path: &str) -> anyhow::Result<()> {
+        let renamed = match &self.folder {
+            Some(root) => std::fs::rename(root.join(draft), root.join(path)).map_err(anyhow::Error::from),
+            None => RUNTIME.block_on(self.store.copy(&draft.into(), &path.into())).map_err(Into::into),
+        };
+        renamed.with_context(|| format!("cannot write {path} of the backup"))
+    }
+
+    pub(crate) fn list(&self, folder: &str) -> anyhow::Result<HashMap<String, u64>> {
+        let files = self.store.list(Some(&folder.into()));
+        let files = files.try_filter(|file| std::future::ready(file.location.parts().count() == 2));
+        let sizes = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
+        RUNTIME.block_on(sizes.try_collect()).with_context(|| format!("cannot list the backup's {folder}"))
+    }
+
+    pub(crate) fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
+        self.get_part(path, expected_checksum, None)
+    }
+
+    fn get_part(
+        &self,
+        path: &str,
+        expected_checksum: &str,
+        range: Option<Range<u64>>,
+    ) -> anyhow::Result<Bytes> {
+        let bytes = self.read(path, range)?;
+        ensure!(checksum(&bytes) == expected_checksum, Damaged(path.to_owned()));
+        Ok(bytes)
+    }
+
+    pub(crate) fn read(&self, path: &str, range: Option<Range<u64>>) -> anyhow::Result<Bytes> {
+        if let Some(Ok(file)) = self.folder.as_ref().map(|folder| disk::open(&folder.join(path))) {
+            disk::forget_cached(&file);
+        }
+        let options = GetOptions::new().with_range(range);
+        let read =
+            RUNTIME.block_on(async { self.store.get_opts(&path.into(), options).await?.bytes().await });
+        read.with_context(|| format!("cannot read {path} of the backup"))
+    }
+
+    pub(crate) fn delete(&self, path: &str) -> anyhow::Result<()> {
+        let deleted = RUNTIME.block_on(self.store.delete(&path.into()));
+        deleted.with_context(|| format!("cannot delete {path} of the backup"))
+    }
+
+    /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.
+    pub(crate) fn sync(&self, folder: &str) -> anyhow::Result<()> {
+        let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
+        let synced = path.map_or(Ok(()), |path| disk::sync_folder(&path));
+        synced.with_context(|| format!("cannot sync the backup's {folder}"))
+    }
+
+    /// The store would leave the rights of the folder for `path` to the umask.
+    fn make_folder(&self, path: &str) -> std::io::Result<()> {
+        let (Some(root), Some((name, _))) = (&self.folder, path.split_once('/')) else { return Ok(()) };
+        if !root.join(name).exists() {
+            DirBuilder::new().recursive(true).mode(0o770).create(root.join(name))?;
+            disk::sync_folder(root)?;
+        }
+        Ok(())
+    }
+
+    fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
+        self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
+        let store = self.for_long_writes.as_ref().filter(|_| bytes.len() > bucket::SHORT_WRITE_BYTES_MAX);
+        let written = RUNTIME.block_on(store.unwrap_or(&self.store).put(&path.into(), bytes.into()));
+        written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
+    }
+}
+
+fn directory(path: &std::path::Path, create: bool) -> anyhow::Result<Box<dyn ObjectStore>> {
+    if create {
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        for parent in path.canonicalize()?.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
+        }
+    }
+    Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+}
+
+pub(crate) fn checksum(bytes: &[u8]) -> String {
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}
+
+pub(crate) fn checksum_in(backup: &str) -> &str {
+    backup.rsplit('-').next().unwrap_or(backup)
+}
+
+/// The name that this file was to get, if it is a draft.
+pub(crate) fn drafted_name(file: &str) -> Option<&str> {
+    let (random, name) = file.strip_prefix(DRAFT)?.split_once('-')?;
+    (is_checksum(random) && has_checksum(name)).then_some(name)
+}
+
+/// Whether this is named as a chunk or a manifest is.
+pub(crate) fn has_checksum(file: &str) -> bool {
+    let manifest = file.strip_suffix(".json").filter(|name| Place::of(name).is_some());
+    is_checksum(manifest.map_or(file, checksum_in))
+}
+
+pub(crate) fn is_missing(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
+}
+
+pub(crate) fn is_checksum(text: &str) -> bool {
+    text.len() == 32 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+#[test]
+fn a_chunk_is_not_taken_for_another_with_its_checksum() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::open(folder.path().to_str().unwrap(), true).unwrap();
+    let texts = tessera_testkit::collisions::colliding_iris(2, 0);
+    let is_added = |text: usize| archive.add_chunk(texts[text].clone().into()).is_ok();
+    assert_eq!([0, 1, 0].map(is_added), [true, false, true]);
+}

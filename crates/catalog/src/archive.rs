@@ -1,0 +1,114 @@
+//! How far the cluster's archive has come. Its place is a standing setting under the cluster's number, so a cluster that is
+//! restored from it does not write there.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_api::SettingKind;
+
+use crate::{Catalog, Refusal};
+
+/// What the leader has last said of the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveState {
+    /// A folder or a bucket.
+    pub place: String,
+    /// The voters were restarted, perhaps on old disks, and no client is answered until the archive has been compared.
+    pub is_awaited: bool,
+    /// The name of the last backup.
+    pub backup: Option<String>,
+    /// The latest version that it has.
+    pub version: u64,
+    /// Since when it has lacked something.
+    pub behind_since_ms: Option<u64>,
+    /// Why the last try failed, if it did.
+    pub error: Option<String>,
+    /// It has nothing from before the purge of this version.
+    pub erased: u64,
+    /// How many [late writes](ArchiveNote::LateWrite) there have been.
+    pub late_writes: u64,
+}
+
+/// A change to that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `ArchiveState`")]
+pub enum ArchiveNote {
+    /// It has been compared, or cannot be read.
+    GoOn,
+    /// It lacks something.
+    Behind { since_ms: u64, error: Option<String> },
+    /// A backup is complete.
+    Written { backup: Option<String>, version: u64, behind_since_ms: Option<u64> },
+    /// All from before a purge has been deleted. That counts unless another late write has come meanwhile.
+    Erased { version: u64, late_writes: u64 },
+    /// A node may have written a chunk after the purge that has erased it.
+    LateWrite,
+}
+
+impl ArchiveState {
+    /// The state after a note.
+    #[must_use]
+    pub fn after(&self, note: &ArchiveNote) -> Self {
+        let same = self.clone();
+        match note.clone() {
+            ArchiveNote::GoOn => Self { is_awaited: false, ..same },
+            ArchiveNote::Behind { since_ms, error } => {
+                Self { behind_since_ms: self.behind_since_ms.or(Some(since_ms)), error, ..same }
+            }
+            ArchiveNote::Written { backup, version, behind_since_ms } => {
+                Self { backup, version, behind_since_ms, error: None, ..same }
+            }
+            ArchiveNote::Erased { version, late_writes } if late_writes == self.late_writes => {
+                Self { erased: version, ..same }
+            }
+            ArchiveNote::Erased { .. } => same,
+            ArchiveNote::LateWrite => Self { erased: 0, late_writes: self.late_writes + 1, ..same },
+        }
+    }
+}
+
+impl Catalog {
+    /// Whether backups of the two catalogs would be alike. It costs little if one has come from the other.
+    pub fn has_same_history(&self, other: &Self) -> bool {
+        self.batches == other.batches
+            && self.main.versions == other.main.versions
+            && self.main.rules == other.main.rules
+            && self.ledger == other.ledger
+            && self.settings == other.settings
+            && self.lost == other.lost
+            && (self.shapes.number, self.drafts_ended) == (other.shapes.number, other.drafts_ended)
+            && other.draft_records_since(self).is_empty()
+    }
+
+    /// The archive, if it may still have what the purge of `version` has erased.
+    pub fn unerased_archive(&self, version: u64) -> Option<&ArchiveState> {
+        self.archive.as_deref().filter(|state| state.erased < version)
+    }
+
+    pub(crate) fn awaited_archive(&self) -> Option<&ArchiveState> {
+        self.archive.as_deref().filter(|state| state.is_awaited)
+    }
+
+    pub(crate) fn await_archive(&mut self) {
+        self.archive.iter_mut().for_each(|state| Arc::make_mut(state).is_awaited = true);
+    }
+
+    pub(crate) fn follow_archive(&mut self) {
+        let place = self.setting(SettingKind::Archive, &self.cluster.to_string());
+        if place != self.archive.as_ref().map(|state| state.place.as_str()) {
+            self.archive =
+                place.map(|it| Arc::new(ArchiveState { place: it.to_owned(), ..ArchiveState::default() }));
+        }
+    }
+
+    pub(crate) fn note_archive(&mut self, place: &str, term: u64, note: &ArchiveNote) -> Result<(), Refusal> {
+        let is_current = term == self.term || *note == ArchiveNote::LateWrite;
+        let state = self
+            .archive
+            .as_mut()
+            .filter(|state| is_current && state.place == place)
+            .ok_or(Refusal::Superseded)?;
+        *state = Arc::new(state.after(note));
+        Ok(())
+    }
+}
