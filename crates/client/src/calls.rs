@@ -13,7 +13,7 @@ use tessera_api::{
     TURN_HEADER, Version, Withdrawal, Written,
 };
 
-use crate::retry::Failure;
+use crate::retry::{Failure, Leaving};
 use crate::{Client, Error, Stream};
 
 /// How often a waiting client hears how far a run has come. It hears of the end at once.
@@ -340,7 +340,7 @@ impl Client {
                 }
                 Ok::<_, Failure>(self.send(request).await?.bytes().await?)
             };
-            self.runtime.block_on(self.while_alive(node, exchange))?
+            self.runtime.block_on(self.while_alive(node, Leaving::of(&method, path), exchange))?
         })
     }
 
@@ -362,7 +362,11 @@ impl Client {
     ) -> Result<Stream<'_>, Error> {
         self.retrying(self.preferred.load(Relaxed), |node| {
             let request = prepare(self.request(node, method.clone(), path));
-            let response = self.runtime.block_on(self.while_alive(node, self.send(request)))??;
+            let response = self.runtime.block_on(self.while_alive(
+                node,
+                Leaving::of(&method, path),
+                self.send(request),
+            ))??;
             Stream::start(self, node, response)
         })
     }

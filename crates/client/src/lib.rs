@@ -152,13 +152,8 @@ impl Client {
         if let Some(draft) = self.draft().filter(|_| takes_a_draft) {
             url.query_pairs_mut().append_pair("draft", draft);
         }
-        // An upload or update names its batch, so it may come late, and a node may well keep it waiting.
-        let is_change = match path {
-            ["admin", "restore", _, _] => false,
-            ["admin" | "runs" | "drafts", ..] => !method.is_safe(),
-            _ => method == Method::DELETE,
-        };
-        let request = if is_change { &self.http_in_time } else { &self.http }.request(method, url);
+        let request =
+            if may_come_late(&method, path) { &self.http } else { &self.http_in_time }.request(method, url);
         match &self.settings.token {
             Some(token) => request.bearer_auth(token.trim()),
             None => request,
@@ -167,6 +162,15 @@ impl Client {
 
     fn avoid(&self, node: usize) {
         let _ = self.preferred.compare_exchange(node, (node + 1) % self.nodes.len(), Relaxed, Relaxed);
+    }
+}
+
+/// An upload or update names its batch, so it may come late, and a node may well keep it waiting.
+fn may_come_late(method: &Method, path: &[&str]) -> bool {
+    match path {
+        ["admin", "restore", _, _] => true,
+        ["admin" | "runs" | "drafts", ..] => method.is_safe(),
+        _ => method != Method::DELETE,
     }
 }
 

@@ -1,14 +1,17 @@
 //! Tries a call on one node after another until one gives a final answer.
 //!
 //! No request has a time limit, since an upload or a query may rightly take hours. Instead a node that
-//! is silent is asked whether it is alive, and given up on only if it does not say so.
+//! is silent is asked whether it is alive, and given up on only if it does not say so. If another node does
+//! say so meanwhile, the silent one is waited for only as long as the request has already taken.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures::future::select_ok;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Response};
 use tessera_api::Problem;
+use tokio::time::sleep;
 
 use crate::error::root_cause;
 use crate::{Client, Error};
@@ -19,6 +22,25 @@ const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(250);
 /// A request that kills the node that takes it must not be carried to all. One death is more likely chance.
 const DEATHS_MAX: usize = 2;
+
+const OTHERS_PROBED: usize = 2;
+/// A node is left early only if it takes this many times as long as another to say that it is alive.
+const OUTRUN_BY: u32 = 8;
+
+/// When a silent node may be left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Leaving {
+    /// As soon as another is seen to be much quicker.
+    Early,
+    /// Only after its full time: the request cannot be repeated elsewhere, or must first have stopped being sent.
+    Late,
+}
+
+impl Leaving {
+    pub(crate) fn of(method: &Method, path: &[&str]) -> Self {
+        if crate::may_come_late(method, path) { Self::Early } else { Self::Late }
+    }
+}
 
 /// Why one try failed.
 #[derive(Debug, thiserror::Error)]
@@ -86,23 +108,32 @@ impl Client {
     }
 
     fn is_dead(&self, node: usize) -> bool {
-        let probe = self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence);
-        self.runtime.block_on(async { probe.send().await }).is_err()
+        self.runtime.block_on(self.probe(node)).is_err()
+    }
+
+    async fn probe(&self, node: usize) -> reqwest::Result<Response> {
+        self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence).send().await
     }
 
     /// The outcome of `work`, unless `node` shows no sign of life first.
     pub(crate) async fn while_alive<T>(
         &self,
         node: usize,
+        leaving: Leaving,
         work: impl Future<Output = T>,
     ) -> Result<T, Failure> {
-        let silence = self.settings.silence;
+        let (silence, started) = (self.settings.silence, Instant::now());
         let death = async {
             loop {
-                tokio::time::sleep(silence / 5).await;
-                let probe = self.request(node, Method::GET, &["healthz"]).timeout(silence).send().await;
-                // A refused probe proves nothing: a node that is stopping still finishes what it has begun.
-                if probe.is_err_and(|error| error.is_timeout()) {
+                sleep(started.elapsed().clamp(silence / 25, silence / 5)).await;
+                let patience = started.elapsed().max(silence / 10);
+                let is_silent = tokio::select! {
+                    biased;
+                    // A refused probe proves nothing: a node that is stopping still finishes what it has begun.
+                    probe = self.probe(node) => probe.is_err_and(|error| error.is_timeout()),
+                    true = self.is_outrun(node, patience), if leaving == Leaving::Early => true,
+                };
+                if is_silent {
                     return Failure::passing("it has stopped answering");
                 }
             }
@@ -112,6 +143,17 @@ impl Client {
             outcome = work => Ok(outcome),
             failure = death => Err(failure),
         }
+    }
+
+    /// Returns true once `node` has had its time, and several times as much as another node took. If all are slow, the link is to blame.
+    async fn is_outrun(&self, node: usize, patience: Duration) -> bool {
+        sleep(patience).await;
+        let (others, asked) =
+            ((1..self.nodes.len()).map(|step| (node + step) % self.nodes.len()), Instant::now());
+        let probes = Vec::from_iter(others.take(OTHERS_PROBED).map(|other| Box::pin(self.probe(other))));
+        let has_answered = !probes.is_empty() && select_ok(probes).await.is_ok();
+        sleep((OUTRUN_BY * asked.elapsed()).saturating_sub(patience)).await;
+        has_answered
     }
 
     /// Sends `request`, and gives the response only if it says success.

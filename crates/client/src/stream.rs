@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use reqwest::Response;
 
 use crate::Client;
-use crate::retry::Failure;
+use crate::retry::{Failure, Leaving};
 
 /// The body of an answer. It ends only if it is whole; otherwise reading fails, and goes on failing,
 /// with [`io::ErrorKind::ConnectionAborted`].
@@ -41,11 +41,11 @@ impl<'a> Stream<'a> {
     /// More bytes, or none at the end.
     fn receive(&mut self) -> Result<Bytes, Failure> {
         loop {
-            match self
-                .client
-                .runtime
-                .block_on(self.client.while_alive(self.node, self.response.chunk()))??
-            {
+            match self.client.runtime.block_on(self.client.while_alive(
+                self.node,
+                Leaving::Late,
+                self.response.chunk(),
+            ))?? {
                 Some(bytes) if bytes.is_empty() => {}
                 bytes => return Ok(bytes.unwrap_or_default()),
             }

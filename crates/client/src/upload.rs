@@ -11,7 +11,7 @@ use tessera_api::{Batch, RestoredChange};
 use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
-use crate::retry::Failure;
+use crate::retry::{Failure, Leaving};
 use crate::{Client, Error};
 
 /// How hard text is compressed on its way: fast enough to keep ahead of a network.
@@ -234,7 +234,7 @@ impl Client {
             std::thread::scope(|scope| {
                 let answer = scope.spawn(move || {
                     let _closes_when_answered = answered;
-                    self.runtime.block_on(self.while_alive(node, exchange))?
+                    self.runtime.block_on(self.while_alive(node, Leaving::Early, exchange))?
                 });
                 let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false };
                 let written = writer.write_whole(&mut content);

@@ -106,6 +106,26 @@ fn a_call_moves_on_from_a_node_that_fails() {
 }
 
 #[test]
+fn a_paused_node_is_left_early_but_only_for_a_quicker_one() {
+    let silence = Duration::from_secs(20);
+    let version_from = |urls: [String; 2]| {
+        let client = Client::new(Settings { token: Some("token".into()), silence, ..Settings::new(urls) });
+        client.unwrap().batch("b").unwrap().unwrap().version
+    };
+    let started = Instant::now();
+    assert_eq!(version_from([paused(), live_node(|socket| answer(socket, 200, BATCH))]), 7);
+    assert!(started.elapsed() < silence);
+
+    let slow = |status| {
+        node(move |socket| {
+            std::thread::sleep(silence / 4);
+            answer(socket, status, BATCH);
+        })
+    };
+    assert_eq!(version_from([slow(200), slow(400)]), 7);
+}
+
+#[test]
 fn a_request_that_two_nodes_died_of_goes_to_no_third() {
     let urls = [node(|_| {}), node(|_| {}), node(|socket| answer(socket, 201, BATCH))];
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
