@@ -53,6 +53,8 @@ pub struct HeartbeatReply {
     pub reach: Reach,
     /// Its disk hangs or takes no writes, so it is to be taken for dead.
     pub disk_fails: bool,
+    /// It has been told to stop, so it should not be made the leader.
+    pub is_leaving: bool,
     /// It gets the log from another node.
     pub is_relayed: bool,
     pub fitness: Fitness,

@@ -17,7 +17,7 @@
 //! 3. `state`, which is all that a node's tasks share, `calls` between nodes, and `seeds`, which say what cluster it is of.
 //! 4. `instances` starts and stops instances, `commit` asks the leader to write or read, and `majority` reads without the leader.
 //! 5. `history`, `afresh`, and `handle`, which has the public ways to propose and read.
-//! 6. The tasks: `ping`, `member`, `leader`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
+//! 6. The tasks: `ping`, `member`, `leader`, `succession`, `relay`, `recovery`, `slow`, `scrub` and `jobs`. `start` spawns them.
 //!
 //! Async code is compiled in the crate that polls it. So the main entry points return boxed futures, which
 //! spares their callers compiling this crate and openraft again.
@@ -51,6 +51,7 @@ mod seeds;
 mod slow;
 mod start;
 mod state;
+mod succession;
 mod system;
 mod turns;
 
@@ -61,4 +62,5 @@ pub use error::Error;
 pub use handle::Status;
 pub use jobs::OpenJob;
 pub use state::Consensus;
+pub use system::now_ms;
 pub use turns::{HasLeft, Turn, for_client, in_turn, this_client};

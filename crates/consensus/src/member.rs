@@ -41,6 +41,7 @@ impl Request for Heartbeat {
             instance: instance.map(|instance| instance.id),
             reach,
             disk_fails: node.disk_fails(),
+            is_leaving: node.is_leaving(),
             is_relayed: node.is_relayed(),
             fitness: *node.0.fitness.lock(),
         })
@@ -108,7 +109,7 @@ impl Consensus {
         // One that reaches the leader only with small calls would be called down again at once.
         let is_in_touch = self.recent_leader().is_some_and(|leader| self.reach_of(&leader) == Reach::Leader);
         match self.holder() {
-            _ if self.disk_fails() => Ok(()),
+            _ if self.disk_fails() || self.is_leaving() => Ok(()),
             None if self.0.leader.borrow().is_some() => self.join().await,
             Some(holder) if !self.local().is_up(holder.node) && !self.local().may_be_up(holder.node) => {
                 let catalog = self.local();

@@ -63,6 +63,7 @@ impl Consensus {
             is_confirmed: Default::default(),
             has_joined: Default::default(),
             has_given_way: Default::default(),
+            is_leaving: Default::default(),
             restart_for: Default::default(),
             other_leader: Default::default(),
             identity: identity.into(),
@@ -107,12 +108,14 @@ impl Consensus {
         tasks.spawn(node.clone().follow_relay());
         tasks.spawn(node.clone().watch_for_stalls());
         tasks.spawn(node.clone().measure_link());
+        tasks.spawn(node.clone().measure_loss());
         tasks.spawn(node.clone().take_part());
         tasks.spawn(node.clone().keep_tidying());
         tasks.spawn(node.clone().keep_history());
         tasks.spawn(node.clone().keep_scrubbing());
         tasks.spawn(node.clone().close_dropped_jobs());
         tasks.spawn(node.clone().lead_when_elected());
+        tasks.spawn(node.clone().stand_when_leader_is_silent());
         *node.0.tasks.lock() = tasks;
         Ok(node)
     }
@@ -146,7 +149,7 @@ impl Consensus {
         });
     }
 
-    /// Stops taking part. To the others this looks like a crash.
+    /// Stops taking part. Unless it has [signed off](Self::sign_off), this looks like a crash to the others.
     pub async fn shutdown(&self) {
         let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
         tasks.shutdown().await;

@@ -59,6 +59,8 @@ pub(crate) struct Shared {
     pub has_joined: AtomicBool,
     /// Whether this process has left its group for good, since the history has forked.
     pub has_given_way: AtomicBool,
+    /// Whether it has been told to stop.
+    pub is_leaving: AtomicBool,
     /// The leader whose group only a [new process](crate::afresh) can join.
     pub restart_for: watch::Sender<Option<Leader>>,
     /// A leader of this cluster whose group this node cannot join, and who may lack some of its history.

@@ -1,8 +1,13 @@
-//! Random numbers and blocking work.
+//! Random numbers, the time of day and blocking work.
 
 /// From the operating system, so that it differs between two starts from the same disk.
 pub fn random() -> u64 {
     getrandom::u64().expect("the operating system has random numbers")
+}
+
+/// Unix time. No promise depends on it.
+pub fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<T> {

@@ -4,7 +4,6 @@
 //! The crates `ingest`, `run` and `read` each get the [`Node`], and know nothing of each other or of HTTP.
 
 mod allowed_service;
-mod clock;
 mod config;
 pub mod counters;
 pub mod data_directory;
@@ -17,10 +16,10 @@ mod node;
 pub mod priority;
 
 pub use allowed_service::AllowedService;
-pub use clock::now_ms;
 pub use config::{Config, OpenId, TlsFiles};
 pub use error::{Error, shortened};
 pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};
 pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, held_memory_bytes, peak_memory_bytes};
 pub use node::Node;
+pub use tessera_consensus::now_ms;

@@ -1,6 +1,6 @@
 //! Puts the parts of a node together, starts them, and stops them.
 //!
-//! An orderly stop is only a courtesy to clients. Nothing is saved on the way out, so there is
+//! An orderly stop is only a courtesy to clients and to the other nodes. Nothing is saved on the way out, so there is
 //! one way to start, and it is the one that follows a crash.
 
 use std::time::Duration;
@@ -78,9 +78,11 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     }
     tracing::info!("stopping");
     closing.cancel();
-    if tokio::time::timeout(GRACE_PERIOD, server).await.is_err() {
+    let (answered, ()) = tokio::join!(tokio::time::timeout(GRACE_PERIOD, server), node.consensus.hand_over());
+    if answered.is_err() {
         tracing::warn!("breaking off the requests that are still under way");
     }
+    node.consensus.sign_off().await;
     node.stopped.cancel();
     node.consensus.shutdown().await;
     if let Err(error) = node.consensus.fold_log().await {

@@ -4,6 +4,7 @@
 mod backups;
 mod copysets;
 mod partners;
+mod patience;
 mod placement;
 mod primaries;
 mod repair;
@@ -13,6 +14,7 @@ mod speeds;
 mod voters;
 
 pub use copysets::chunk_holders;
+pub use patience::{SILENCE_MAX, is_given_up};
 pub(crate) use placement::place_with_the_files;
 pub use placement::{next_attempt, place, rebalance};
 pub use repair::{Repair, Watch, spare_on_leaving};

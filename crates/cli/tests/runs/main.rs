@@ -21,6 +21,7 @@ mod random_rules;
 mod resident;
 mod stopping;
 mod stray_sectors;
+mod succession;
 mod upkeep;
 
 use std::collections::BTreeSet;

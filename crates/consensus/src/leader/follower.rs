@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command, Health, Holder, NodeId};
+use tessera_catalog::{Catalog, Command, Health, Holder, NodeId, policy};
 use tessera_peer::PeerError;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,6 +17,7 @@ use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
 use crate::slow::verdict::verdict;
+use crate::system::now_ms;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// These two limit the time without progress.
@@ -26,9 +27,9 @@ const REPLICA_TIME_MAX: Duration = Duration::from_secs(15);
 /// Silence is counted in ticks that the leader has lived through, so time in which the leader itself was
 /// paused or starved is not held against anyone.
 const TICK: Duration = Duration::from_millis(100);
-const TICKS_UNTIL_DOWN: u32 = 30;
+const TICKS_UNTIL_DOWN: u32 = (policy::SILENCE_MAX.1.as_millis() / TICK.as_millis()) as u32;
 /// The leader before had been silent for about so long when the election began.
-const TICKS_OF_ELECTION: u32 = 20;
+const TICKS_OF_ELECTION: u32 = 8;
 
 /// A host that has had two machine names for this long is taken for two machines.
 const RENAMING_TIME_MAX: Duration = Duration::from_secs(600);
@@ -136,7 +137,7 @@ impl LeaderState {
             }
             let ticks = silence.fetch_add(1, Relaxed);
             let health = match catalog.nodes[&node].health {
-                Health::Up if ticks >= TICKS_UNTIL_DOWN => Health::Down,
+                Health::Up if policy::is_given_up(&catalog, node, TICK * ticks, now_ms()) => Health::Down,
                 Health::Down
                     if TICK * ticks.saturating_sub(TICKS_UNTIL_DOWN) > self.node.0.config.gone_after =>
                 {

@@ -53,7 +53,9 @@ impl LeaderState {
             let stay = lately.map_or(STAY_MIN, |(_, stay)| STAY_MAX.min(3 * stay));
             *self.node.0.handed_over.lock() = Some((Instant::now(), stay));
             self.instance.raft.trigger().transfer_leader(successor).await.map_err(Error::unavailable)?;
-            return Err(Error::unavailable("the leader is unfit, and hands over"));
+            tracing::info!("handing over the lead");
+            sleep(RETRY_PAUSE).await;
+            return Ok(());
         }
 
         let instance_for = async |node: &NodeId| match (current.get(node), replies.get(node)) {
@@ -106,7 +108,7 @@ impl LeaderState {
         failure.map_or(Ok(()), Err)
     }
 
-    /// Who should lead instead, if this node is slow, its disk fails, or too many cannot call it.
+    /// Who should lead instead, if this node is slow or stopping, its disk fails, or too many cannot call it.
     fn successor(&self, catalog: &Catalog, voters: &BTreeMap<NodeId, InstanceId>) -> Option<InstanceId> {
         let replies = self.latest_replies.lock().clone();
         let others = voters.iter().filter(|(_, instance)| **instance != self.instance.id);
@@ -114,7 +116,10 @@ impl LeaderState {
             Some((node, replies.get(node).filter(|it| it.instance == Some(*instance))?))
         });
         let cut_off = others.clone().filter(|(_, reply)| reply.reach != Reach::Leader).count();
-        let is_unfit = 2 * cut_off > voters.len() || self.node.is_slow() || self.node.disk_fails();
+        let is_unfit = 2 * cut_off > voters.len()
+            || self.node.is_slow()
+            || self.node.disk_fails()
+            || self.node.is_leaving();
 
         let machines_that_reach = |reach: Reach| {
             let nodes =
@@ -132,7 +137,10 @@ impl LeaderState {
 
         let slow = self.node.slow_nodes();
         let fit = others.filter(|(node, reply)| {
-            (is_unfit || (is_in_the_way && is_new(node))) && !slow.contains(node) && !reply.disk_fails
+            (is_unfit || (is_in_the_way && is_new(node)))
+                && !slow.contains(node)
+                && !reply.disk_fails
+                && !reply.is_leaving
         });
         if is_unfit {
             return fit.max_by_key(|(_, reply)| reply.position)?.1.instance;

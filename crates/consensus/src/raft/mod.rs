@@ -88,13 +88,16 @@ impl Instance {
     }
 }
 
+/// For so long after a follower has heard from the leader, it votes for no other.
+pub const LEASE_MS: u64 = 800;
+
 fn config() -> Arc<openraft::Config> {
     // A follower waits for the leader's lease, which is the longest timeout, and then for a timeout:
-    // an election starts after 1.8 to 2.4 s of silence.
+    // an election starts after 1.3 to 1.6 s of silence, unless one is called sooner.
     let config = openraft::Config {
         heartbeat_interval: 150,
-        election_timeout_min: 600,
-        election_timeout_max: 1200,
+        election_timeout_min: 500,
+        election_timeout_max: LEASE_MS,
         // Between them, these keep a node that can only send, or only receive, from blocking the others.
         enable_pre_vote: Some(true),
         quorum_loss_probe_interval: Some(2400),

@@ -5,5 +5,6 @@
 //! verdict costs only speed.
 
 pub mod link;
+mod loss;
 mod stalls;
 pub mod verdict;

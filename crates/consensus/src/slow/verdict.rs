@@ -15,6 +15,11 @@ pub const LATE_SECONDS: (f32, f32) = (0.25, 0.025);
 /// Links that move more than this are all alike.
 const AMPLE_BYTES_PER_SECOND: f32 = 50e6;
 
+/// A link is lossy if this share of its segments is sent again. It returns below the second.
+const RESENT_SHARES: (f32, f32) = (0.01, 0.005);
+/// And that must be so many times the typical share, which includes what the others lose on their way to it.
+const RESENT_RATIO: f32 = 2.0;
+
 /// What echoes have shown of a link.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LinkSpeed {
@@ -57,6 +62,21 @@ pub struct Fitness {
     pub is_stalling: bool,
     /// The best of its last few echoes, and the very last.
     pub link: Option<[LinkSpeed; 2]>,
+    /// The share of its machine's TCP segments that it has lately had to send again.
+    pub resent_share: Option<f32>,
+}
+
+/// The node that loses the most packets, if that is many more than others do. A link that is merely full loses some too, but none of its echoes is quick.
+fn lossy_node(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> Option<NodeId> {
+    let mut shares = Vec::from_iter(nodes.iter().filter_map(|(node, it)| Some((it.resent_share?, *node))));
+    shares.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let ((worst, node), (typical, _)) = (*shares.last()?, shares[shares.len() / 2]);
+    let is_above = |least: f32| worst > least.max(RESENT_RATIO * typical);
+    if before.contains(&node) {
+        return is_above(RESENT_SHARES.1).then_some(node);
+    }
+    let has_no_queue = nodes[&node].link?[0].echo_seconds <= LATE_SECONDS.1;
+    (has_no_queue && is_above(RESENT_SHARES.0)).then_some(node)
 }
 
 /// The slow nodes, given those that were slow `before`. None, unless they are a minority.
@@ -71,7 +91,8 @@ pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> 
         });
     }
     links.sort_by_key(|(node, _)| !before.contains(node));
-    let slow_links = links.iter().take(nodes.len().div_ceil(NODES_PER_SLOW_LINK)).map(|(node, _)| *node);
+    let slow_links = links.iter().map(|(node, _)| *node).chain(lossy_node(nodes, before));
+    let slow_links = slow_links.take(nodes.len().div_ceil(NODES_PER_SLOW_LINK));
     let stalling = nodes.iter().filter(|(_, fitness)| fitness.is_stalling).map(|(node, _)| *node);
     let slow: BTreeSet<_> = stalling.chain(slow_links).collect();
     if 2 * slow.len() < nodes.len() { slow } else { BTreeSet::new() }
@@ -100,9 +121,33 @@ fn only_a_link_that_is_slow_in_itself_counts() {
             echo_seconds: ms as f32 / 1e3,
             bytes_per_second: megabytes * 1e6,
         };
-        let fitness = |echoes: [_; 2]| Fitness { is_stalling: false, link: Some(echoes.map(link)) };
+        let fitness = |echoes: [_; 2]| Fitness { link: Some(echoes.map(link)), ..Fitness::default() };
         let nodes = (0..50).map(|node| (NodeId(node), fitness(if node < count { [odd; 2] } else { most })));
         let before = (0..count).map(NodeId).filter(|_| were_slow).collect();
         assert_eq!(verdict(&nodes.collect(), &before), (0..expected).map(NodeId).collect(), "{case}");
+    }
+}
+
+#[test]
+fn a_link_that_loses_packets_counts_although_its_best_echo_is_quick() {
+    // (case, the percentage that most send again, that of the odd one, its best echo in milliseconds, whether it was slow, whether it is)
+    let cases = [
+        ("a leader that loses 2%", 0.7, 2.7, 2, false, true),
+        ("a little loss", 0.0, 0.7, 2, false, false),
+        ("it has yet to recover", 0.0, 0.7, 2, true, true),
+        ("recovery", 0.0, 0.3, 2, true, false),
+        ("all links lose some", 2.0, 2.7, 2, false, false),
+        ("a full link", 0.2, 2.7, 100, false, false),
+    ];
+    for (case, most, odd, echo_ms, was_slow, is_slow) in cases {
+        let fitness = |percent: f32, ms: u8| Fitness {
+            is_stalling: false,
+            link: Some([LinkSpeed { echo_seconds: f32::from(ms) / 1e3, bytes_per_second: 60e6 }; 2]),
+            resent_share: Some(percent / 100.0),
+        };
+        let nodes =
+            (1..6).map(|node| (NodeId(node), fitness(most, 2))).chain([(NodeId(0), fitness(odd, echo_ms))]);
+        let slow = |is: bool| BTreeSet::from_iter(is.then_some(NodeId(0)));
+        assert_eq!(verdict(&nodes.collect(), &slow(was_slow)), slow(is_slow), "{case}");
     }
 }
