@@ -2,7 +2,7 @@
 //!
 //! Each query starts as a look-up. One that its plan or its cost so far shows to be heavy gives that place back, and waits for one of a few heavy
 //! ones. Its requests then also queue apart at the owners, where they get at most half of the cores, and those at the priority of a run. Its tasks may have
-//! every core, at that priority too. The places of look-ups, heavy queries and tasks are [shared fairly](crate::gate) among the tokens.
+//! every core, at that priority too. The places of look-ups, heavy queries, tasks, exports and proofs are [shared fairly](crate::gate) among the tokens.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +21,8 @@ const LOOK_UPS_MAX: usize = 128;
 const LOOK_UP_BYTES: usize = 4 << 20;
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
-/// So once one of them finds no place, its sender has few look-ups at once for this long, if others have sent any as lately.
-const RESTRAINT: Duration = Duration::from_secs(3);
+/// So a sender has no more look-ups at once than would cost this much for each worker, going by its latest ones.
+const LOOK_UP_BUDGET: Duration = Duration::from_millis(125);
 const EXPORTS_MAX: usize = 8;
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 /// After this, a task goes back to its query, which may have another place for it.
@@ -46,11 +46,12 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
-    restrained_look_ups: usize,
     heavy_queries: Gate,
     tasks: Gate,
-    exports: Arc<Semaphore>,
+    exports: Gate,
     export_threads: Arc<Semaphore>,
+    /// For a sender's first export, if others have all the threads.
+    spare_export_thread: Arc<Semaphore>,
     /// In KiB.
     large_proofs: Arc<Semaphore>,
     large_proofs_max: usize,
@@ -73,11 +74,12 @@ impl Admission {
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
         let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
         Self {
-            look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX),
-            restrained_look_ups: config.workers.div_ceil(2),
+            look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX)
+                .with_budget(LOOK_UP_BUDGET * config.workers as u32),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
             tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
-            exports: semaphore(EXPORTS_MAX),
+            exports: Gate::new(EXPORTS_MAX, usize::MAX),
+            spare_export_thread: semaphore(1),
             export_threads: semaphore(config.memory().export_threads() as usize),
             large_proofs: semaphore(large_proofs_max),
             large_proofs_max,
@@ -107,20 +109,20 @@ impl Admission {
         self.heavy_queries.enter(sender, patience).await.ok_or_else(|| too_many("heavy queries"))
     }
 
-    pub fn restrain(&self, sender: SenderId) {
-        if self.look_ups.has_had_others(sender, RESTRAINT) {
-            self.look_ups.restrain(sender, self.restrained_look_ups, RESTRAINT);
+    pub async fn export(&self) -> Result<Place, Error> {
+        self.exports.enter(SenderId::current(), QUEUE_TIME_MAX).await.ok_or_else(|| too_many("exports"))
+    }
+
+    /// One permit for each thread that an `export` may have: at most `wanted`, and half of those that are free.
+    pub async fn export_threads(&self, export: &Place, wanted: usize) -> Result<Permit, Error> {
+        let free = self.export_threads.available_permits();
+        if free == 0
+            && export.is_the_only_one()
+            && let Ok(spare) = self.spare_export_thread.clone().try_acquire_owned()
+        {
+            return Ok(spare);
         }
-    }
-
-    pub async fn export(&self) -> Result<Permit, Error> {
-        queue_for(&self.exports, 1, "exports").await
-    }
-
-    /// One permit for each thread that an export may have: at most `wanted`, and half of those that are free.
-    pub async fn export_threads(&self, wanted: usize) -> Result<Permit, Error> {
-        let threads = (self.export_threads.available_permits() / 2).clamp(1, wanted);
-        queue_for(&self.export_threads, threads as u32, "exports").await
+        queue_for(&self.export_threads, (free / 2).clamp(1, wanted) as u32, "exports").await
     }
 
     /// A proof may be as large as its sandbox could send, and the node holds it until its client has read it. One of more

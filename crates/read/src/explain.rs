@@ -51,7 +51,7 @@ impl Queries {
             .rules_of(catalog.version(version).ok_or_else(|| Error::unavailable(dropped(version)))?)
             .clone();
         let name = reader.name.clone();
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up(SenderId::default()).await?);
+        let (queries, permit) = (self.clone(), self.versions.admission.look_up(SenderId::current()).await?);
         let prove = spawn_blocking(move || {
             let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;
             supervisor.run(&ProofSearch { grant: supervisor.grant(), rules, fact }, Ok)

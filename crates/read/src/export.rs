@@ -54,7 +54,7 @@ impl Versions {
         let readers = readers.collect::<Result<_, _>>()?;
         let same_ids = ends.is_some_and(|[from, to]| catalog.have_same_ids(from, to));
         // Adding up many steps takes as much memory as a heavy query.
-        let place = self.admission.heavy_query(SenderId::default(), QUEUE_TIME_MAX);
+        let place = self.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX);
         let permit = if steps.is_empty() { None } else { Some(place.await?) };
         let output = self.stream(readers, move |closures, threads, out| {
             let (mut changes, _until_done) = (NetChanges::new(&steps, form, is_reversed, out)?, permit);
@@ -114,7 +114,7 @@ impl Versions {
     ) -> Result<Output, Error> {
         let node = self.node.clone();
         let permit = self.admission.export().await?;
-        let threads = self.admission.export_threads(EXPORT_THREADS).await?;
+        let threads = self.admission.export_threads(&permit, EXPORT_THREADS).await?;
         let mut keep_versions = Vec::new();
         for reader in &readers {
             keep_versions.push(reader.hold_now().await?);

@@ -2,6 +2,8 @@
 //!
 //! A sender may take half of the places that the others leave, and half of what they leave of the queue. So however much one sends, the next
 //! finds room at once. A place that comes free goes to the waiting sender who holds the fewest.
+//!
+//! A gate may also have a budget of CPU time. A sender then holds no more places than its recent work would fit into that.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -16,12 +18,31 @@ use tokio::time::timeout;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SenderId(pub u64);
 
+tokio::task_local!(static SENDER: SenderId);
+
+impl SenderId {
+    /// That of the request which this task is answering.
+    pub fn current() -> Self {
+        SENDER.try_get().unwrap_or_default()
+    }
+
+    pub fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        SENDER.scope(self, work)
+    }
+}
+
+/// A sender has this many times the budget, if no other has come for so long.
+const ALONE: (u32, Duration) = (8, Duration::from_secs(3));
+/// About so many of a sender's latest pieces of work make up its average.
+const AVERAGED: u32 = 8;
+
 pub(crate) struct Gate(Arc<Mutex<State>>);
 
 struct State {
     places: usize,
     queue_length_max: usize,
-    /// Only those who hold a place, wait for one or are restrained.
+    budget: Option<Duration>,
+    /// Only those who hold a place or wait for one.
     senders: HashMap<SenderId, Tally>,
     held: usize,
     waiting: usize,
@@ -37,8 +58,7 @@ struct Tally {
     waiting: VecDeque<(u64, oneshot::Sender<()>)>,
     /// Since when the first of those has been the first.
     first_since: Option<Instant>,
-    /// How many places it may hold at most, and until when.
-    restraint: Option<(usize, Instant)>,
+    average_cost: Option<Duration>,
 }
 
 /// A place, or at first a turn in the queue. Dropping it gives up either.
@@ -55,6 +75,7 @@ impl Gate {
         let state = State {
             places,
             queue_length_max,
+            budget: None,
             senders: HashMap::new(),
             held: 0,
             waiting: 0,
@@ -71,14 +92,9 @@ impl Gate {
         timeout(patience, admitted).await.is_ok().then_some(place)
     }
 
-    /// Whether anybody but `sender` has asked for a place within this `time`.
-    pub fn has_had_others(&self, sender: SenderId, time: Duration) -> bool {
-        self.0.lock().latest.iter().flatten().any(|(who, when)| *who != sender && when.elapsed() < time)
-    }
-
-    /// Gives `sender` no place beyond so many for a `time`.
-    pub fn restrain(&self, sender: SenderId, places: usize, time: Duration) {
-        self.0.lock().senders.entry(sender).or_default().restraint = Some((places, Instant::now() + time));
+    pub fn with_budget(self, budget: Duration) -> Self {
+        self.0.lock().budget = Some(budget);
+        self
     }
 }
 
@@ -109,15 +125,16 @@ impl State {
     }
 
     fn admit(&mut self, now: Instant) {
-        self.senders.retain(|_, tally| {
-            tally.restraint.take_if(|(_, until)| *until <= now);
-            tally.held > 0 || !tally.waiting.is_empty() || tally.restraint.is_some()
-        });
+        self.senders.retain(|_, tally| tally.held > 0 || !tally.waiting.is_empty());
+        let is_alone = self.latest[1].is_none_or(|(_, when)| now - when > ALONE.1);
+        let budget = self.budget.map(|budget| if is_alone { budget * ALONE.0 } else { budget });
         loop {
             let may_enter = |tally: &&mut Tally| {
                 !tally.waiting.is_empty()
                     && is_within_share(tally.held, self.held, self.places)
-                    && tally.restraint.is_none_or(|(places, _)| tally.held < places)
+                    && budget
+                        .zip(tally.average_cost)
+                        .is_none_or(|(budget, cost)| cost * (tally.held as u32) < budget)
             };
             let next =
                 self.senders.values_mut().filter(may_enter).min_by_key(|it| (it.held, it.waiting[0].0));
@@ -134,6 +151,18 @@ impl State {
 impl Place {
     pub fn sender(&self) -> SenderId {
         self.sender
+    }
+
+    /// Whether its sender holds no other.
+    pub fn is_the_only_one(&self) -> bool {
+        self.state.lock().senders[&self.sender].held == 1
+    }
+
+    /// Gives it up, and says what the work in it has cost.
+    pub fn leave(self, cost: Duration) {
+        if let Some(Tally { average_cost, .. }) = self.state.lock().senders.get_mut(&self.sender) {
+            *average_cost = Some((average_cost.unwrap_or(cost) * (AVERAGED - 1) + cost) / AVERAGED);
+        }
     }
 }
 
@@ -170,12 +199,21 @@ mod tests {
         let gate = Gate::new(4, 2);
         let held = [1, 2, 3, 4, 5].map(|sender| take_all(&gate, sender));
         assert_eq!(held.each_ref().map(Vec::len), [4, 2, 1, 1, 0]);
-        assert!([1, 5].iter().all(|sender| gate.has_had_others(SenderId(*sender), PATIENCE)));
         drop(held);
         assert!(gate.0.lock().senders.is_empty());
+    }
 
-        gate.restrain(SenderId(1), 1, PATIENCE);
-        assert_eq!(take_all(&gate, 1).len(), 1);
+    #[tokio::test]
+    async fn the_more_a_senders_work_costs_the_fewer_places_it_gets() {
+        // (milliseconds that each costs, whether another sender has come, places)
+        for (cost_ms, has_company, expected) in [(0, true, 64), (15, true, 2), (50, true, 1), (50, false, 4)]
+        {
+            let gate = Gate::new(64, 9).with_budget(Duration::from_millis(25));
+            let mut held = take_all(&gate, 1);
+            held.drain(1..).for_each(|place| place.leave(Duration::from_millis(cost_ms)));
+            drop(has_company.then(|| take_all(&gate, 2)));
+            assert_eq!(1 + take_all(&gate, 1).len(), expected, "{cost_ms} ms");
+        }
     }
 
     #[tokio::test]
@@ -193,7 +231,6 @@ mod tests {
     async fn a_queue_that_moves_too_slowly_for_a_newcomer_refuses_it_at_once() {
         let (gate, patience) = (Gate::new(1, 9), Duration::from_millis(5));
         let (_held, mut first) = (take_all(&gate, 1), Box::pin(gate.enter(SenderId(1), PATIENCE)));
-        assert!(!gate.has_had_others(SenderId(1), PATIENCE));
         assert!(timeout(2 * patience, &mut first).await.is_err());
         assert!(matches!(gate.enter(SenderId(1), patience).now_or_never(), Some(None)));
     }

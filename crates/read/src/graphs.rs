@@ -165,7 +165,7 @@ impl VersionReader {
 
     /// Whether a named graph, or the unnamed one, holds anything.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
-        let _permit = self.replicas.versions.admission.look_up(SenderId::default()).await?;
+        let _permit = self.replicas.versions.admission.look_up(SenderId::current()).await?;
         self.run(move |closure| closure.holds_any_in(graph.as_deref())).await
     }
 }

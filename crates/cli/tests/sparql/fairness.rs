@@ -1,14 +1,14 @@
 //! What one token sends does not keep another's queries from being answered.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::BINARY;
 
-#[test]
-fn a_token_that_has_taken_all_it_may_leaves_room_for_another() {
+/// One node, and the tokens of Alice and Bob.
+fn shared_node() -> (Cluster, String, String) {
     let mut cluster = Cluster::stopped(BINARY, 1);
     let secret = cluster.directory().join("secret");
     std::fs::write(&secret, "a secret that is long enough").unwrap();
@@ -18,6 +18,40 @@ fn a_token_that_has_taken_all_it_may_leaves_room_for_another() {
     cluster.environment.push(("TESSERA_TOKEN".into(), alice.clone()));
     cluster.start_all();
     cluster.tessera(&["init", "--nodes", "1"]);
+    (cluster, alice, bob)
+}
+
+#[test]
+fn unread_exports_of_one_token_keep_out_no_export_or_proof_of_another() {
+    let (cluster, alice, bob) = shared_node();
+    // Their million pairs are more than the sockets hold.
+    let names = Vec::from_iter((1..1000).map(|n| format!("<e:{n}>"))).join(",");
+    cluster.tessera(&[
+        "update",
+        &format!("INSERT DATA {{ <e:0> <e:p> <e:o>; <http://www.w3.org/2002/07/owl#sameAs> {names} }}"),
+    ]);
+    let begin_export = || {
+        let (mut socket, mut start) = (TcpStream::connect(cluster.address(0)).unwrap(), [0; 12]);
+        write!(
+            socket,
+            "GET /versions/1/triples HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {bob}\r\n\r\n"
+        )
+        .unwrap();
+        socket.read_exact(&mut start).unwrap();
+        start.ends_with(b"200").then_some(socket)
+    };
+    let unread = Vec::from_iter(std::iter::from_fn(begin_export).take(99));
+    assert!((1..99).contains(&unread.len()));
+    for path in ["/versions/1/triples?form=canonical", "/explain?s=%3Ce:1%3E&p=%3Ce:p%3E&o=%3Ce:o%3E"] {
+        let answer =
+            request("GET", &cluster.url(0, path), &[("authorization", &format!("Bearer {alice}"))], b"");
+        assert_eq!(answer.status, 200, "{answer:?}");
+    }
+}
+
+#[test]
+fn a_token_that_has_taken_all_it_may_leaves_room_for_another() {
+    let (cluster, alice, bob) = shared_node();
     let numbers = Vec::from_iter((0..1000).map(|n| n.to_string())).join(",");
     cluster.tessera(&["update", &format!("INSERT DATA {{ <e:s> <e:p> {numbers} }}")]);
 

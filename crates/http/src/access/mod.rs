@@ -181,7 +181,7 @@ pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next:
     let (challenge, mut audit) = (challenge(&head.headers), None);
     let answer = async {
         let caller = gate.admit(&mut head, door, &mut audit).await?;
-        let response = next.run(Request::from_parts(head, body)).await;
+        let response = caller.principal().sending(next.run(Request::from_parts(head, body))).await;
         if !caller.audit.is_change() {
             caller.check_unchanged(&gate.node.consensus.local())?;
         }

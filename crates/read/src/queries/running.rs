@@ -33,6 +33,11 @@ pub struct Principal {
 }
 
 impl Principal {
+    /// Has all the exports, proofs and other reads within `work` queue as this sender's.
+    pub fn sending<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        self.id().scope(work)
+    }
+
     /// The same for all tokens of one name. Without a name, it goes by the client's address.
     pub(crate) fn id(&self) -> SenderId {
         let mut hasher = DefaultHasher::new();

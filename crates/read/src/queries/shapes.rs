@@ -33,7 +33,7 @@ impl Queries {
     /// Checks a shapes graph in Turtle, and packs it. The result has no number, and is for what is asserted.
     pub async fn pack_shapes(self: &Arc<Self>, turtle: String) -> Result<StandingShapes, NodeError> {
         let (queries, permit) =
-            (self.clone(), self.versions.admission.heavy_query(SenderId::default(), QUEUE_TIME_MAX).await?);
+            (self.clone(), self.versions.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX).await?);
         let pack = spawn_blocking(move || {
             let (sandbox, _permit) = (queries.versions.admission.sandboxes.lease()?, permit);
             let watch = |usage: Usage| match usage.cpu_time > READING_TIME_MAX {
@@ -133,7 +133,7 @@ impl Workers for ClusterWorkers {
         take: &mut dyn FnMut(usize, Output) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let dispatch =
-            Dispatch::of_query(&self.queries, &self.reader.replicas, SenderId::default(), JOBS_TIME_MAX);
+            Dispatch::of_query(&self.queries, &self.reader.replicas, SenderId::current(), JOBS_TIME_MAX);
         // No node holds version 0.
         let task = |numbered: (usize, &Job)| tessera_query::Task {
             partition: numbered.1.partition().filter(|_| self.reader.version > 0),

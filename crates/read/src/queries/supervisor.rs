@@ -3,12 +3,10 @@
 use std::cell::Cell;
 use std::io;
 use std::io::Write;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tessera_node::Error as NodeError;
 use tessera_node::priority;
 use tessera_query::Error;
@@ -175,23 +173,17 @@ impl<'a> Supervisor<'a> {
 
     /// More than planning does.
     fn has_cost_much(&self) -> bool {
-        self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX / 2
+        self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX / 5
             || self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX / 20
     }
 
     async fn promote(&self) -> Result<(), Error> {
         self.heavy.set(true);
-        self.permit.set(None);
+        // One that has passed for a look-up counts with all that it may use at their priority.
+        let cost = if self.has_cost_much() { NORMAL_PRIORITY_TIME_MAX } else { self.cpu_time.get() };
+        self.permit.take().into_iter().for_each(|place| place.leave(cost));
         let patience = (self.dispatch.time_limit() / 2).saturating_sub(self.dispatch.elapsed());
-        let mut waiting = pin!(self.wait_for_place(patience));
-        let at_once = waiting.as_mut().now_or_never();
-        if !matches!(at_once, Some(Ok(()))) && self.has_cost_much() {
-            self.queries.versions.admission.restrain(self.dispatch.sender());
-        }
-        match at_once {
-            Some(outcome) => outcome?,
-            None => waiting.await?,
-        }
+        self.wait_for_place(patience).await?;
         self.reader.mark_heavy();
         Ok(())
     }
@@ -200,6 +192,12 @@ impl<'a> Supervisor<'a> {
         let admission = &self.queries.versions.admission;
         self.permit.set(Some(admission.heavy_query(self.dispatch.sender(), patience).await?));
         Ok(())
+    }
+}
+
+impl Drop for Supervisor<'_> {
+    fn drop(&mut self) {
+        self.permit.take().into_iter().for_each(|place| place.leave(self.cpu_time.get()));
     }
 }
 

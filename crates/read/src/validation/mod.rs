@@ -48,7 +48,7 @@ impl Queries {
     pub async fn new_violations(self: &Arc<Self>, base: u64, later: u64) -> Result<Option<String>, Error> {
         let catalog = self.versions.node.consensus.local();
         let Some(shapes) = catalog.standing_shapes() else { return Ok(None) };
-        let _permit = self.versions.admission.heavy_query(SenderId::default(), QUEUE_TIME_MAX).await?;
+        let _permit = self.versions.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX).await?;
         let open =
             |version| self.versions.open_in(&catalog, Some(version)).map(|it| self.workers(it, shapes));
         let (before, after) = (open(base)?, open(later)?);
