@@ -34,6 +34,19 @@ It has not been tried on a hierarchy of millions; the asserted tree remains for 
 An edit is a SPARQL update with `If-Match`, so it needed no new route. A plain `DELETE … INSERT` would take the triple from its graph and put the correction into the unnamed one,
 where the source's next release would not replace it. So the console first asks the triple's proof which graphs hold it.
 
+### Previews
+`If-Match` refused an edit after anybody's change to anything. Now an edit is an update in a draft of its own, and Save publishes that draft.
+
+| to refuse only if the subject has changed | |
+|---|---|
+| Compare the subject's triples in the browser, then publish with `If-Match`, and repeat on a 412 | Under a stream of updates it may never get through. |
+| A new condition on the publishing route | Only the console would use it. |
+| **The update's own `WHERE` compares a sum of hashes of the subject's triples** | Chosen. Publishing already tries each update again, while live changes wait. |
+
+SPARQL cannot hash a blank node, so the sum only counts those. It does not notice one restriction being swapped for another, unless that is the one being edited.
+
+Pictures of the first draft page showed a violation under a bare IRI, though its proof had the label: terms were named from the latest version, and this one was only in the draft.
+
 ## Ranking
 
 Search took the shortest labels that contain the words, so for "T cell" it preferred any short label with a "t" and a "cell". Sorting in the client cannot mend that, as

@@ -47,4 +47,3 @@ That was a development build on a busy machine, so the ratio is rough.
 
 ## Not done
 - A change to a draft takes no `If-Match`.
-- The console does not know drafts.

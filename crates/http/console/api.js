@@ -11,6 +11,20 @@ export async function request(path, options = {}) {
 }
 
 export const get = async (path, options) => (await request(path, options)).json();
+export const send = (method, path) => get(path, { method });
+
+/** The parameter that names a version, or a draft if `version` is a name. */
+export const pinned = (version) => (typeof version === "string" ? { draft: version } : { version });
+
+/** Answers with the report of a run once that has ended, and fails if the run has. */
+export async function untilRun({ run }) {
+  for (;;) {
+    const report = await get(`runs/${run}`);
+    if (["failed", "cancelled"].includes(report.state)) throw new Error(`Run ${run} has ${report.state === "failed" ? "failed" : "been cancelled"}.`);
+    if (report.state !== "running") return report;
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+}
 
 /** The namespace of each prefix that the cluster knows. */
 export const prefixes = new Map();
@@ -42,24 +56,17 @@ async function withConnection(use) {
   }
 }
 
-/** The ETag of each version, as the last answer from it had. Unlike the number, it tells two histories apart. */
-export const tags = new Map();
-
 /** The rows of a SELECT, each a list of terms as N-Triples writes them, but for bare numbers and booleans. */
 export async function select(query, parameters = {}, signal = undefined) {
   const body = new URLSearchParams({ query: declared(query), ...parameters });
   const options = { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal };
-  const text = await withConnection(async () => {
-    const response = await request("sparql", options);
-    tags.set(Number(response.headers.get("Tessera-Version")), response.headers.get("ETag"));
-    return response.text();
-  });
+  const text = await withConnection(async () => (await request("sparql", options)).text());
   return text.split("\n").slice(1, -1).map((line) => line.split("\t"));
 }
 
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */
-export async function update(text, parameters = {}, headers = {}) {
-  return (await request("sparql", { method: "POST", headers, body: new URLSearchParams({ update: text, ...parameters }) })).json();
+export async function update(text, parameters = {}) {
+  return (await request("sparql", { method: "POST", body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 
 /** Gives `variable` each of some IRIs and blank nodes. */

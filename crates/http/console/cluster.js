@@ -18,6 +18,7 @@ export function health(status) {
     `version ${status.version} · ${count(status.triples)} triples `,
     html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
     status.lost_batches && [" ", html("a", { href: "#nodes" }, badge("batches are lost", "bad"))],
+    status.archive?.lag_seconds > 60 && [" ", html("a", { href: "#nodes" }, badge("the archive is behind", "bad"))],
     status.unfinished_purge && [" ", html("a", { href: "#versions" }, badge("a purge is unfinished", "bad"))],
   ];
 }
@@ -39,8 +40,12 @@ export function nodesPage(status) {
     html("p", {}, `No node has a whole copy of ${count(lost.count)} of the batches: `, some(lost.batches.map(batchLink))),
     note(lost.ways_out)), card("Nodes",
     table(["node", "address", "machine", "health", "roles", "#workers", "#stored"], rows),
-    note(copies, short ? badge(`${count(short)} files are short of copies`, "bad") : "Every file has them."))];
+    note(copies, short ? badge(`${count(short)} files are short of copies`, "bad") : "Every file has them.")), status.archive && archiveCard(status.archive)];
 }
+
+const archiveCard = ({ place, backup, version, lag_seconds: lag, error }) => card("Archive",
+  note(`${place} has ${backup ? `version ${version}` : "no backup yet"}${lag ? `, and is ${count(lag)} s behind` : ""}.`),
+  error && failure({ message: error }));
 
 /** The record of a version never changes. A restore skips some numbers, which have none. */
 const records = new Map();
@@ -51,8 +56,10 @@ async function record(version) {
   return records.get(version);
 }
 
-export async function versionsPage(status) {
-  const numbers = Array.from({ length: Math.min(VERSIONS_SHOWN, status.version) }, (_, age) => status.version - age);
+export async function versionsPage(status, from) {
+  const last = Math.min(/^[1-9]\d*$/.test(from) ? Number(from) : Infinity, status.version);
+  const numbers = Array.from({ length: Math.min(VERSIONS_SHOWN, last) }, (_, age) => last - age);
+  const pageFrom = (number, words) => html("a", { href: number < status.version ? `#versions/${number}` : "#versions" }, words);
   const [batches, ...versions] = await Promise.all([get("batches"), ...numbers.map(record)]);
   const changes = ({ version }) => version > 1 && html("a", { href: `#changes/${version}` }, "changes");
   const versionRows = versions.filter(Boolean)
@@ -63,6 +70,7 @@ export async function versionsPage(status) {
     status.unfinished_purge && failure({ message: UNFINISHED_PURGE }),
     card("Versions",
       table(["version", "new batches", "withdrawn", "rules", "#triples", "#"], versionRows, "None has been published."),
+      html("nav", {}, last < status.version && pageFrom(last + VERSIONS_SHOWN, "later versions"), last > VERSIONS_SHOWN && pageFrom(last - VERSIONS_SHOWN, "earlier versions")),
       note(`The next will follow these rules: ${status.rules.join(", ")}.`)),
     card("Batches",
       table(["batch", "kind", "saved", "by", "", "#triples"], batchRows),

@@ -1,17 +1,16 @@
-// The data at a glance: its classes and properties, its graphs, its contradictions, and what a version changed.
+// The data at a glance: its classes and properties, its graphs and its contradictions.
 
-import { ASSERTED, CANONICAL, get, inFull, opening, request, select, splitTriple } from "./api.js";
+import { ASSERTED, CANONICAL, get, select } from "./api.js";
 import { badge, card, count, html, later, note, table } from "./dom.js";
 import { batchLink } from "./edit.js";
-import { byName, expand, isBlank, learnNames, nameAsIn, nameOf, shorten } from "./names.js";
+import { expand, isBlank, shorten } from "./names.js";
 import { why } from "./proof.js";
 import { queryLink } from "./query.js";
-import { id, term, toldApart } from "./terms.js";
+import { id, term } from "./terms.js";
 import { wholeTree } from "./tree.js";
 import { CONTRADICTIONS, PREDICATES } from "./words.js";
 
 const [ONTOLOGIES_SHOWN, ROWS_SHOWN, ROWS_MAX] = [5, 15, 100];
-const PATCH_CHARACTERS_MAX = 32 << 20;
 const UNNAMED = "urn:tessera:unnamed";
 
 /** A card with the most frequent values of `?it`. */
@@ -109,63 +108,4 @@ export async function contradictionsPage({ version, rules, contradictions, contr
   const advice = note(`The rules are ${rules.join(", ")}. Contradictions are looked for by the sets consistency, datatypes and owl-el.`);
   cards.find(Boolean)?.querySelector("button").click();
   return cards.some(Boolean) ? cards : [card("Contradictions", note(`Version ${version} has none.`), advice)];
-}
-
-/** The patch from the version before, by the thing that each triple is about. */
-export async function changesPage(status, number) {
-  const version = Number(number || status.version);
-  nameAsIn(version, version - 1);
-  const { text, isWhole } = await opening(await request(`versions/${version}/changes?form=canonical`), PATCH_CHARACTERS_MAX);
-  const changes = text.split("\n").slice(0, -1).map((line) => ({ isAdded: line[0] === "A", triple: splitTriple(line.slice(2)) }));
-  const grouped = (position) => [...Map.groupBy(changes, ({ triple }) => triple[position])].sort(([, one], [, other]) => other.length - one.length);
-  const signed = (some) => [true, false].map((isAdded) => count(some.filter((change) => change.isAdded === isAdded).length));
-
-  // Changes are kept for longer than their versions. Without those, terms have their latest labels, and there are no proofs.
-  const canAsk = version - 1 > status.version - status.versions_kept;
-
-  // What was removed may have a label, or be a restriction, only in the version before.
-  async function learnBoth(some) {
-    for (const isAdded of [true, false]) {
-      await learnNames(some.filter((it) => it.isAdded === isAdded).flatMap(({ triple }) => triple), canAsk && (isAdded ? version : version - 1));
-    }
-  }
-  async function triplesOf(some) {
-    const shown = some.slice(0, 10 * ROWS_MAX);
-    await learnBoth(shown);
-    const asserted = (version) => (canAsk ? select(`SELECT ?p ?o { ${some[0].triple[0]} ?p ?o } LIMIT 10000`, { ...ASSERTED, version }) : []);
-    const [before, after] = (await Promise.all([version - 1, version].map(asserted))).map((rows) => new Set(rows.map((row) => String(row.map(inFull)))));
-    const origin = ({ isAdded, triple }) => ((isAdded ? after : before).has(String(triple.slice(1))) ? "asserted" : "inferred");
-    shown.sort((one, other) => origin(one).localeCompare(origin(other)) || byName(one.triple[1], other.triple[1]));
-    const cell = toldApart(shown.flatMap(({ triple }) => triple));
-    const row = (change) => {
-      const { isAdded, triple } = change;
-      const cells = [cell(triple[1]), cell(triple[2]), canAsk && badge(origin(change), origin(change)), canAsk && why(triple, isAdded ? version : version - 1)];
-      return [badge(isAdded ? "added" : "removed", isAdded ? "good" : "bad"), ...cells];
-    };
-    return html("div", { class: "facts" }, table(["#", "predicate", "object", "#", "#"], shown.map(row), "", ROWS_SHOWN));
-  }
-  function thing([subject, some]) {
-    const [added, removed] = signed(some);
-    const details = html("details", {}, html("summary", {}, term(subject), html("small", {}, ` +${added} −${removed}`)));
-    details.addEventListener("toggle", () => details.append(later(triplesOf(some))), { once: true });
-    return details;
-  }
-  const things = grouped(0).filter(([subject]) => !isBlank(subject));
-  const named = things.slice(0, 20 * ROWS_MAX);
-  await learnBoth(named.map(([subject, some]) => ({ isAdded: some.at(-1).isAdded, triple: [subject] })));
-  const list = html("div", { class: "things" });
-  const show = (words) => list.replaceChildren(...named.filter(([subject]) => `${nameOf(subject)} ${subject}`.toLowerCase().includes(words)).slice(0, 2 * ROWS_SHOWN).map(thing));
-  show("");
-  const [added, removed] = signed(changes);
-  return [
-    html("div", { class: "heading" },
-      html("h1", {}, `What version ${version} changed`),
-      note(`${isWhole ? "" : "Only the start, of which tessera diff has the rest: "}${added} triples added and ${removed} removed`)),
-    changes.some(({ triple }) => triple[1] === expand("owl:sameAs")) &&
-      note("Things that are the same have their facts under one of their names. Where that name has changed, the facts show as removed and added."),
-    html("div", { class: "columns" },
-      card(`The most changed of ${count(things.length)} things`,
-        html("input", { type: "search", placeholder: `Filter the first ${count(named.length)}`, "aria-label": "Filter", oninput: ({ target }) => show(target.value.toLowerCase()) }), list),
-      card("By predicate", table(["predicate", "#added", "#removed"], grouped(1).map(([predicate, some]) => [term(predicate), ...signed(some)]), "Nothing.", ROWS_SHOWN))),
-  ];
 }

@@ -28,6 +28,19 @@ export function later(promise) {
   return html("div", { class: "later" }, place);
 }
 
+/** A button for each of some named functions. All are off while one is at work, and its failure is shown below them. */
+export function actions(named) {
+  const trouble = html("div", {});
+  const start = (work) => async () => {
+    bar.disabled = true;
+    trouble.replaceChildren();
+    await Promise.resolve().then(work).catch((error) => trouble.append(failure(error)));
+    bar.disabled = false;
+  };
+  const bar = html("fieldset", { class: "bar actions" }, Object.entries(named).map(([name, work]) => html("button", { type: "button", onclick: start(work) }, name)));
+  return html("div", {}, bar, trouble);
+}
+
 /** A narrow screen has room for so many columns. Of a table with more, it shows each row as a paragraph. */
 const COLUMNS_NARROW = 3;
 

@@ -1,33 +1,63 @@
-// Correcting or deleting an asserted triple. Each edit is a SPARQL update, and so a batch that can be withdrawn.
+// Correcting or deleting an asserted triple. Each edit is a SPARQL update in a draft of its own, which is shown before it is published.
 
-import { inFull, tags, update, values } from "./api.js";
-import { count, failure, html, note, unfolding } from "./dom.js";
+import { ASSERTED, get, inFull, request, select, send, untilRun, update, values } from "./api.js";
+import { readPatch, thingsList, totals } from "./changes.js";
+import { actions, card, count, failure, html, note, unfolding } from "./dom.js";
 import { isBlank, isResource, literal } from "./names.js";
+import { objections } from "./objections.js";
 import { prove } from "./proof.js";
 import { suggest, typedTerm } from "./search.js";
 
+const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple's subject meanwhile. Load this page again.";
+
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
 
-/** Has the page say what an update did, and show the version that it made. */
+/** Has the page say what was done, and show the latest version. */
+export const tell = (...detail) => dispatchEvent(new CustomEvent("edited", { detail }));
+
+/** The same for what an update did. */
 export function announce({ batch, version, added, deleted, still_holding: stillHolding }) {
   const effect = added === undefined ? `Saved for version ${version}.` : `Version ${version}: ${count(added)} added, ${count(deleted)} deleted.`;
   const remark = stillHolding ? ` Of those to be deleted, ${count(stillHolding)} still hold: they follow from other facts.` : "";
-  dispatchEvent(new CustomEvent("edited", { detail: [effect, remark, " The batch is ", batchLink(batch), "."] }));
+  tell(effect, remark, " The batch is ", batchLink(batch), ".", actions({ Undo: () => undo(batch) }));
 }
+
+const newDraft = () => `edit-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+const discard = (draft) => request(`drafts/${draft}`, { method: "DELETE", keepalive: true }).catch(console.warn);
+
+async function undo(batch) {
+  const path = `batches/${encodeURIComponent(batch)}`;
+  // A protected graph changes only by a draft.
+  async function inDraft(error) {
+    if (error.status !== 403) throw error;
+    const draft = newDraft();
+    await send("DELETE", `${path}?draft=${draft}`);
+    return send("POST", `drafts/${draft}/publish`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
+  }
+  const { version } = await send("DELETE", path).then(async () => untilRun(await send("POST", "runs")), inDraft);
+  tell(`Version ${version}: the change is undone.`);
+}
+
+/** The edit whose preview is shown. Its draft goes when the page does. */
+let previewed;
+
+function endPreview() {
+  if (previewed) discard(previewed.draft);
+  previewed?.place.replaceChildren();
+  previewed = undefined;
+}
+for (const event of ["hashchange", "pagehide", "edited"]) addEventListener(event, endPreview);
 
 /** A button for a row of a table, which shows a form below it. */
-export function edit(fact, version) {
-  const tag = tags.get(version);
-  return unfolding("edit", "editor", () => editor(fact.map(inFull), version, tag));
-}
+export const edit = (fact, version) => unfolding("edit", "editor", () => editor(fact.map(inFull), version));
 
-function editor(fact, version, tag) {
+function editor(fact, version) {
   const object = fact[2];
   const isLiteral = !isResource(object);
   const field = isLiteral
     ? html("textarea", { "aria-label": "New value", rows: 2 }, literal(object).value)
     : html("input", { "aria-label": "New value", placeholder: "A label, an id or an IRI to put in its place", autocomplete: "off", required: "" });
-  const trouble = html("div", {});
+  const [trouble, place] = [html("div", {}), html("div", {})];
 
   /** A literal keeps its language or datatype. */
   function typed() {
@@ -36,23 +66,52 @@ function editor(fact, version, tag) {
     if (term && /^<[^<>]*>$/.test(term)) return term;
     throw new Error("Choose one of the suggestions, or write an id or an IRI.");
   }
-  async function save(replacement) {
+  async function tryOut(replacement) {
     controls.disabled = true;
+    trouble.replaceChildren();
+    endPreview();
+    const own = { draft: newDraft(), place };
     try {
-      announce(await replace(fact, replacement(), version, tag));
+      // Drafts are closed to a token that is confined to datasets.
+      if ((await get("whoami")).datasets) return announce(await replace(fact, replacement(), version, {}));
+      previewed = own;
+      place.replaceChildren(note("Working out what follows…"));
+      const shown = await preview(own.draft, fact[0], await replace(fact, replacement(), version, { draft: own.draft }));
+      if (previewed === own) place.replaceChildren(shown);
+      else discard(own.draft);
     } catch (error) {
-      const advice = { 403: "Sign out, and in again with such a token.", 412: "Nothing was saved. Load this page again, once any waiting batches are published." };
-      trouble.replaceChildren(failure(error), note(advice[error.status]));
+      if (previewed === own) endPreview();
+      trouble.replaceChildren(failure(error), note(error.status === 403 && "Sign out, and in again with such a token."));
     }
     controls.disabled = false;
   }
   const controls = html("fieldset", { class: "bar" },
     html("div", { class: "field" }, field, html("div", { class: "suggestions" })),
     html("button", {}, "Correct"),
-    html("button", { type: "button", onclick: () => save(() => undefined) }, "Delete the triple"));
-  const form = html("form", { onsubmit: (event) => (event.preventDefault(), save(typed)) }, controls, trouble);
+    html("button", { type: "button", onclick: () => tryOut(() => undefined) }, "Delete the triple"));
+  const form = html("form", { onsubmit: (event) => (event.preventDefault(), tryOut(typed)), oninput: endPreview }, controls, trouble);
   if (!isLiteral) suggest(form, (it) => (field.value = it));
-  return form;
+  return [form, place];
+}
+
+/** What the `draft` with an edit of `subject` would do, and the buttons that decide on it. */
+async function preview(draft, subject, written) {
+  const { id, base } = await get(`drafts/${draft}`);
+  const [patch, wrong] = await Promise.all([readPatch(`versions/latest/changes?form=canonical&draft=${draft}`), objections([base, draft])]);
+  async function save() {
+    const inOwnWords = (error) => Promise.reject(error.message.includes("would have another effect") ? new Error(SUBJECT_CHANGED) : error);
+    const { version } = await send("POST", `drafts/${draft}/publish?id=${id}`).catch(inOwnWords);
+    previewed = undefined;
+    announce({ ...written, version });
+  }
+  function keep() {
+    previewed = undefined;
+    location.hash = `#drafts/${draft}`;
+  }
+  return html("div", { class: "preview" },
+    wrong,
+    card("Not saved yet", note(totals(patch)), await thingsList(patch.changes, [base, draft], subject)),
+    actions({ Save: save, Cancel: endPreview, "Keep as a draft": keep }));
 }
 
 /** A text area ends all lines with LF. This gives the lines of `edited` the ends that they had in `original`. */
@@ -63,13 +122,30 @@ function withLineEndsOf(original, edited) {
   return lines.map((line, at) => (at < lines.length - 1 ? line + end(at) : line)).join("");
 }
 
-/** Deletes `fact` from every graph, and gives each of them the same with any new `object`, unless something has changed since `version`, whose ETag is `tag`. */
-async function replace(fact, object, version, tag) {
+/** A query for a number that changes with what is asserted of `subject`, and with the graphs that assert it. */
+function stateOf(subject) {
+  const parts = ["STR(?graph)", "STR(?property)", "STR(?value)", "LANG(?value)", "STR(DATATYPE(?value))"].map((it) => `COALESCE(${it}, "")`);
+  const digits = `SUBSTR(REPLACE(SHA1(CONCAT(${parts.join(', " ", ')})), "[a-f]", ""), 1, 12)`;
+  const facts = `${values("?it", [subject])} ?it ?property ?value OPTIONAL { GRAPH ?graph { ?it ?property ?value } }`;
+  return `SELECT (SUM(<http://www.w3.org/2001/XMLSchema#integer>(CONCAT("1", ${digits}))) AS ?state) { ${facts} }`;
+}
+
+/**
+ * Deletes `fact` from every graph, and gives each of them the same with any new `object`. The update does nothing once the
+ * subject differs from what it was in `version`. Publishing a draft tries it again, and so refuses it in just that case.
+ */
+async function replace(fact, object, version, parameters) {
   const variables = ["?s", "?p", "?o"];
   const [s, p, o] = fact.map((term, at) => (isBlank(term) ? variables[at] : term));
   const blanks = fact.map((term, at) => (isBlank(term) ? values(variables[at], [term]) : "")).join(" ");
-  const graphs = object ? (await prove(fact, version)).graphs : [];
+  const read = (version) => Promise.all([select(stateOf(fact[0]), { ...ASSERTED, version }), object ? prove(fact, version) : { graphs: [] }]);
+  // Of a page whose version is gone, at least the triple must still be there.
+  const fromLatest = async (error) => (error.status === 410 ? read((await get("status")).version) : Promise.reject(error));
+  const [[[state]], { graphs }] = await read(version).catch(fromLatest);
   if (object && !graphs?.length) throw new Error("Its proof does not say which graphs hold it. Correct it with an update.");
   const inserted = graphs.map((graph) => (graph ? `GRAPH <${graph}> { ${s} ${p} ${object} }` : `${s} ${p} ${object} .`));
-  return update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${blanks} }`, {}, { "If-Match": tag });
+  const unchanged = `${blanks} ${s} ${p} ${o} { ${stateOf(fact[0])} } FILTER(?state = ${state})`;
+  const written = await update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${unchanged} }`, { ...ASSERTED, ...parameters });
+  if (written.triples === 0) throw new Error(SUBJECT_CHANGED);
+  return written;
 }

@@ -1,9 +1,11 @@
 // Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
 
 import { get, learnPrefixes } from "./api.js";
+import { changesPage } from "./changes.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
-import { browsePage, changesPage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
+import { browsePage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
 import { badge, card, failure, html, note } from "./dom.js";
+import { draftPage, draftsPage } from "./drafts.js";
 import { beginLogin, finishLogin } from "./login.js";
 import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
@@ -32,6 +34,8 @@ const PAGES = new Map([
   ["search", [{ make: searchPage, stays: true }]],
   ["query", [{ make: queryPage }]],
   ["batch", [{ make: batchPage }]],
+  ["drafts", [{ make: draftsPage }]],
+  ["drafts/", [{ make: draftPage }]],
   ["changes", [{ make: changesPage }]],
 ]);
 

@@ -1,7 +1,7 @@
 // What terms are called: prefixed names, labels, and the triples that make up a blank node. A term is a string, as
 // N-Triples writes it.
 
-import { ASSERTED, prefixes, select, values } from "./api.js";
+import { ASSERTED, pinned, prefixes, select, values } from "./api.js";
 import { PREDICATES } from "./words.js";
 
 const LABELS = ["rdfs:label", "skos:prefLabel", "dcterms:title", "foaf:name", "schema:name"];
@@ -84,14 +84,14 @@ export const nameOf = (term) => labelOf(term) ?? (isIri(term) ? shorten(term).jo
 /** What has a label comes first. */
 export const byName = (one, other) => !labelOf(one) - !labelOf(other) || nameOf(one).localeCompare(nameOf(other), "en", { numeric: true });
 
-/** Fetches what it takes to show `terms`, as one version or the latest has them. */
+/** Fetches what it takes to show `terms`, as a version, a draft or the latest version has them. */
 export async function learnNames(terms, version) {
-  const [learnt, pinned] = [new Map(), version ? { version } : {}];
+  const [learnt, source] = [new Map(), version ? pinned(version) : {}];
   async function ask(subjects, pattern, view) {
     for (let start = 0; start < subjects.length; start += TERMS_PER_QUERY) {
       const some = subjects.slice(start, start + TERMS_PER_QUERY);
       const query = `SELECT ?it ?p ?o { ${values("?it", some)} ${pattern} ?it ?p ?o } LIMIT ${20 * TERMS_PER_QUERY}`;
-      for (const [it, ...rest] of await select(query, { ...view, ...pinned })) learnt.get(it).push(rest);
+      for (const [it, ...rest] of await select(query, { ...view, ...source })) learnt.get(it).push(rest);
     }
   }
   for (let depth = 0; depth < DEPTH_MAX && terms.length; depth++) {

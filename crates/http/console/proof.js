@@ -1,6 +1,6 @@
 // Why a fact holds.
 
-import { get, inFull, splitTriple } from "./api.js";
+import { get, inFull, pinned, splitTriple } from "./api.js";
 import { badge, html, later, unfolding } from "./dom.js";
 import { learnNames } from "./names.js";
 import { id, toldApart } from "./terms.js";
@@ -13,7 +13,7 @@ const STEPS_NAMED = 300;
 
 export function prove(fact, version) {
   const [s, p, o] = fact.map(inFull);
-  return get(`explain?${new URLSearchParams({ s, p, o, version })}`);
+  return get(`explain?${new URLSearchParams({ s, p, o, ...pinned(version) })}`);
 }
 
 export const proof = (fact, version) => html("div", { class: "proof" }, later(prove(fact, version).then((root) => draw(root, version))));

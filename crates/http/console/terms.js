@@ -54,7 +54,7 @@ function written(text, depth) {
   if (isBlank(text)) return expression(text, depth);
   const { value, language, datatype } = literal(text);
   const remark = language ? `@${language}` : datatype && shorten(datatype).join("");
-  return html("span", { class: "literal" }, value, remark && html("small", {}, ` ${remark}`));
+  return html("span", { class: "literal" }, value.trim() ? value : html("em", {}, value ? "(only spaces)" : "(empty)"), remark && html("small", {}, ` ${remark}`));
 }
 
 /** The keywords link to the blank node's own page. */

@@ -285,6 +285,7 @@ def edit(page, *texts):
 
 
 def published(page, version, effect):
+    page.get_by_role("button", name="Save", exact=True).click()
     expect(page.get_by_role("status").first).to_contain_text(f"Version {version}: {effect}")
     expect(page.get_by_text(f"in version {version}")).to_be_visible()
 
@@ -323,10 +324,9 @@ def a_deletion(page):
 
 
 def an_edit_of_an_old_page(page):
-    admin(page, "PUT", "batches/meanwhile", "<x:a> <x:b> <x:c> .")
-    with page.expect_request(lambda request: "if-match" in request.headers) as sent:
-        edit(page, "haematic sample").get_by_role("button", name="Delete the triple").click()
-    assert sent.value.headers["if-match"].startswith('W/"6-'), sent.value.headers
+    admin(page, "PUT", "batches/meanwhile", "<x:a> <x:b> <x:c> . <http://biobank.example/C4> <x:note> 1 .")
+    edit(page, "haematic sample").get_by_role("button", name="Delete the triple").click()
+    page.get_by_role("button", name="Save", exact=True).click()
     expect(page.locator("tr.editor")).to_contain_text("Nothing was saved")
 
 
@@ -336,7 +336,7 @@ def an_update(page):
     page.goto(URL + "#query=" + urllib.parse.quote("DROP ALL"))
     expect(page.locator(".tabPanel.active .yasqe")).to_contain_text("DROP ALL")
     ask(page, "INSERT DATA { <x:a> <x:b> 1, 2 }")
-    expect(page.get_by_role("status").first).to_contain_text("Version 7: 2 added, 0 deleted")
+    expect(page.get_by_role("status").first).to_contain_text("Version 8: 2 added, 0 deleted")
     assert not any("DROP" in body for body in sent), "a link ran an update"
 
 

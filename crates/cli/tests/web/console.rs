@@ -47,3 +47,12 @@ fn windows_that_stay_open_keep_their_queries_and_show_nothing_stale() {
     cluster.tessera(&["init", "--nodes", "1", "--rules", "owl-horst", "--rules", "consistency"]);
     run(script.arg(cluster.url(0, "/")), &cluster, 0);
 }
+
+#[test]
+fn drafts_and_edits_are_shown_before_they_are_published() {
+    let Some(mut script) = script("drafts.py") else { return };
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_tessera"), 1);
+    cluster.tessera(&["admin", "rules", "owl-horst", "consistency"]);
+    cluster.tessera(&["run"]);
+    run(script.arg(cluster.url(0, "/")), &cluster, 0);
+}

@@ -44,6 +44,7 @@ def a_correction_keeps_the_ends_of_lines(page):
         page.get_by_role("button", name="edit", exact=True).click()
         page.get_by_label("New value").fill(typed)
         page.get_by_role("button", name="Correct").click()
+        page.get_by_role("button", name="Save", exact=True).click()
         expect(page.get_by_text(f"in version {version + 1}")).to_be_visible()
         found = sparql(page, query=f"SELECT ?note {{ :s{number} :note ?note }}")["results"]["bindings"]
         assert [it["note"]["value"] for it in found] == [after], found
@@ -85,4 +86,5 @@ def main():
                 step(page)
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,169 @@
+"""Previews edits, and looks at drafts, in the console of an empty cluster that has no secret.
+
+Usage: drafts.py CHROMIUM URL. With TESSERA_SCREENSHOTS=FOLDER it saves what it sees.
+"""
+
+import os
+
+from editing import CHROMIUM, PATIENCE_MS, PREFIXES, URL, rows, sparql, visit
+from playwright.sync_api import expect, sync_playwright
+
+MARKUP = "<img src=x onerror=alert(1)>"
+SHAPES = f"""PREFIX sh: <http://www.w3.org/ns/shacl#>
+:SampleShape sh:targetClass :Sample ; sh:property [ sh:path :donor ; sh:minCount 1 ],
+    [ sh:path :volume ; sh:datatype xsd:integer ; sh:message "a volume is a number {MARKUP}" ] ."""
+
+
+def press(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def latest(page):
+    return page.request.get(URL + "status").json()["version"]
+
+
+def in_draft(page, name, triples):
+    form = {"update": f"{PREFIXES} INSERT DATA {{ {triples} }}", "draft": name}
+    assert page.request.post(URL + "sparql", form=form).ok
+
+
+def correct(page, text, typed):
+    rows(page, text).get_by_role("button", name="edit", exact=True).click()
+    page.get_by_label("New value").fill(typed)
+    press(page, "Correct")
+    return page.locator("tr.editor")
+
+
+def look(page, name):
+    for width in [390, 1280]:
+        page.set_viewport_size({"width": width, "height": 800})
+        assert page.evaluate("document.documentElement.scrollWidth") <= width, (name, width)
+        if folder := os.environ.get("TESSERA_SCREENSHOTS"):
+            page.screenshot(path=f"{folder}/{name}-{width}.png", full_page=True)
+
+
+def until_no_draft_is_left(page):
+    for _ in range(PATIENCE_MS // 100):
+        if not page.request.get(URL + "drafts").json():
+            return
+        page.wait_for_timeout(100)
+    raise AssertionError("a draft is left")
+
+
+def mistakes_are_seen_before_they_are_saved(page):
+    data = """:Sample rdfs:label "sample" ; rdfs:subClassOf :Material . :Material owl:disjointWith :Process .
+        :tube a :Sample ; rdfs:label "tube 17" ; :donor :ada ; :shelf "top" ."""
+    version = sparql(page, update=f"INSERT DATA {{ GRAPH :lab {{ {data} }} }}")["version"]
+    assert page.request.put(URL + "admin/shapes", data=PREFIXES + SHAPES).ok
+    visit(page, "tube", version)
+    expect(correct(page, "tube 17", "")).to_contain_text("(empty)")
+    press(page, "Cancel")
+    until_no_draft_is_left(page)
+    page.reload()
+    editor = correct(page, "sample", "<http://example.org/Smaple>")
+    expect(editor.locator("tr", has_text="Smaple")).to_contain_text("not used before")
+    expect(editor.locator("tr", has_text="Material")).to_contain_text("removed")
+    look(page, "a_preview")
+    visit(page, "Sample", version)
+    until_no_draft_is_left(page)
+    assert latest(page) == version
+
+
+def only_a_change_of_its_subject_refuses_an_edit(page):
+    for when, subject in [("before", "tube"), ("after", "tube"), ("before", "other"), ("after", "other")]:
+        visit(page, "tube", latest(page))
+        change = f"INSERT DATA {{ :{subject} :seen '{when}' }}"
+        if when == "before":
+            sparql(page, update=change)
+        editor = correct(page, "shelf", f"{when} {subject}")
+        if when == "after":
+            expect(editor).to_contain_text("Not saved yet")
+            sparql(page, update=change)
+        if (when, subject) != ("before", "tube"):
+            press(page, "Save")
+        if subject == "tube":
+            expect(editor).to_contain_text("changed this triple's subject")
+        else:
+            expect(page.locator("#outcome")).to_contain_text("1 added, 1 deleted")
+        assert sparql(page, query=f"ASK {{ GRAPH :lab {{ :tube :shelf '{when} {subject}' }} }}")["boolean"] == (
+            subject == "other"
+        )
+        page.reload()
+
+
+def an_edit_is_undone_even_in_a_protected_graph(page):
+    for patterns in [[], ["http://example.org/lab"]]:
+        assert page.request.put(URL + "admin/protected", data=patterns).ok
+        correct(page, "shelf", "floor")
+        press(page, "Save")
+        press(page, "Undo")
+        expect(page.locator("#outcome")).to_contain_text("undone")
+        expect(rows(page, "shelf")).to_contain_text("after other")
+
+
+def a_draft_shows_what_is_wrong_with_it(page):
+    version = latest(page)
+    in_draft(page, "night", ':tube a :Process . :vial a :Sample ; rdfs:label "vial 3" ; :volume "much"')
+    page.locator("header").get_by_role("link", name="Drafts").click()
+    page.get_by_role("link", name="night").click()
+    for text in ["two disjoint classes", "MinCount", MARKUP]:
+        rows(page, text).first.get_by_role("button", name="why?").click()
+        expect(rows(page, text).first.locator("+ tr.reason")).to_contain_text("asserted in update")
+    expect(page.locator(".things summary").first).to_contain_text("vial 3")
+    press(page, "Publish")
+    expect(page.locator("main").get_by_role("alert")).to_contain_text("was not published")
+    assert page.locator("main img").count() == 0
+    look(page, "a_draft")
+    press(page, "Discard")
+    press(page, "Discard it for good")
+    expect(page.locator("#outcome")).to_contain_text("discarded")
+    until_no_draft_is_left(page)
+    assert latest(page) == version
+
+
+def a_draft_is_moved_on_and_published(page):
+    sparql(page, update='INSERT DATA { :old rdfs:label "retired" . :busy :n 0 }')
+    in_draft(page, "terms", " ".join(f':t{n} rdfs:label "term {n}" . :busy :n {n + 1} .' for n in range(40)))
+    assert page.request.post(
+        URL + "sparql", form={"update": PREFIXES + "DELETE WHERE { :old ?p ?o }", "draft": "terms"}
+    ).ok
+    version = sparql(page, update="INSERT DATA { :later :n 1 }")["version"]
+    page.goto(URL + "#drafts/terms")
+    press(page, f"Move it onto version {version}")
+    expect(page.locator(".heading")).to_contain_text(f"on version {version}")
+    press(page, "Publish")
+    page.locator("#outcome").get_by_role("link", name=f"version {version + 1}").click()
+    things = page.locator(".things summary")
+    expect(things.filter(has_text="new term")).to_have_count(30)
+    page.get_by_role("button", name="show more").click()
+    expect(things).to_have_count(42)
+    expect(things.nth(40)).to_contain_text("removed term")
+    expect(things.nth(41)).to_contain_text("busy")
+    look(page, "many_changes")
+
+
+def versions_go_back_to_the_first(page):
+    page.goto(URL + "#versions")
+    page.get_by_role("link", name="earlier versions").click()
+    expect(page.locator("td[data-heading=version]").last).to_have_text("1")
+    look(page, "earlier_versions")
+
+
+STEPS = [
+    mistakes_are_seen_before_they_are_saved,
+    only_a_change_of_its_subject_refuses_an_edit,
+    an_edit_is_undone_even_in_a_protected_graph,
+    a_draft_shows_what_is_wrong_with_it,
+    a_draft_is_moved_on_and_published,
+    versions_go_back_to_the_first,
+]
+
+expect.set_options(timeout=PATIENCE_MS)
+with sync_playwright() as playwright:
+    window = playwright.chromium.launch(executable_path=CHROMIUM).new_page()
+    window.set_default_timeout(PATIENCE_MS)
+    mishaps = []
+    window.on("pageerror", lambda error: mishaps.append(error))
+    for step in STEPS:
+        step(window)
+        assert not mishaps, (step.__name__, mishaps)

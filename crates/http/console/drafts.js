@@ -1,0 +1,53 @@
+// The drafts, and what one would do if it were published.
+
+import { get, request, send, untilRun } from "./api.js";
+import { patchCards, readPatch, totals } from "./changes.js";
+import { actions, card, count, html, later, note, table } from "./dom.js";
+import { tell } from "./edit.js";
+import { nameAsIn } from "./names.js";
+import { objections } from "./objections.js";
+
+const ROWS_SHOWN = 15;
+const date = (ms) => new Date(ms).toLocaleString();
+
+export async function draftsPage() {
+  const rows = (await get("drafts")).sort((one, other) => other.created_ms - one.created_ms)
+    .map((it) => [html("a", { href: `#drafts/${it.draft}` }, it.draft), it.owner, date(it.created_ms), it.base, count(it.changes.length)]);
+  return [card("Drafts", table(["draft", "by", "begun", "#on version", "#changes"], rows, "None. Begin one with tessera ingest --draft NAME, or keep the preview of an edit."))];
+}
+
+export async function draftPage(status, name) {
+  const path = `drafts/${encodeURIComponent(name)}`;
+  const { id, base, owner, created_ms: begun, changes } = await get(path);
+  const sides = [base, name];
+  nameAsIn(...sides);
+  async function leave(...words) {
+    location.hash = "#drafts";
+    addEventListener("hashchange", () => tell(...words), { once: true });
+  }
+  async function publish() {
+    if ((await get(path)).changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
+    const { version } = await send("POST", `${path}/publish?id=${id}`);
+    leave(`Draft ${name} is now `, html("a", { href: `#changes/${version}` }, `version ${version}`), ".");
+  }
+  const discard = () => request(`${path}?id=${id}`, { method: "DELETE" }).then(() => leave(`Draft ${name} is discarded.`));
+  const rebase = async () => untilRun(await send("POST", `runs?draft=${name}`)).then(() => tell(`Draft ${name} is now on the latest version.`));
+  const sure = html("div", {});
+  const askFirst = () => sure.replaceChildren(note("Its changes cannot be brought back."), actions({ "Discard it for good": discard, "Keep it": () => sure.replaceChildren() }));
+
+  const stack = (...cards) => html("div", { class: "stack" }, cards);
+  const wrong = objections(sides).then((cards) => stack(cards.length > 0 ? cards : note("It brings no contradiction, and no violation of any shapes.")));
+  const effect = readPatch(`versions/latest/changes?form=canonical&draft=${name}`).then(async (patch) => stack(note(totals(patch)), await patchCards(patch, sides)));
+  return [
+    html("div", { class: "heading" }, html("h1", {}, `Draft ${name}`), note(`on version ${base} · begun ${date(begun)} by ${owner}`)),
+    html("div", {}, actions({ Publish: publish, Discard: askFirst, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), sure),
+    later(wrong),
+    later(effect),
+    card("Its changes", table(["change", "graph", "by", "#triples"], changes.map(changeRow), "None.", ROWS_SHOWN)),
+  ];
+}
+
+function changeRow({ change, batch, kind, graph, sender, triples, rules }) {
+  if (change === "batch") return [`${kind}: ${batch}`, graph, sender, count(triples)];
+  return [change === "rules" ? `the rules become ${rules.join(", ")}` : `the withdrawal of ${batch}`, "", "", ""];
+}
