@@ -36,5 +36,18 @@ Elsewhere no timer stands in for a silent node. But a node may have the only cop
 - A purge waits for the archive. Promise 6 speaks only of later backups, but nobody who reads "erased" expects the cluster's own archive to be exempt.
 - Segments are not archived. They can be recomputed, and merges rewrite them all the time.
 
+## Measured
+A development build on a crowded machine: three nodes of 1 GiB, a folder, and 24 clients that saved batches of one triple for 160 s. The leader was killed four times, and at the end all nodes at once.
+
+| | |
+|---|---|
+| batches acknowledged | 16,290 |
+| the highest lag that the status showed | 11 s |
+| missing from a restore | 498, all from the last 4.2 s |
+| in the archive | 26 manifests of 62 KiB, 115 pages of 22 MiB, and 87 files of chunks of 1.2 MiB |
+| pages written in each fifth of the time | 2.7, 5.3, 2.9, 5.7 and 5.8 MiB |
+
+A record is written about twice: while it is open, and again in its volume's page. It has not been tried with a million records, or with a bucket other than `moto`.
+
 ## A wrong guess
 A test expected a new manifest after damaged files had been mended. None was written: names are checksums, so the mended files made the old manifest whole again.
