@@ -114,6 +114,9 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
   /graphs:
+    servers: &whole-or-dataset
+      - { url: /, description: All graphs. }
+      - { url: "/datasets/{dataset}", variables: { dataset: { default: NAME } }, description: "The closure of one dataset's graphs alone, which the header Tessera-Dataset then names. It is a 404 in a version that lacks the dataset, and takes no `draft`." }
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
@@ -131,9 +134,10 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
   /prefixes:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
-      x-confined: [graphs]
+      x-confined: [graphs, datasets]
       summary: The prefixes that are well known, or that a batch has declared
       responses:
         "200":
@@ -265,22 +269,25 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
 
   /versions/latest:
+    servers: *whole-or-dataset
     get:
-      x-confined: [graphs]
+      x-confined: [graphs, datasets]
       summary: The record of the latest version
       responses:
         "200": { $ref: "#/components/responses/Version" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/VersionOrTag"]
     get:
-      x-confined: [graphs]
+      x-confined: [graphs, datasets]
       summary: The record of a version, which is kept for good
       responses:
         "200": { $ref: "#/components/responses/Version" }
         "404": { $ref: "#/components/responses/Unpublished" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/triples:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
@@ -299,6 +306,7 @@ paths:
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/changes:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
@@ -318,7 +326,22 @@ paths:
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Problem", description: These changes are no longer kept. }
         default: { $ref: "#/components/responses/Problem" }
+  /versions/{version}/report:
+    servers: *whole-or-dataset
+    parameters: [$ref: "#/components/parameters/VersionOrTag"]
+    get:
+      summary: What a version changed, by predicate, with its cliques and contradictions
+      description: It is worked out for each request, from the last version before it that is still kept, or else from version 0.
+      x-confined: [graphs, datasets]
+      responses:
+        "200":
+          description: The same as the `changes` of a run.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Changes" } } }
+        "404": { $ref: "#/components/responses/Unpublished" }
+        "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
   /versions/{version}/verify:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Version"]
     post:
       x-confined: [graphs]
@@ -341,6 +364,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
 
   /sparql:
+    servers: *whole-or-dataset
     parameters:
       - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
@@ -433,6 +457,7 @@ paths:
       - { name: graph, in: query, schema: { type: string }, description: The IRI of a named graph. }
       - { name: default, in: query, allowEmptyValue: true, schema: { type: string }, description: The unnamed graph instead. }
     get:
+      servers: *whole-or-dataset
       x-confined: [graphs, datasets]
       summary: What a graph asserts, by the SPARQL 1.1 Graph Store Protocol
       parameters: [$ref: "#/components/parameters/PinnedVersion"]
@@ -475,6 +500,7 @@ paths:
       parameters: *write-parameters
       responses: *write-responses
   /explain:
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
@@ -499,6 +525,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
 
   /validation:
+    servers: *whole-or-dataset
     parameters:
       - $ref: "#/components/parameters/Draft"
       - $ref: "#/components/parameters/PinnedVersion"
@@ -758,6 +785,42 @@ paths:
       parameters: [$ref: "#/components/parameters/Turn"]
       responses:
         "200": { $ref: "#/components/responses/Revoked" }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/datasets:
+    get:
+      summary: The datasets
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: By their names.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Dataset" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/datasets/{name}:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }, $ref: "#/components/parameters/Turn"]
+    put:
+      summary: Give some graphs a closure of their own, from the next version on
+      description: It may be repeated. It is a 409 if the dataset exists with other graphs or rules.
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [graphs]
+              properties:
+                graphs: { $ref: "#/components/schemas/Dataset/properties/graphs" }
+                rules: { $ref: "#/components/schemas/RuleSets", description: "Without any it has the cluster's, less the .srl files." }
+      responses:
+        "200": &dataset
+          description: The dataset.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Dataset" } } }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Take a dataset out of all versions at once. Its graphs stay
+      security: [token: [admin]]
+      responses:
+        "200": *dataset
         default: { $ref: "#/components/responses/Problem" }
   /admin/copies:
     parameters: [$ref: "#/components/parameters/Turn"]
@@ -1159,6 +1222,17 @@ components:
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
+    Dataset:
+      type: object
+      required: [dataset, graphs, rules, since, computed_in, triples, bytes]
+      properties:
+        dataset: { type: string }
+        graphs: { type: array, minItems: 1, items: { type: string }, description: "Each is the IRI of a graph, or the start of one followed by `*`." }
+        rules: { type: [array, "null"], items: { type: string }, description: "The names of its rule files, unless it follows the cluster's." }
+        since: { type: [integer, "null"], description: "The first version that has it, once that is published." }
+        computed_in: { type: [integer, "null"], description: The last version for which a run worked on it. }
+        triples: { type: [integer, "null"], description: The lines of its canonical form in the latest version. }
+        bytes: { type: integer, description: The size of one copy of its closure in that version. }
     ListedBatch:
       type: object
       required: [batch, triples, version, sequence, kind, graph, sender, saved_ms, bytes, withdrawn]
@@ -1376,6 +1450,7 @@ components:
               work: { type: integer, description: "Entries read, look-ups made and partial matches taken up." }
               seconds: { type: number, description: "Time spent joining it, summed over the workers." }
         changes: { $ref: "#/components/schemas/Changes" }
+        dataset: { type: string, description: The dataset that it is working on. }
         no_changes_because: { type: string, description: "Why it has published and will never have `changes`." }
         phases:
           type: array

@@ -5,10 +5,23 @@
 """
 
 from ._closure import Closure, Data
-from ._cluster import Cluster, Draft, connect
+from ._cluster import Cluster, Dataset, Draft, connect
 from ._local import reason, validate
 from ._native import Error, InputError
 from ._proof import Proof
 from ._report import Report
 
-__all__ = ["Closure", "Cluster", "Data", "Draft", "Error", "InputError", "Proof", "Report", "connect", "reason", "validate"]
+__all__ = [
+    "Closure",
+    "Cluster",
+    "Data",
+    "Dataset",
+    "Draft",
+    "Error",
+    "InputError",
+    "Proof",
+    "Report",
+    "connect",
+    "reason",
+    "validate",
+]

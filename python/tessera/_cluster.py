@@ -25,13 +25,13 @@ def connect(
     token: str | None = None,
     version: int | str | None = None,
     at: datetime | None = None,
+    dataset: str | None = None,
     ca_file: Path | None = None,
     timeout: int | None = None,
 ) -> "Cluster":
     """The closure that a cluster has published last, or its `version` (a number or a tag), or its last by the time `at`.
 
-    Nothing is sent yet.
-
+    With a `dataset`, it is the closure of that dataset's graphs alone. Nothing is sent yet.
 
     `url` names one or more nodes. It, `token` and `ca_file` default to TESSERA_URL, TESSERA_TOKEN and TESSERA_CA_FILE.
     A query may take `timeout` seconds, 60 by default.
@@ -42,7 +42,8 @@ def connect(
         "TESSERA_CA_FILE": ca_file,
     }
     environment = {name: os.fspath(value) for name, value in settings.items() if value is not None}
-    return Cluster(environment, _options(version=version, at=at.astimezone().isoformat() if at else None), timeout)
+    pinned = _options(version=version, at=at.astimezone().isoformat() if at else None)
+    return Cluster(environment, pinned, timeout) if dataset is None else Dataset(dataset, environment, pinned, timeout)
 
 
 class Cluster(Closure):
@@ -118,6 +119,25 @@ class Cluster(Closure):
     def drafts(self) -> pandas.DataFrame:
         """Each draft's owner, age, base and changes."""
         return pandas.DataFrame(map(json.loads, self._lines("draft", "list", "--json")))
+
+    def dataset(self, name: str) -> "Dataset":
+        """The closure of the graphs of this dataset alone."""
+        return Dataset(name, self._environment, self._version, self._timeout)
+
+    def datasets(self) -> pandas.DataFrame:
+        """Each dataset's graphs, rules and size."""
+        return pandas.DataFrame(map(json.loads, self._lines("dataset", "list", "--json")))
+
+    def create_dataset(self, name: str, graphs: str | Iterable[str], *, rules: Path | Iterable[Path] = ()) -> "Dataset":
+        """Gives the graphs of these patterns a closure of their own, and returns once a version has it.
+
+        Without `rules` it has the cluster's, less the `.srl` files.
+        """
+        options = [f"--graphs={pattern}" for pattern in ([graphs] if isinstance(graphs, str) else graphs)]
+        options += [f"--rules={os.fspath(it)}" for it in ([rules] if isinstance(rules, str | os.PathLike) else rules)]
+        self._change(["dataset", "create", *options, "--", name])
+        self.run()
+        return self.dataset(name)
 
     def protect(self, *patterns: str, remove: bool = False) -> list[str]:
         """Has these graphs change only by publishing a draft, or lifts that. Gives all patterns: IRIs, or their starts followed by *."""
@@ -241,6 +261,26 @@ class Draft(Cluster):
         # A command that takes no draft is refused, and so cannot change the live data by mistake.
         words = 2 if arguments[0] == "admin" else 1
         return super()._run([*arguments[:words], f"--draft={self.name}", *arguments[words:]], stdin)
+
+
+class Dataset(Cluster):
+    """What `Cluster.dataset` gives. Reads, and the WHERE of an update, see only its graphs."""
+
+    def __init__(self, name: str, environment: dict[str, str], version: list[str], timeout: int | None) -> None:
+        super().__init__(environment, version, timeout)
+        self.name = name
+
+    def __repr__(self) -> str:
+        return f"<tessera.Dataset {self.name}>"
+
+    def drop(self) -> None:
+        """Takes it out of all versions. Its graphs stay."""
+        self._change(["dataset", "drop", "--", self.name])
+
+    def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
+        reads = ("query", "search", "export", "diff", "explain", "graphs", "report", "validate", "verify", "update")
+        option = _options(dataset=self.name if arguments[0] in reads else None)
+        return super()._run([arguments[0], *option, *arguments[1:]], stdin)
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

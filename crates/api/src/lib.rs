@@ -5,7 +5,9 @@
 mod backup;
 mod batches;
 mod changes;
+mod datasets;
 mod drafts;
+mod names;
 mod patterns;
 mod prefixes;
 mod queries;
@@ -21,14 +23,16 @@ pub use batches::{
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
 };
+pub use datasets::{Dataset, NewDataset};
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, RestoredChange};
+pub use names::check_name;
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
-pub use source::{KeyedHash, Source, Traces};
+pub use source::{Found, KeyedHash, Reach, Source, Traces};
 pub use status::{ArchiveStatus, LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.

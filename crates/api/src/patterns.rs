@@ -18,6 +18,22 @@ impl GraphPatterns {
         pattern.strip_suffix('*').map_or(iri == pattern, |start| iri.starts_with(start))
     }
 
+    /// Adds a graph. If the patterns then take more than `bytes_max`, the longest are cut short, and so cover more.
+    pub fn add_within(&mut self, iri: &str, bytes_max: usize) {
+        if self.covers(iri) {
+            return;
+        }
+        self.0.push(iri.to_owned());
+        while self.0.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>() > bytes_max {
+            let longest = self.0.iter().map(String::len).max().unwrap_or(0);
+            for pattern in self.0.iter_mut().filter(|it| it.len() == longest) {
+                pattern.replace_range(pattern.floor_char_boundary(longest.saturating_sub(2)).., "*");
+            }
+            self.0.sort_unstable();
+            self.0.dedup();
+        }
+    }
+
     /// Whether some graph may be among both.
     pub fn overlaps(&self, other: &Self) -> bool {
         self.0.iter().any(|it| other.covers(it)) || other.0.iter().any(|it| self.covers(it))
@@ -39,4 +55,13 @@ fn patterns_overlap_if_one_graph_can_match_both() {
         let [one, other] = [one, other].map(|it| GraphPatterns(vec![it.to_owned()]));
         assert_eq!([one.overlaps(&other), other.overlaps(&one)], [expected; 2], "{one:?} and {other:?}");
     }
+}
+
+#[test]
+fn many_graphs_are_covered_by_few_patterns_that_still_leave_out_others() {
+    let iris = Vec::from_iter((0..5000).map(|n| format!("http://example.org/patient/é{}", n * 7919 % 5000)));
+    let mut patterns = GraphPatterns::default();
+    iris.iter().for_each(|iri| patterns.add_within(iri, 1024));
+    assert!(patterns.0.len() < 20 && iris.iter().all(|iri| patterns.covers(iri)), "{patterns:?}");
+    assert!(!patterns.covers("http://example.org/public"));
 }

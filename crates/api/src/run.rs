@@ -25,6 +25,9 @@ pub struct Run {
     /// The draft whose closure it computes, if any. Then it publishes nothing, and `version` is the draft's base.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub draft: Option<String>,
+    /// The dataset that it is working on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<String>,
     /// Whether it has ended, and how.
     pub state: RunState,
     /// Whether it computes the closure anew, rather than extending the published one.

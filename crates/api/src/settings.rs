@@ -20,6 +20,8 @@ pub enum SettingKind {
     Blocked,
     /// The name is the number of a cluster, and the value is the place of its archive.
     Archive,
+    /// The name is that of a dataset, and the value its definition, as JSON.
+    Dataset,
 }
 
 impl fmt::Display for SettingKind {
@@ -31,6 +33,7 @@ impl fmt::Display for SettingKind {
             Self::Grant => "grant",
             Self::Revoked => "revocation",
             Self::Blocked => "blocked term",
+            Self::Dataset => "dataset",
         })
     }
 }

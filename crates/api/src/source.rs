@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchKind, Prefixes};
+use crate::{BatchKind, GraphPatterns, Prefixes};
 
 /// How a batch was sent. A backup made by 0.1 says nothing of this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,36 @@ pub struct Traces {
     pub request: Option<String>,
     /// Tells a retry from other content that was made to have its hash. Release 0.2 recorded none, and a purge makes up for that.
     pub keyed_hash: Option<KeyedHash>,
+    /// The graphs that it changes. Release 0.3 did not record them, and a purge erases them.
+    pub reach: Option<Box<Reach>>,
+}
+
+/// The graphs that a batch changes. Many graphs are recorded by the starts of their IRIs, so this may cover others too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Those that its rows name.
+    pub graphs: GraphPatterns,
+    /// If it deletes some triples from every graph.
+    pub everywhere: Option<Found>,
+    /// The prefixes that it declared, if all its rows are in the graph of its request.
+    pub prefixes: Prefixes,
+}
+
+/// Where some triples were.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The version in which they were looked for, or 0 if they were not.
+    pub version: u64,
+    /// The graphs that held any of them.
+    pub graphs: GraphPatterns,
+}
+
+impl Reach {
+    /// All its texts.
+    pub fn texts(&self) -> impl Iterator<Item = &String> {
+        let found = self.everywhere.iter().flat_map(|found| &found.graphs.0);
+        self.graphs.0.iter().chain(found).chain(self.prefixes.0.iter().flat_map(<[_; 2]>::from))
+    }
 }
 
 /// A hash of the rows that a batch was sent with.

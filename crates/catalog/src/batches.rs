@@ -152,7 +152,13 @@ impl Batch {
     pub fn record_bytes(&self, id: &String) -> usize {
         let Source { graph, sender, prefixes, imports, traces, .. } = &self.source;
         let names = prefixes.0.iter().flat_map(|(prefix, namespace)| [prefix, namespace]);
-        let texts = [id, sender].into_iter().chain(graph).chain(imports).chain(&traces.request).chain(names);
+        let texts = [id, sender]
+            .into_iter()
+            .chain(graph)
+            .chain(imports)
+            .chain(&traces.request)
+            .chain(names)
+            .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
         size_of::<Self>() + texts_bytes(texts) + chunks + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }
@@ -266,6 +272,7 @@ impl Catalog {
         self.main.rules != *self.rules_of(self.latest())
             || !self.main.pending.is_empty()
             || self.main.has_old_labels
+            || self.have_datasets_news()
     }
 
     /// Where the next change would come.
@@ -279,8 +286,10 @@ impl Catalog {
     }
 
     /// Whether changes to the next version are being refused.
-    fn is_sealed(&self) -> bool {
+    pub fn is_sealed(&self) -> bool {
+        let waits = |run: &crate::Run| run.finished.is_some() || self.main.next_draft.is_some();
         self.attempt(Slot::Live).is_some_and(|attempt| attempt.sealed)
+            || self.main.run.as_ref().is_some_and(waits)
     }
 
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
@@ -456,7 +465,7 @@ impl Catalog {
         since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
     }
 
-    fn check_unsealed(&self) -> Result<(), Refusal> {
+    pub(crate) fn check_unsealed(&self) -> Result<(), Refusal> {
         if self.is_sealed() { Err(Refusal::Sealed) } else { self.check_no_publication() }
     }
 }

@@ -31,4 +31,10 @@ pub struct Branch {
     /// Whether a refill has relabelled blank nodes of the latest version, so that the next must be built from the batches.
     #[serde(default)]
     pub(crate) has_old_labels: bool,
+    /// The run of a dataset, while `run` waits for it.
+    #[serde(default)]
+    pub(crate) dataset_run: Option<crate::datasets::DatasetRun>,
+    /// The draft that the next version comes from. Its changes are live, and wait only for the datasets.
+    #[serde(default)]
+    pub next_draft: Option<crate::PublishedDraft>,
 }

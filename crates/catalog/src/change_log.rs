@@ -10,7 +10,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Command, FileId, NodeId, Purpose, Refusal, read_map};
+use crate::{Catalog, Command, Dataset, FileId, NodeId, Purpose, Refusal, read_map};
 
 /// How long a new cluster keeps changes: seven days.
 pub(crate) const CHANGES_KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -33,6 +33,9 @@ pub struct ChangeStep {
     pub at_ms: u64,
     /// Its rows, if it is small.
     pub rows: StepRows,
+    /// If it is small: the rows of the datasets whose closures differ, by their ids.
+    #[serde(default)]
+    pub datasets: Vec<(u64, PackedRows)>,
 }
 
 /// How a step is kept.
@@ -48,6 +51,18 @@ impl ChangeStep {
     /// Its rows, if it is small.
     pub fn packed(&self) -> Option<&PackedRows> {
         if let StepRows::Small(rows) = &self.rows { Some(rows) } else { None }
+    }
+
+    /// A small step as the dataset with this id has it, unless that did not change.
+    pub fn of_dataset(&self, id: u64) -> Option<Arc<Self>> {
+        let rows = StepRows::Small(self.datasets.iter().find(|(it, _)| *it == id)?.1.clone());
+        Some(Arc::new(Self { rows, datasets: Vec::new(), ..*self }))
+    }
+
+    /// Its rows and their bytes, with those of the datasets.
+    fn size(&self) -> (u64, u64) {
+        let all = self.packed().into_iter().chain(self.datasets.iter().map(|(_, rows)| rows));
+        all.fold((0, 0), |(count, bytes), rows| (count + rows.count, bytes + rows.bytes.len() as u64))
     }
 }
 
@@ -97,8 +112,8 @@ impl ChangeLog {
         while let Some((since, oldest)) = self.small.get_min().cloned()
             && (is_old(&oldest) || self.rows > ROWS_MAX || self.bytes > BYTES_MAX)
         {
-            let rows = oldest.packed().expect("a small step has rows");
-            (self.rows, self.bytes) = (self.rows - rows.count, self.bytes - rows.bytes.len() as u64);
+            let (rows, bytes) = oldest.size();
+            (self.rows, self.bytes) = (self.rows - rows, self.bytes - bytes);
             self.small.remove(&since);
         }
     }
@@ -151,6 +166,29 @@ impl Catalog {
             .then(|| ChangeRoute { steps, compared: (from < to).then_some((from, to)) })
     }
 
+    /// The same for a dataset. It is empty in version 0, and has no changes from any other version that lacks it.
+    pub fn change_route_of(
+        &self,
+        dataset: &Dataset,
+        since: u64,
+        version: u64,
+        now_ms: u64,
+    ) -> Option<ChangeRoute> {
+        let closure = |version| self.closure_in(version, Some(&dataset.definition.name)).ok();
+        if since == 0 {
+            return Some(ChangeRoute { steps: Vec::new(), compared: Some((0, closure(version)?)) });
+        }
+        let route = self.change_route(since, version, now_ms).filter(|_| dataset.since <= Some(since))?;
+        let compared = match route.compared {
+            Some((from, to)) => Some((closure(from)?, closure(to)?)).filter(|(from, to)| from != to),
+            None => None,
+        };
+        Some(ChangeRoute {
+            steps: route.steps.iter().filter_map(|it| it.of_dataset(dataset.id)).collect(),
+            compared,
+        })
+    }
+
     /// Whether the closure of a version is kept for the sake of a step.
     pub(crate) fn is_kept_for_changes(&self, version: u64) -> bool {
         let ChangeLog { head, large, .. } = &self.main.change_log;
@@ -171,8 +209,9 @@ impl Catalog {
         }
         let (large_max, log) = (self.large_steps_max(), &mut self.main.change_log);
         log.head = step.version;
-        if let Some(rows) = step.packed() {
-            (log.rows, log.bytes) = (log.rows + rows.count, log.bytes + rows.bytes.len() as u64);
+        if step.packed().is_some() {
+            let (rows, bytes) = step.size();
+            (log.rows, log.bytes) = (log.rows + rows, log.bytes + bytes);
             log.small.insert(step.since, step.clone());
         } else {
             log.large.push(step.clone());
@@ -193,7 +232,7 @@ impl Catalog {
             && let Some(at_ms) = own.published_ms
         {
             let rows = StepRows::Small(PackedRows { count: 0, bytes: Arc::default() });
-            let step = ChangeStep { since: before.version, version, at_ms, rows };
+            let step = ChangeStep { since: before.version, version, at_ms, rows, datasets: Vec::new() };
             self.main.change_log.small.insert(step.since, Arc::new(step));
         }
     }
@@ -266,8 +305,9 @@ impl Catalog {
 
     /// The size of the segments on a node that only readers and steps keep.
     pub fn old_version_bytes(&self, node: NodeId) -> u64 {
-        let segments =
-            |versions| self.main.closures.range(versions).flat_map(|(_, it)| it.partitions.iter().flatten());
+        let closures =
+            |versions| self.main.closures.range(versions).flat_map(|(it, _)| self.closures_of(*it));
+        let segments = |versions| closures(versions).flat_map(|it| it.partitions.iter().flatten());
         let mut old = BTreeSet::<&FileId>::from_iter(segments(0..self.oldest_kept()));
         if !old.is_empty() {
             let tagged = self.tags.values().flat_map(|version| segments(*version..version + 1));

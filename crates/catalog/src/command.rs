@@ -158,6 +158,11 @@ pub enum Command {
     /// Records what the purge of `run` is to leave of those [batches of drafts](crate::Catalog::drafts_to_rewrite) that change. Closes the job.
     RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 
+    /// Creates a dataset, from the next version on. Waits for a seal.
+    CreateDataset { definition: Arc<crate::DatasetDefinition>, at_ms: u64 },
+    /// Takes a dataset out of all versions.
+    DropDataset { name: String, at_ms: u64 },
+
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
     Purge { at_ms: u64, drop_tags: bool },

@@ -104,7 +104,7 @@ impl Catalog {
         let checkpoint = self.main.run.as_ref().and_then(|run| run.closure.as_ref());
         let is_written_off = |id: &FileId, file: &File| {
             let Content::Segment { layout, partition } = file.content else { return false };
-            let mut current = self.main.closures.values().next_back().into_iter().chain(checkpoint);
+            let mut current = self.latest_closures().chain(checkpoint);
             self.is_any_lost(&[*id])
                 && !current.any(|it| it.layout == layout && it.partitions[partition as usize].contains(id))
         };

@@ -20,6 +20,7 @@ mod changesets;
 mod checkpoints;
 mod command;
 pub mod coordinator;
+mod datasets;
 mod drafts;
 mod files;
 mod fork;
@@ -66,6 +67,7 @@ pub use changes::ChangeOfRules;
 pub use changesets::{Changeset, SealedChanges};
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
+pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
     Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
     PublishedDraft, ToDraft, is_preview,

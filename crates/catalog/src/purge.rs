@@ -134,10 +134,7 @@ impl Catalog {
             }
             Some(purge) => {
                 if self.running_purge().is_some() {
-                    let reason = "the purge was extended to later batches";
-                    self.end_attempt(Slot::Live, reason);
-                    self.note_lost_work(Slot::Live, reason);
-                    self.go_back_to(Slot::Live, None);
+                    self.start_over("the purge was extended to later batches");
                 }
                 self.drop_purge();
                 purge.run
@@ -228,9 +225,7 @@ impl Catalog {
 
     /// Has the running purge start over.
     pub(crate) fn rewrite_again(&mut self, reason: &str) {
-        self.end_attempt(Slot::Live, reason);
-        self.note_lost_work(Slot::Live, reason);
-        self.go_back_to(Slot::Live, None);
+        self.start_over(reason);
         self.purge.as_mut().expect("a purge is running").rewritten = None;
     }
 
@@ -265,8 +260,11 @@ impl Catalog {
         self.publish_purge_of_drafts();
         self.purge = None;
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
+        let have_same_rules = self.have_datasets_same_rules(version);
         self.drop_all_before(version);
-        self.record_step_to_purge(version);
+        if have_same_rules {
+            self.record_step_to_purge(version);
+        }
     }
 
     /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.
@@ -285,12 +283,12 @@ impl Catalog {
         let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
         self.drafts.clone().keys().for_each(|name| self.rebase(name));
-        self.drop_old_previews();
         (self.tags, self.named_until) = Default::default();
         while let Some(earlier) = self.main.closures.first_entry().filter(|entry| *entry.key() < version) {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));
         }
+        self.drop_old_previews();
         self.main.change_log = ChangeLog::starting_at(version);
     }
 

@@ -1,6 +1,6 @@
 //! Where the catalog quotes the data, and how a purge takes that out.
 //!
-//! The log of changes and the reports of runs quote terms. A batch's record has the prefixes that it declared, and the objects of its
+//! The log of changes and the reports of runs quote terms. A batch's record has the prefixes that it declared, the graphs of its rows, and the objects of its
 //! `owl:imports`. An import's own batch names its graph after such an object. Nothing else in the catalog comes from triples.
 
 use std::collections::BTreeSet;
@@ -29,6 +29,7 @@ impl Batch {
     pub fn erase_source(&mut self, is_on_record: impl Fn(&String) -> bool) {
         // A namespace may spell out a term that is being erased.
         self.source.prefixes.0.clear();
+        self.source.traces.reach = None;
         self.source.imports.retain(&is_on_record);
         if self.source.graph.as_ref().is_some_and(|iri| !is_on_record(iri)) {
             self.source.graph = Some(ERASED_GRAPH.to_owned());
@@ -46,7 +47,8 @@ impl Catalog {
             let now = purged.saved_or_awaited(id).filter(|it| it.content_hash == batch.content_hash);
             let graph = now.unwrap_or(batch).source.graph.clone();
             let imports = now.map(|it| it.source.imports.clone()).unwrap_or_default();
-            let source = Source { graph, imports, prefixes: Default::default(), ..batch.source.clone() };
+            let mut source = Source { graph, imports, prefixes: Default::default(), ..batch.source.clone() };
+            source.traces.reach = None;
             Batch { source, ..batch.clone() }
         };
         self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(erased(id, it)))).collect();
@@ -71,12 +73,16 @@ impl Catalog {
         let erased = |report: &Report| {
             let mut report = Report { details: String::new(), changes: None, ..report.clone() };
             let ends = report.attempts.iter_mut().filter_map(|attempt| attempt.ended_by.as_mut());
-            ends.filter(|reason| *reason != "fixpoint").for_each(|reason| *reason = ERASED.to_owned());
+            ends.filter(|reason| *reason != crate::runs::FIXPOINT)
+                .for_each(|reason| *reason = ERASED.to_owned());
             if let RunState::Failed(reason) | RunState::Runaway(reason) = &mut report.state {
                 *reason = ERASED.to_owned();
             }
             Arc::new(report)
         };
+        for name in self.datasets.clone().keys() {
+            self.dataset_mut(name).last_run.take_if(|(_, report)| has_ended(report));
+        }
         let reports = self.reports.iter();
         self.reports =
             reports.map(|(run, it)| (*run, if has_ended(it) { erased(it) } else { it.clone() })).collect();

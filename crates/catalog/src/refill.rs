@@ -38,7 +38,7 @@ impl Catalog {
 
     /// Those of them that the run in progress waits for.
     pub fn lost_input(&self) -> Option<LostBatches> {
-        self.main.run.as_ref().filter(|run| run.attempt.is_none())?;
+        self.run(Slot::Live).filter(|run| run.attempt.is_none())?;
         self.describe_lost(self.input_of(Slot::Live).batches.iter())
     }
 
@@ -86,13 +86,13 @@ impl Catalog {
                 .any(|it| it.batches.contains(batch.sequence));
         let mut changesets = self.attempt(Slot::Live).into_iter().flat_map(|attempt| &attempt.changesets);
         // What a purge has rewritten may keep some of the old chunks.
-        let starts_over = has_old_labels || self.running_purge().is_some();
+        let starts_over =
+            has_old_labels || self.running_purge().is_some() || (is_relabelled && !self.datasets.is_empty());
         if starts_over || changesets.any(|it| it.may_load(id, batch.sequence)) {
             self.end_attempt(Slot::Live, &reason);
         }
         if starts_over && run.is_some() {
-            self.note_lost_work(Slot::Live, &reason);
-            self.go_back_to(Slot::Live, None);
+            self.start_over(&reason);
         }
         self.drafts.clone().keys().for_each(|draft| self.forget_closure_of(draft, &reason));
         self.main.has_old_labels |= has_old_labels;

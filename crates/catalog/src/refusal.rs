@@ -128,6 +128,10 @@ pub enum Refusal {
     UnknownDraft(String),
     #[error("there is no dataset {0}")]
     UnknownDataset(String),
+    #[error("dataset {0} exists already, with other graphs or rules; drop it first")]
+    OtherDataset(String),
+    #[error("there are {0} datasets already; drop one first")]
+    TooManyDatasets(usize),
     #[error("there are {0} drafts already; publish or discard one first")]
     TooManyDrafts(usize),
     #[error("all drafts together have at most {0}; publish or discard one first")]
@@ -165,6 +169,8 @@ impl Refusal {
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)
                 | Self::UnknownDataset(_)
+                | Self::OtherDataset(_)
+                | Self::TooManyDatasets(_)
                 | Self::TooManyDrafts(_)
                 | Self::DraftsFull(_)
                 | Self::OtherDraft(_)

@@ -104,6 +104,13 @@ pub struct AttemptReport {
     pub ended_by: Option<String>,
 }
 
+impl AttemptReport {
+    /// Whether it has ended with its closure whole.
+    pub fn has_finished(&self) -> bool {
+        self.ended_by.as_deref() == Some(crate::runs::FIXPOINT)
+    }
+}
+
 impl Report {
     /// Whether it has published a version of its own. A run with nothing to do names the one that there is.
     pub fn has_made_version(&self) -> bool {
@@ -145,14 +152,25 @@ impl Catalog {
         reports.flat_map(|report| &report.attempts).map(|attempt| attempt.id).collect()
     }
 
-    /// The report of a recent run, live or of a draft.
+    /// The report of a recent run, live or of a draft or dataset.
     pub fn report(&self, run: u64) -> Option<&Arc<Report>> {
-        self.reports.get(&run).or_else(|| self.draft_of_run(run)?.1.reports.get(&run))
+        self.reports.get(&run).or_else(|| Some(self.other_reports().find(|(id, _)| **id == run)?.1))
     }
 
     /// Those reports by their runs: first the live ones, from the latest back.
     pub fn all_reports(&self) -> impl Iterator<Item = (&u64, &Arc<Report>)> {
-        self.reports.iter().rev().chain(self.drafts.values().flat_map(|draft| &draft.reports))
+        self.reports.iter().rev().chain(self.other_reports())
+    }
+
+    fn other_reports(&self) -> impl Iterator<Item = (&u64, &Arc<Report>)> {
+        let of_datasets =
+            self.datasets.values().flat_map(|it| &it.last_run).map(|(run, report)| (run, report));
+        of_datasets.chain(self.drafts.values().flat_map(|draft| &draft.reports))
+    }
+
+    /// The name of the dataset whose last run this is.
+    pub fn dataset_of_run(&self, run: u64) -> Option<&String> {
+        Some(self.datasets.iter().find(|(_, it)| it.last_run.as_ref().is_some_and(|last| last.0 == run))?.0)
     }
 
     pub(crate) fn new_run_id(&mut self) -> u64 {
@@ -195,6 +213,9 @@ impl Catalog {
     pub(crate) fn report_of_mut(&mut self, run: u64) -> Option<&mut Report> {
         let report = match self.draft_of_run(run).map(|(name, _)| name.clone()) {
             Some(name) => self.draft_mut(&name).reports.get_mut(&run),
+            None if let Some(name) = self.dataset_of_run(run).cloned() => {
+                self.dataset_mut(&name).last_run.as_mut().map(|(_, report)| report)
+            }
             None => self.reports.get_mut(&run),
         };
         report.map(Arc::make_mut)

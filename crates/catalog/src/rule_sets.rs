@@ -61,6 +61,9 @@ impl Catalog {
         if is_quiet && RulesId::of(&self.main.rules) == old {
             self.set_rules(rules, at_ms)?;
         }
+        if is_quiet {
+            self.renew_rules_of_datasets(old, rules);
+        }
         Ok(())
     }
 

@@ -17,6 +17,8 @@ use crate::{
 
 /// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
 const CHANGESETS_MAX: usize = 3;
+/// What ends an attempt that has finished.
+pub(crate) const FIXPOINT: &str = "fixpoint";
 
 /// A run in progress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,12 @@ pub struct Run {
     /// If it extends a closure that follows other rules.
     #[serde(default)]
     pub earlier_rules: Option<EarlierRules>,
+    /// Whether the datasets are to be built from the batches.
+    #[serde(default)]
+    pub(crate) rebuilds_datasets: bool,
+    /// While its own closure is whole and it waits for datasets: the lines of the canonical form. That keeps the log sealed.
+    #[serde(default)]
+    pub(crate) finished: Option<u64>,
 }
 
 /// What the engine must know of a closure, to take it from its rules to others.
@@ -85,6 +93,8 @@ impl Run {
             guarded: false,
             attempt: None,
             earlier_rules: None,
+            rebuilds_datasets: false,
+            finished: None,
         }
     }
 }
@@ -94,7 +104,7 @@ impl Catalog {
         if term > self.term {
             self.term = term;
             if planted("superseded-publication") && self.attempt(Live).is_some() {
-                self.publish_checkpoint(0, "", 0);
+                self.publish_checkpoint(0, 0);
             }
         }
     }
@@ -108,8 +118,8 @@ impl Catalog {
         }
         let id =
             self.add_report(Report { version: self.next_version(), started_ms: at_ms, ..Report::default() });
-        self.main.run = Some(Run::new(id));
         let rebuild = rebuild || self.main.has_old_labels;
+        self.main.run = Some(Run { rebuilds_datasets: rebuild, ..Run::new(id) });
         self.go_back_to(Live, self.start_from_version(Live).filter(|_| !rebuild));
         id
     }
@@ -122,6 +132,7 @@ impl Catalog {
         at_ms: u64,
     ) -> Result<JobId, Refusal> {
         let slot = self.slot_of_run(run)?;
+        self.run(slot).filter(|current| current.id == run).ok_or(Refusal::Superseded)?;
         self.check_may_attempt(slot)?;
         self.end_attempt(slot, "a new attempt was started");
         let participants = Vec::from_iter(placement.nodes());
@@ -134,7 +145,7 @@ impl Catalog {
                 self.note_lost_work(slot, "no node that was up had some segment of its checkpoint");
             }
             self.go_back_to(slot, None);
-            let rules = self.rules_to_apply(slot).clone();
+            let rules = self.rules_to_apply(slot);
             let empty = ClosureFiles::empty(LayoutId(id.0), placement.homes.len(), rules);
             self.layouts.insert(empty.layout, Arc::new(placement.clone()));
             self.run_mut(slot).closure = Some(Arc::new(empty));
@@ -216,13 +227,29 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn end_run(&mut self, slot: Slot, reason: &str, state: RunState, at_ms: u64) {
+    /// The run of a dataset ends together with the live run that waits for it.
+    pub(crate) fn end_run(&mut self, slot: Slot, reason: &str, mut state: RunState, at_ms: u64) {
+        if let Some(dataset) = self.dataset_in(slot) {
+            if let RunState::Failed(why) | RunState::Runaway(why) = &mut state {
+                *why = format!("in dataset {}, {why}", dataset.name);
+            }
+            self.end_run_in(slot, reason, state.clone(), at_ms);
+        }
+        if slot == Live {
+            self.unstage_datasets(None);
+            self.main.next_draft = None;
+            if self.running_purge().is_some() {
+                self.drop_purge();
+            }
+        }
+        self.end_run_in(slot, reason, state, at_ms);
+    }
+
+    /// Ends only the run that has the slot.
+    pub(crate) fn end_run_in(&mut self, slot: Slot, reason: &str, state: RunState, at_ms: u64) {
         self.end_attempt(slot, reason);
         let report = self.report_mut(slot);
         (report.state, report.ended_ms) = (state, Some(at_ms));
-        if slot == Live && self.running_purge().is_some() {
-            self.drop_purge();
-        }
         let closure = self.take_run(slot).and_then(|run| run.closure);
         self.drop_closure(closure);
     }
@@ -232,6 +259,9 @@ impl Catalog {
             self.run_mut(slot).attempt = None;
             let report = self.report_mut(slot).attempts.back_mut().expect("every attempt has a report");
             report.ended_by = Some(reason.to_owned());
+            if slot == Live && reason != FIXPOINT {
+                self.reopen_live_run();
+            }
         }
     }
 
@@ -243,18 +273,13 @@ impl Catalog {
         }
     }
 
-    /// The closure of the version that a run builds on, whatever its rules.
-    pub(crate) fn start_from_version(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
-        self.main.closures.get(&self.version_to_build_on(slot)).cloned()
-    }
-
     /// What a rebuild can start from in place of the batches: that version without a header. Not if the cluster has
     /// outgrown that version's partitions.
     fn terms_and_quads(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
-        let base = self.main.closures.get(&self.version_to_build_on(slot))?;
-        let (rules, header) = (self.rules_to_apply(slot).clone(), Arc::default());
+        let base = self.start_from_version(slot)?;
+        let (rules, header) = (self.rules_to_apply(slot), Arc::default());
         (2 * base.partitions.len() > self.partition_count(&self.usable_nodes()))
-            .then(|| Arc::new(ClosureFiles { rules, header, fixpoint: false, ..ClosureFiles::clone(base) }))
+            .then(|| Arc::new(ClosureFiles { rules, header, fixpoint: false, ..ClosureFiles::clone(&base) }))
     }
 
     /// Adds a reason for going back to the report of the last attempt, which may have ended for another.
@@ -288,7 +313,7 @@ impl Catalog {
 
     /// Throws away what the run has done. Without a `start` it builds from the batches.
     pub(crate) fn go_back_to(&mut self, slot: Slot, mut start: Option<Arc<ClosureFiles>>) {
-        let rules = self.rules_to_apply(slot).clone();
+        let rules = self.rules_to_apply(slot);
         self.run_mut(slot).earlier_rules =
             start.as_mut().filter(|it| it.rules != rules).map(|closure| EarlierRules {
                 header: closure.header.clone(),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Slot::Live;
-use crate::{Catalog, Refusal, Run};
+use crate::{Catalog, Refusal, Rules, Run};
 
 /// Names the guard that one setback has put on a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ impl Catalog {
     /// A batch may be withdrawn because the run has got out of hand. So the run does not carry on with what it has made of
     /// the batch, but goes back to where it began.
     pub(crate) fn set_back_for_withdrawal(&mut self, id: &str) -> Result<(), Refusal> {
+        let was_guarded = self.check_unguarded();
+        self.set_back_dataset("a batch was withdrawn")?;
         let Some(run) = &self.main.run else { return Ok(()) };
         let is_held =
             run.closure.as_ref().is_some_and(|closure| closure.batches.contains(self.batches[id].sequence));
@@ -36,7 +38,8 @@ impl Catalog {
             run.loading.as_ref().is_some_and(|it| it.changeset.may_load(id, self.batches[id].sequence));
         let is_lost = (is_held && run.round.is_some()) || is_begun;
         if is_lost || (is_held && run.attempt.is_some()) || is_loaded {
-            self.set_back("a batch was withdrawn")?;
+            was_guarded?;
+            self.set_back("a batch was withdrawn");
         }
         if is_lost {
             self.restart();
@@ -52,33 +55,52 @@ impl Catalog {
     }
 
     pub(crate) fn set_back_for_rules(&mut self) -> Result<(), Refusal> {
-        if self
-            .main
-            .run
-            .as_ref()
-            .and_then(|run| run.closure.as_ref())
-            .is_some_and(|it| it.rules != self.main.rules)
-        {
-            self.set_back("the rules were changed")?;
+        let (was_guarded, reason) = (self.check_unguarded(), "the rules were changed");
+        let has_others = |run: Option<&Run>, rules: &Rules| {
+            run.and_then(|run| run.closure.as_ref()).is_some_and(|it| it.rules != *rules)
+        };
+        let is_outdated = has_others(self.main.run.as_ref(), &self.main.rules);
+        if is_outdated || has_others(self.run(Live), &self.rules_to_apply(Live)) {
+            self.set_back_dataset(reason)?;
+        }
+        if is_outdated {
+            was_guarded?;
+            self.set_back(reason);
             self.restart();
         }
         Ok(())
     }
 
+    /// Takes the slot from the run of a dataset, which will begin again.
+    fn set_back_dataset(&mut self, reason: &str) -> Result<(), Refusal> {
+        if self.main.dataset_run.as_ref().is_some_and(|it| it.run.attempt.is_some() || it.run.round.is_some())
+        {
+            self.check_unguarded()?;
+            self.note_setback();
+        }
+        self.abandon_dataset_run(reason);
+        Ok(())
+    }
+
     /// If every change could undo the run, a stream of them would keep it from ending.
-    fn set_back(&mut self, reason: &str) -> Result<(), Refusal> {
-        self.check_unguarded()?;
+    fn set_back(&mut self, reason: &str) {
         self.note_setback();
         self.end_attempt(Live, reason);
         self.note_lost_work(Live, reason);
-        Ok(())
     }
 
     /// Refuses while a guard is on a run that has work to lose.
     pub(crate) fn check_unguarded(&self) -> Result<(), Refusal> {
-        let can_resume = |run: &Run| run.round.is_some() && !self.is_unreachable(self.checkpointed(Live));
+        let can_resume = |run: &Run| {
+            run.round.is_some() && run.closure.as_ref().is_some_and(|it| !self.is_unreachable(it))
+        };
         let has_work = |run: &Run| run.attempt.is_some() || can_resume(run);
-        if self.main.run.as_ref().is_some_and(|run| run.guarded && has_work(run)) {
+        if self
+            .main
+            .run
+            .as_ref()
+            .is_some_and(|run| run.guarded && (has_work(run) || self.run(Live).is_some_and(has_work)))
+        {
             Err(Refusal::Guarded)
         } else {
             Ok(())
@@ -86,13 +108,13 @@ impl Catalog {
     }
 
     pub(crate) fn note_setback(&mut self) {
-        self.run_mut(Live).setbacks += 1;
-        self.run_mut(Live).guarded = true;
+        let run = self.main.run.as_mut().expect("a run is in progress");
+        (run.setbacks, run.guarded) = (run.setbacks + 1, true);
     }
 
     pub(crate) fn lift_guard(&mut self, guard: Guard) {
         if self.guard() == Some(guard) {
-            self.run_mut(Live).guarded = false;
+            self.main.run.iter_mut().for_each(|run| run.guarded = false);
         }
     }
 }

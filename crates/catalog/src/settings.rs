@@ -82,6 +82,7 @@ impl Catalog {
     /// Makes the state that follows from the settings of one kind agree with them.
     pub(crate) fn take_effect(&mut self, kind: SettingKind) -> Result<(), Refusal> {
         match kind {
+            SettingKind::Dataset => self.follow_datasets()?,
             SettingKind::Protected => self.follow_protected(),
             SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),

@@ -14,7 +14,7 @@ use crate::{Attempt, Catalog, Changeset, Chunk, ClosureFiles, JobId, LayoutId, R
 /// A place for one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Slot {
-    /// For the run that makes the next version.
+    /// For the run that makes the next version, and the runs of datasets that it waits for.
     Live,
     /// For the runs of drafts, one after another.
     Side,
@@ -29,7 +29,7 @@ impl Catalog {
     /// The run in progress.
     pub fn run(&self, slot: Slot) -> Option<&Run> {
         match slot {
-            Slot::Live => self.main.run.as_ref(),
+            Slot::Live => self.main.dataset_run.as_ref().map(|it| &it.run).or(self.main.run.as_ref()),
             Slot::Side => self.side.as_ref().map(|side| &side.run),
         }
     }
@@ -57,7 +57,8 @@ impl Catalog {
     /// The slot of a run that is in progress.
     pub fn slot_of_run(&self, id: u64) -> Result<Slot, Refusal> {
         let has_it = |slot: &Slot| self.run(*slot).is_some_and(|run| run.id == id);
-        Slot::ALL.into_iter().find(has_it).ok_or(Refusal::NoRun)
+        let waits = self.main.run.as_ref().filter(|run| run.id == id).map(|_| Slot::Live);
+        Slot::ALL.into_iter().find(has_it).or(waits).ok_or(Refusal::NoRun)
     }
 
     /// An attempt that is open, and its slot.
@@ -88,17 +89,19 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn version_to_build_on(&self, slot: Slot) -> u64 {
+    /// The closure that a run builds on, whatever its rules.
+    pub(crate) fn start_from_version(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
         match slot {
-            Slot::Live => self.latest().version,
-            Slot::Side => self.running_draft().0.base,
+            Slot::Live if self.main.dataset_run.is_some() => self.start_of_running_dataset(),
+            Slot::Live => self.main.closures.get(&self.latest().version).cloned(),
+            Slot::Side => self.main.closures.get(&self.running_draft().0.base).cloned(),
         }
     }
 
-    pub(crate) fn rules_to_apply(&self, slot: Slot) -> &Rules {
+    pub(crate) fn rules_to_apply(&self, slot: Slot) -> Rules {
         match slot {
-            Slot::Live => &self.main.rules,
-            Slot::Side => self.rules_of_running_draft(),
+            Slot::Live => self.rules_of_running_dataset().unwrap_or_else(|| self.main.rules.clone()),
+            Slot::Side => self.rules_of_running_draft().clone(),
         }
     }
 
@@ -113,7 +116,11 @@ impl Catalog {
     /// The sequence number and the chunks with which the run loads a batch.
     pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
         match slot {
-            Slot::Live => (self.batches[id].sequence, self.chunks_to_load(id)),
+            Slot::Live => {
+                let batch = &self.batches[id];
+                let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
+                (batch.sequence, if is_wanted { self.chunks_to_load(id) } else { &[] })
+            }
             Slot::Side => {
                 let (sequence, batch) = self.input_of_draft(self.running_draft().0, id);
                 (sequence, &batch.chunks)
@@ -123,7 +130,7 @@ impl Catalog {
 
     pub(crate) fn run_mut(&mut self, slot: Slot) -> &mut Run {
         let run = match slot {
-            Slot::Live => self.main.run.as_mut(),
+            Slot::Live => self.main.dataset_run.as_mut().map(|it| &mut it.run).or(self.main.run.as_mut()),
             Slot::Side => self.side.as_mut().map(|side| &mut side.run),
         };
         run.expect("a run is in progress")
@@ -131,7 +138,7 @@ impl Catalog {
 
     pub(crate) fn take_run(&mut self, slot: Slot) -> Option<Run> {
         match slot {
-            Slot::Live => self.main.run.take(),
+            Slot::Live => self.main.dataset_run.take().map(|it| it.run).or_else(|| self.main.run.take()),
             Slot::Side => self.side.take().map(|side| side.run),
         }
     }

@@ -109,7 +109,10 @@ pub struct Catalog {
     /// The drafts, by their names.
     #[serde(default, deserialize_with = "read_map")]
     pub drafts: OrdMap<String, Arc<Draft>>,
-    /// Their closures, by their numbers.
+    /// The datasets, by their names.
+    #[serde(default, deserialize_with = "read_map")]
+    pub datasets: OrdMap<String, Arc<crate::Dataset>>,
+    /// The closures of drafts and datasets, by their numbers.
     #[serde(default, deserialize_with = "read_map")]
     pub previews: OrdMap<u64, Arc<Preview>>,
     /// The run in the side slot.
@@ -141,6 +144,7 @@ impl Catalog {
         next.note_older_settings();
         let outcome = next.dispatch(command)?;
         next.advance_purges();
+        next.advance_datasets();
         next.advance_drafts();
         next.revision += 1;
         *self = next;
@@ -236,6 +240,8 @@ impl Catalog {
             C::PublishDraft { job, draft, preview, at_ms } => {
                 return self.publish_draft(*job, draft, *preview, *at_ms).map(Outcome::Version);
             }
+            C::CreateDataset { definition, at_ms } => self.create_dataset(definition, *at_ms)?,
+            C::DropDataset { name, at_ms } => self.drop_dataset(name, *at_ms)?,
             C::RestoreInDraft { draft, job, change, chunks } => {
                 self.restore_in_draft(draft, *job, change.as_ref(), chunks)?
             }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::refusal::require;
+use crate::runs::FIXPOINT;
 use crate::{
     Batch, Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Outcome,
     PublishedDraft, Purpose, Refusal, Rules, RulesId, RunState, Sequences, Slot, planted,
@@ -128,10 +129,12 @@ impl Catalog {
     }
 
     /// Whether two versions are kept, follow the same rules and number their terms alike. A preview gives its new terms the ids
-    /// that later versions and other previews give to theirs, so it agrees only with its base.
+    /// that later versions and other previews give to theirs, so it agrees only with its base. The closures of a dataset follow one another as versions do.
     pub fn have_same_ids(&self, one: u64, other: u64) -> bool {
-        let are_related =
-            self.previews.get(&one.max(other)).is_none_or(|preview| preview.base == one.min(other));
+        let are_related = self
+            .previews
+            .get(&one.max(other))
+            .is_none_or(|it| it.dataset.is_some() || it.base == one.min(other));
         let closures = self.kept_closure(one).zip(self.kept_closure(other));
         are_related
             && closures.is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
@@ -227,7 +230,7 @@ impl Catalog {
         {
             return Err(Refusal::OmitsBatch(omitted.clone()));
         }
-        if closure.rules != *self.rules_to_apply(slot)
+        if closure.rules != self.rules_to_apply(slot)
             || !lacking.forgotten.is_empty()
             || !lacking.sealed.is_empty()
         {
@@ -244,16 +247,39 @@ impl Catalog {
             return Ok(Outcome::Done);
         }
         self.check_remains()?;
-        Ok(Outcome::Version(self.publish_checkpoint(triples, details, at_ms)))
+        details.clone_into(&mut self.report_mut(slot).details);
+        let is_of_dataset = self.main.dataset_run.is_some();
+        if is_of_dataset {
+            self.stage_dataset(triples, at_ms);
+        } else {
+            self.end_attempt(slot, FIXPOINT);
+            self.run_mut(slot).finished = Some(triples);
+        }
+        // A node may have failed since the live run finished.
+        if is_of_dataset
+            && self.run_mut(slot).finished.is_some()
+            && self.partition_short_of_copies(self.checkpointed(slot)).is_some()
+        {
+            self.reopen_live_run();
+        }
+        Ok(self.publish_if_ready(at_ms).map_or(Outcome::Done, Outcome::Version))
     }
 
-    pub(crate) fn publish_checkpoint(&mut self, triples: u64, details: &str, at_ms: u64) -> u64 {
-        let version =
-            self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, None, at_ms);
-        self.report_mut(Slot::Live).details = details.to_owned();
+    /// If the live run has finished its own closure, it publishes that, or else waits for the next dataset.
+    fn publish_if_ready(&mut self, at_ms: u64) -> Option<u64> {
+        let triples = self.run_mut(Slot::Live).finished?;
+        let Some(dataset) = self.unready_dataset() else {
+            return Some(self.publish_checkpoint(triples, at_ms));
+        };
+        self.begin_dataset_run(dataset, at_ms);
+        None
+    }
+
+    pub(crate) fn publish_checkpoint(&mut self, triples: u64, at_ms: u64) -> u64 {
+        let version = self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, at_ms);
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
         self.publish_purge(version);
-        self.end_run(Slot::Live, "fixpoint", state, at_ms);
+        self.end_run(Slot::Live, FIXPOINT, state, at_ms);
         self.drop_old_versions();
         version
     }
@@ -264,13 +290,7 @@ impl Catalog {
     }
 
     /// Makes `closure` the next version, which lists all changes that were waiting.
-    pub(crate) fn record_version(
-        &mut self,
-        closure: Arc<ClosureFiles>,
-        triples: u64,
-        draft: Option<PublishedDraft>,
-        at_ms: u64,
-    ) -> u64 {
+    pub(crate) fn record_version(&mut self, closure: Arc<ClosureFiles>, triples: u64, at_ms: u64) -> u64 {
         let version = self.next_version();
         let rules = self.add_rule_set(self.main.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
@@ -293,11 +313,13 @@ impl Catalog {
             stamp: self.new_stamp(at_ms),
             // Clocks differ, and a later version must not have an earlier date.
             published_ms: Some(at_ms).max(self.latest().published_ms),
-            draft: draft.map(Box::new),
+            draft: self.main.next_draft.clone().map(Box::new),
         };
         self.main.closures.insert(version, closure);
         self.main.versions.insert(version, Arc::new(record));
         self.main.pending.clear();
+        self.main.next_draft = None;
+        self.unstage_datasets(Some(version));
         self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
         version
@@ -354,7 +376,6 @@ impl Catalog {
 
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
-        self.drop_old_previews();
         let latest = self.latest().version;
         for (version, closure) in self.main.closures.clone().range(..latest) {
             let is_old = *version < self.oldest_kept()
@@ -368,6 +389,7 @@ impl Catalog {
                 self.drop_closure(closure);
             }
         }
+        self.drop_old_previews();
     }
 
     /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
@@ -388,8 +410,7 @@ impl Catalog {
     /// Whether the latest version has lost a segment for good, so that only a run can bring answers back, or has blank
     /// nodes that a refill has relabelled.
     pub fn needs_recomputing(&self) -> bool {
-        self.main.has_old_labels
-            || self.main.closures.values().next_back().is_some_and(|latest| self.is_lost(latest))
+        self.main.has_old_labels || self.latest_closures().any(|latest| self.is_lost(latest))
     }
 
     /// Whether one of these files is on no node, or only on nodes that are gone.
@@ -432,6 +453,7 @@ impl Catalog {
             .values()
             .map(|preview| &preview.files)
             .chain(self.draft_runs().flat_map(|it| &it.run.closure));
-        of_drafts.chain(self.main.closures.values()).chain(self.main.run.iter().flat_map(|run| &run.closure))
+        let live = self.main.dataset_run.iter().map(|it| &it.run).chain(&self.main.run);
+        of_drafts.chain(self.main.closures.values()).chain(live.flat_map(|run| &run.closure))
     }
 }

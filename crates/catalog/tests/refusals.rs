@@ -719,7 +719,7 @@ fn large_steps_are_kept_by_their_age() {
     let publish = |catalog: &mut Catalog, at_ms| {
         publish_another(catalog);
         let (since, version) = catalog.next_step().unwrap();
-        let step = ChangeStep { since, version, at_ms, rows: StepRows::Large };
+        let step = ChangeStep { since, version, at_ms, rows: StepRows::Large, datasets: Vec::new() };
         catalog.apply(&RecordStep { step: step.into() }).unwrap();
     };
     (1..=10).for_each(|day| publish(&mut catalog, day * DAY_MS));
@@ -738,7 +738,8 @@ fn with_large_steps() -> Catalog {
     let mut catalog = running();
     for version in 1..=10 {
         publish_another(&mut catalog);
-        let step = ChangeStep { since: version - 1, version, at_ms: 0, rows: StepRows::Large };
+        let step =
+            ChangeStep { since: version - 1, version, at_ms: 0, rows: StepRows::Large, datasets: Vec::new() };
         catalog.apply(&RecordStep { step: step.into() }).unwrap();
         if version == 2 {
             catalog.apply(&Open { owner: holder(0), purpose: Purpose::Read(2) }).unwrap();
@@ -811,7 +812,7 @@ fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
     let record = |(since, version), is_small: bool| {
         let rows = is_small.then(|| PackedRows { count: 1, bytes: Arc::default() });
         let rows = rows.map_or(StepRows::Large, StepRows::Small);
-        RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows }) }
+        RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() }) }
     };
     for version in 1..=12 {
         publish_another(&mut catalog);

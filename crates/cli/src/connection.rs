@@ -75,6 +75,28 @@ impl DraftConnection {
     }
 }
 
+/// The same, for a command that can read a draft or a dataset.
+#[derive(Clone, clap::Args)]
+pub struct ReadConnection {
+    /// Read the closure of this dataset's graphs alone; see `tessera dataset`
+    #[arg(long, value_name = "NAME", conflicts_with = "draft", value_parser = dataset_name)]
+    dataset: Option<String>,
+    #[command(flatten)]
+    connection: DraftConnection,
+}
+
+impl ReadConnection {
+    /// A client that reads the draft or the dataset, if one is named.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(self.connection.client()?.in_dataset(self.dataset.as_deref()))
+    }
+}
+
+/// The name goes into the path of a URL.
+pub fn dataset_name(name: &str) -> Result<String, String> {
+    tessera_api::check_name("dataset", name).map(|()| name.to_owned())
+}
+
 /// Where a change has gone that was acknowledged for this `version`.
 pub fn destination(client: &Client, version: u64) -> String {
     match client.draft().filter(|_| version == 0) {

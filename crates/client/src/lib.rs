@@ -35,6 +35,8 @@ pub struct Settings {
     pub compress: Option<bool>,
     /// The draft that changes go to, and that reads see.
     pub draft: Option<String>,
+    /// The dataset that reads see, in the place of all graphs.
+    pub dataset: Option<String>,
     /// How long one call goes on retrying.
     pub patience: Duration,
     /// How long a node has to say that it is alive. It is asked once it has been silent for a fifth of this.
@@ -52,6 +54,7 @@ impl Settings {
             authorities: None,
             compress: None,
             draft: None,
+            dataset: None,
             patience: Duration::from_secs(300),
             silence: Duration::from_secs(5),
             on_retry: Arc::new(|_| {}),
@@ -98,6 +101,18 @@ impl Client {
         Self::on(self.runtime.clone(), settings, self.preferred.load(Relaxed))
     }
 
+    /// The dataset that it reads.
+    pub fn dataset(&self) -> Option<&str> {
+        self.settings.dataset.as_deref()
+    }
+
+    /// This client, reading a dataset if one is named.
+    #[must_use]
+    pub fn in_dataset(mut self, name: Option<&str>) -> Self {
+        self.settings.dataset = name.map(str::to_owned);
+        self
+    }
+
     fn on(runtime: Arc<Runtime>, settings: Settings, preferred: usize) -> Result<Self, Error> {
         // Whoever has asked for TLS in any way must not have a token sent in plain, for want of a scheme.
         let is_https = |url: &String| url.trim().to_ascii_lowercase().starts_with("https://");
@@ -141,7 +156,10 @@ impl Client {
 
     fn request(&self, node: usize, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.nodes[node].clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+        let is_a_read =
+            matches!(path, ["sparql" | "explain" | "graphs" | "prefixes" | "validation" | "versions", ..]);
+        let dataset = self.dataset().filter(|_| is_a_read).into_iter().flat_map(|name| ["datasets", name]);
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
             ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
             ["explain" | "graphs" | "prefixes" | "runs" | "validation"] => true,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Run};
+use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Slot};
 use tessera_failpoints::planted;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -49,6 +49,8 @@ impl Consensus {
             Command::Purge { .. }
             | Command::Set { .. }
             | Command::SetTag { .. }
+            | Command::CreateDataset { .. }
+            | Command::DropDataset { .. }
             | Command::Protect { .. }
             | Command::SetShapes { .. } => self.confirm_on_most().await?,
             _ => {}
@@ -60,10 +62,10 @@ impl Consensus {
         loop {
             self.check_in_touch()?;
             match self.propose_after(self.position(), command.clone()).await {
-                Err(Error::Refused(it @ Refusal::Sealed)) => {
-                    self.outwait(it, |run| run.attempt.as_ref().is_some_and(|attempt| attempt.sealed)).await?
+                Err(Error::Refused(it @ Refusal::Sealed)) => self.outwait(it, Catalog::is_sealed).await?,
+                Err(Error::Refused(it @ Refusal::Guarded)) => {
+                    self.outwait(it, |now| now.guard().is_some()).await?
                 }
-                Err(Error::Refused(it @ Refusal::Guarded)) => self.outwait(it, |run| run.guarded).await?,
                 Err(Error::Refused(it @ Refusal::Publishing(_))) => self.outwait_publication(it).await?,
                 result => return result,
             }
@@ -157,9 +159,9 @@ impl Consensus {
         Ok(ended.await.map(drop).map_err(|_| refusal)?)
     }
 
-    async fn outwait(&self, refusal: Refusal, holds_back: fn(&Run) -> bool) -> Result<(), Error> {
+    async fn outwait(&self, refusal: Refusal, holds_back: fn(&Catalog) -> bool) -> Result<(), Error> {
         let progress = |catalog: &Catalog| {
-            catalog.main.run.as_ref().filter(|it| holds_back(it)).map(|it| (it.id, it.round))
+            catalog.run(Slot::Live).filter(|_| holds_back(catalog)).map(|it| (it.id, it.round))
         };
         let mut catalog = self.watch();
         while let Some(before) = progress(&self.local()) {

@@ -99,6 +99,8 @@ impl Ordering {
             | C::SetRulesInDraft { .. }
             | C::PublishDraft { .. }
             | C::DiscardDraft { .. }
+            | C::CreateDataset { .. }
+            | C::DropDataset { .. }
             | C::Purge { .. }
             | C::Restore { .. }
             | C::CancelRun { .. }

@@ -146,7 +146,7 @@ pub(crate) async fn change(node: &Node, command: Command) -> StatusAnswer {
 }
 
 /// The rule files that a client means, checked. A name is never taken for a path on this node.
-async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
+pub(crate) async fn resolve(node: &Node, mut sets: Vec<RuleSet>) -> Result<Rules, Problem> {
     if sets.is_empty() {
         sets.push(RuleSet { name: "owl-horst".into(), text: None });
     }

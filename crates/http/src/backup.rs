@@ -94,6 +94,7 @@ async fn begin_restore(
     let (restore, room) = read.await.map_err(Problem::internal)??;
     let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, part, rules } =
         restore;
+    crate::datasets::check_restored(node, &history.settings).await?;
     let restore_shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));

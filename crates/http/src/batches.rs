@@ -23,7 +23,7 @@ use tessera_read::Reads;
 use crate::body::{reader, while_wanted};
 use crate::if_match::if_match;
 use crate::output::body;
-use crate::{Caller, InDraft, Problem, Role};
+use crate::{Caller, InDraft, Problem, Reading, Role};
 
 const LISTED_BY_DEFAULT: usize = 200;
 
@@ -314,6 +314,9 @@ async fn start_purge(
     }
 }
 
-async fn list_prefixes(State(node): State<Arc<Node>>, draft: InDraft) -> Result<Json<Prefixes>, Problem> {
-    Ok(Json(prefixes::known(&node.catalog().await?.with_draft(draft.name()))))
+async fn list_prefixes(State(node): State<Arc<Node>>, reading: Reading) -> Result<Json<Prefixes>, Problem> {
+    Ok(Json(match &reading.dataset {
+        Some(dataset) => prefixes::known_in(&node, dataset).await?,
+        None => prefixes::known(&node.catalog().await?.with_draft(reading.draft.name())),
+    }))
 }

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
-use tessera_catalog::{Catalog, Command, Draft, DraftChange, Refusal, RunState};
+use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, RunState};
 use tessera_node::{Node, now_ms};
 use tessera_read::Reads;
 
@@ -134,13 +134,21 @@ async fn publish(
         Err(problem) => {
             let catalog = node.consensus.local();
             let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
-            let found =
-                recent.find(|it| it.draft.as_ref().is_some_and(|it| Some(it.id) == id && it.name == name));
-            let version = found.ok_or(problem)?.version;
+            let is_ours = |draft: &PublishedDraft| Some(draft.id) == id && draft.name == name;
+            let found = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).map(|it| it.version);
+            let next =
+                catalog.main.next_draft.as_ref().is_some_and(is_ours).then(|| catalog.latest().version + 1);
+            let version = found.or(next).ok_or(problem)?;
             node.consensus.confirm_history(None).await?;
             version
         }
     };
+    // It may wait for the datasets that the draft changes.
+    if !crate::write::publish(&node, version).await? {
+        return Err(Problem::conflict(format!(
+            "the changes of draft {name} are saved as live ones, but their run has failed or was cancelled; the next version has them all"
+        )));
+    }
     Ok((
         [(HeaderName::from_static(VERSION_HEADER), version)],
         record(&node.consensus.local(), Some(version))?,

@@ -35,7 +35,9 @@ pub(crate) async fn check_history(
 }
 
 fn tag(headers: &HeaderMap) -> Option<&str> {
-    Some(headers.get(IF_MATCH)?.to_str().unwrap_or_default().trim_start_matches("W/").trim_matches('"'))
+    let tag = headers.get(IF_MATCH)?.to_str().unwrap_or_default().trim_start_matches("W/").trim_matches('"');
+    // That of a dataset ends with the dataset's name.
+    tag.split('/').next()
 }
 
 fn number_in(tag: &str) -> Option<u64> {

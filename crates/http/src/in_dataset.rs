@@ -48,8 +48,10 @@ impl<S: Sync> FromRequestParts<S> for Reading {
 /// Whether a route reads nothing but the dataset, if it is given one.
 pub(crate) fn takes_a_dataset(method: &Method, path: &str) -> bool {
     match Vec::from_iter(path.split('/').skip(1))[..] {
-        ["sparql" | "validation"] => true,
-        ["store" | "explain" | "graphs"] | ["versions", _, "triples" | "changes"] => method.is_safe(),
+        ["sparql" | "validation"] | ["versions", _, "verify"] => true,
+        ["store" | "explain" | "graphs" | "prefixes"]
+        | ["versions", _]
+        | ["versions", _, "triples" | "changes" | "report"] => method.is_safe(),
         _ => false,
     }
 }

@@ -10,7 +10,6 @@ use tessera_read::{VersionName, Wanted};
 
 use crate::{Caller, Problem, Role};
 
-const NAME_BYTES_MAX: usize = 100;
 /// As much of an owner's name is recorded.
 const OWNER_BYTES_MAX: usize = 512;
 
@@ -72,18 +71,8 @@ impl<S: Sync> FromRequestParts<S> for InDraft {
     }
 }
 
-/// The name of a draft or a tag goes into URLs and headers as it is.
 pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), Problem> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    if is_plain
-        && name.len() <= NAME_BYTES_MAX
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-    {
-        return Ok(());
-    }
-    Err(Problem::bad_request(format!(
-        "the name of a {kind} has up to {NAME_BYTES_MAX} of the characters A-Z, a-z, 0-9, '-', '_' and '.', and begins with a letter or digit"
-    )))
+    tessera_api::check_name(kind, name).map_err(Problem::bad_request)
 }
 
 fn takes_a_draft(path: &str) -> bool {

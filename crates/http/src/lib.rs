@@ -13,6 +13,7 @@ mod body;
 mod confinement;
 mod connection;
 mod console;
+mod datasets;
 mod drafts;
 mod gathering;
 mod history_room;
@@ -89,6 +90,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(batches::routes())
         .merge(blocking::routes())
         .merge(console::routes())
+        .merge(datasets::routes())
         .merge(drafts::routes())
         .merge(runs::routes())
         .merge(sparql::routes())

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Refusal, Report, RunState};
+use tessera_catalog::{Catalog, Command, Refusal, Report, RunState, Slot};
 use tessera_node::{Node, now_ms};
 use tessera_run::{details_so_far, start_run};
 use tokio::time::timeout;
@@ -138,8 +138,10 @@ async fn report(
     let archive = archive
         .and_then(|it| Some(format!("the archive in {} to be erased: {}", it.place, it.error.as_ref()?)));
     let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or(archive).or_else(lost_input);
+    let dataset = catalog.dataset_in(Slot::Live).filter(|_| is_running(&catalog)).map(|it| it.name.clone());
+    let dataset = dataset.or_else(|| catalog.dataset_of_run(run).cloned());
     let draft = catalog.draft_of_run(run).map(|(name, _)| name.clone());
-    Ok(Json(api::Run { draft, unfinished_purge, waiting_for, no_changes_because, ..described }))
+    Ok(Json(api::Run { draft, dataset, unfinished_purge, waiting_for, no_changes_because, ..described }))
 }
 
 /// For a report that has no changes. `None` if they may yet come, or if there is no version to have any.

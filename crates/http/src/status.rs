@@ -10,7 +10,7 @@ use tessera_catalog::{Catalog, Health, NodeId, Rules};
 use tessera_node::Node;
 use tessera_read::find_version;
 
-use crate::Problem;
+use crate::{Problem, Reading};
 
 /// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The chunks that it came
 /// back without have been copied again too, so that an operator may go on to the next disk.
@@ -36,10 +36,13 @@ pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
 pub(crate) async fn cluster(
     State(node): State<Arc<Node>>,
     caller: crate::admin::WithCaller,
+    reading: Reading,
 ) -> Result<Json<Status>, Problem> {
     let catalog = node.catalog().await?;
     if caller.datasets.is_some() {
-        return Ok(Json(Status { version: catalog.latest().version, ..Status::default() }));
+        let own = reading.dataset.as_ref().and_then(|_| record_for(&reading, &catalog, None).ok());
+        let Json(Version { triples, rules, .. }) = own.unwrap_or_default();
+        return Ok(Json(Status { version: catalog.latest().version, triples, rules, ..Status::default() }));
     }
     Ok(Json(describe(&node, &catalog)))
 }
@@ -103,19 +106,31 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
     }
 }
 
-pub(crate) async fn latest_version(State(node): State<Arc<Node>>) -> Result<Json<Version>, Problem> {
-    record(&*node.catalog().await?, None)
+pub(crate) async fn latest_version(
+    State(node): State<Arc<Node>>,
+    reading: Reading,
+) -> Result<Json<Version>, Problem> {
+    record_for(&reading, &*node.catalog().await?, None)
 }
 
 pub(crate) async fn version(
     State(node): State<Arc<Node>>,
     Path(name): Path<String>,
+    reading: Reading,
 ) -> Result<Json<Version>, Problem> {
-    let number =
-        crate::InDraft::default().wanted(crate::tags::named(Some(&name), None)?).number(&node).await?;
+    let number = reading.wanted(crate::tags::named(Some(&name), None)?).number(&node).await?;
     let catalog = node.catalog().await?;
     let number = number.unwrap_or(catalog.latest().version);
-    record(&*node.with_version(catalog, number).await?, Some(number))
+    record_for(&reading, &*node.with_version(catalog, number).await?, Some(number))
+}
+
+/// For a dataset, the record says nothing of batches, since those may be of any graph.
+fn record_for(reading: &Reading, catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {
+    let Json(whole) = record(catalog, number)?;
+    let Some(dataset) = &reading.dataset else { return Ok(Json(whole)) };
+    let own = catalog.version(catalog.closure_in(whole.version, Some(dataset))?).expect("it is kept");
+    let (Version { version, published_at, .. }, rules) = (whole, names(catalog.rules_of(own)));
+    Ok(Json(Version { version, published_at, rules, triples: own.triples, ..Version::default() }))
 }
 
 pub(crate) fn record(catalog: &Catalog, number: Option<u64>) -> Result<Json<Version>, Problem> {

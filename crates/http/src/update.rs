@@ -22,7 +22,7 @@ use tessera_node::{Error, Node};
 use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
 use tessera_rdf::Scope;
-use tessera_read::{Principal, Reads, UpdateRequest, VersionReader};
+use tessera_read::{ClosureName, Principal, Reads, UpdateRequest, VersionReader, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -80,14 +80,10 @@ pub(crate) async fn update(
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
     let base_iri = BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
-    let reader = Arc::new(
-        reads
-            .versions
-            .open(
-                crate::Reading { draft: crate::InDraft::default(), ..crate::Reading::of(head) }.wanted(None),
-            )
-            .await?,
-    );
+    // With both a draft and a dataset, this fails.
+    let draft = write.draft.name().filter(|_| write.dataset.is_some()).map(str::to_owned);
+    let reader =
+        Arc::new(reads.versions.open(Wanted { version: None, draft, dataset: write.dataset.clone() }).await?);
     let _stop = reader.stop_on_drop();
     let sender = Caller::of(head).principal();
     let mut outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;
@@ -133,8 +129,10 @@ impl Update<'_> {
             self.reads.queries.changes(reader.clone(), self.request.clone(), self.sender.clone(), scope);
         let confined = Some((self.write.caller.clone(), reader.clone()))
             .filter(|(caller, _)| self.outline.deletes_everywhere && caller.is_confined());
+        // A deletion reaches the protected graphs outside the dataset that it has read, too.
+        let whole = || self.reads.versions.open_in(&self.node.consensus.local(), Some(reader.name.version));
         let (protection, reader) =
-            (self.protection.clone(), (!self.protection.patterns.is_empty()).then_some(reader));
+            (self.protection.clone(), (!self.protection.patterns.is_empty()).then(whole).transpose()?);
         let check = move |mut chunk| {
             if let Some((caller, reader)) = &confined {
                 chunk = caller.name_graphs(reader, &chunk)?;
@@ -230,11 +228,15 @@ impl Update<'_> {
             wait_for_earlier(self.node, reservation.as_ref().map(OpenJob::id)).await;
             let catalog = self.node.catalog().await?;
             catalog.check_unchanged(self.write.if_match)?;
-            let reader = Arc::new(self.reads.versions.open_in(&catalog, None)?);
-            if !self.reads.queries.may_have_changed(&catalog, reader.version, read).await {
+            let reader = Arc::new(self.reads.versions.open_dataset_in(
+                &catalog,
+                tessera_read::find_version(&catalog, None)?.version,
+                self.write.dataset.as_deref(),
+            )?);
+            if !self.reads.queries.may_have_changed(&catalog, &reader.name, read).await {
                 let mut new = self.batch();
                 new.request = Some(self.request.digest());
-                new.condition = Some(self.unchanged(reader.version, read));
+                new.condition = Some(self.unchanged(reader.name.clone(), read));
                 // The test needs the version too, so it stays held.
                 match self.save(reader.clone(), new).await {
                     Err(Error::Refused(Refusal::Changed(_))) => {}
@@ -256,18 +258,19 @@ impl Update<'_> {
         publish_waiting(self.node).await
     }
 
-    /// The condition that what was `read` in `version` is still so.
-    fn unchanged(&self, version: u64, read: &Footprint) -> Condition {
+    /// The condition that what was `read` in a closure is still so.
+    fn unchanged(&self, name: ClosureName, read: &Footprint) -> Condition {
+        let version = name.version;
         let (node, queries) = (self.write.uploads.node.clone(), self.reads.queries.clone());
         // The lock is kept for as long as the condition.
         let (saving, held_and_tests) = (self.updates.saving.clone(), Mutex::new((None, 0)));
         let (shared, if_match) =
-            (Arc::new((node, queries, read.clone(), saving, held_and_tests)), self.write.if_match);
+            (Arc::new((node, queries, name, read.clone(), saving, held_and_tests)), self.write.if_match);
         let minds_drafts = !self.protection.patterns.is_empty();
         Condition::Passes(Box::new(move || {
             let shared = shared.clone();
             Box::pin(async move {
-                let (node, queries, read, saving, held_and_tests) = &*shared;
+                let (node, queries, name, read, saving, held_and_tests) = &*shared;
                 let (held, tests) = &mut *held_and_tests.lock().await;
                 if *tests == 0 {
                     *held = timeout(SAVING_WAIT_MAX, saving.clone().lock_owned()).await.ok();
@@ -278,7 +281,7 @@ impl Update<'_> {
                 let has_changed = *tests > TESTS_MAX
                     || (minds_drafts
                         && catalog.main.versions.range(version + 1..).any(|(_, it)| it.draft.is_some()))
-                    || queries.may_have_changed(&catalog, version, read).await;
+                    || queries.may_have_changed(&catalog, name, read).await;
                 if has_changed && !planted("stale-where") {
                     return Err(Refusal::Changed(version).into());
                 }

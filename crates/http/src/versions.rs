@@ -35,6 +35,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/versions/{version}/triples", get(triples))
         .route("/versions/{version}/changes", get(changes))
+        .route("/versions/{version}/report", get(report))
         .route("/versions/{version}/verify", post(verify))
         .route("/graphs", get(graphs))
         .route("/explain", get(explain))
@@ -103,6 +104,15 @@ async fn wait_for(node: &Node, version: u64, seconds: f64) -> Result<(), Problem
     Ok(())
 }
 
+async fn report(
+    reads: WithReads,
+    Path(version): Path<String>,
+    reading: Reading,
+) -> Result<Response, Problem> {
+    let (name, changes) = reads.versions.report(reading.wanted(named(Some(&version), None)?)).await?;
+    Ok((version_headers(&name), Json(changes)).into_response())
+}
+
 #[derive(Deserialize)]
 struct VerifyOptions {
     /// About how many facts to prove.
@@ -119,10 +129,11 @@ async fn verify(
     reads: WithReads,
     Path(version): Path<u64>,
     Query(options): Query<VerifyOptions>,
+    reading: Reading,
 ) -> Result<Response, Problem> {
     let (progress, watched) = watch::channel(Verifying::Step { step: String::new(), done: 0, total: 0 });
     let sample = (!options.fingerprint_only).then(|| options.sample.unwrap_or(SAMPLE));
-    let verification = reads.versions.clone().audit(version, sample, progress).await?;
+    let verification = reads.versions.clone().audit(version, reading.dataset, sample, progress).await?;
     if !options.progress {
         return Ok(Json(verification.await?).into_response());
     }

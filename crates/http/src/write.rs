@@ -17,7 +17,7 @@ use tessera_run::join_run;
 use tokio::time::timeout;
 
 use crate::if_match::if_match;
-use crate::{Caller, InDraft, Problem, Role};
+use crate::{Caller, InDraft, Problem, Reading, Role};
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -33,6 +33,8 @@ pub(crate) struct WriteRequest {
     pub caller: Arc<Caller>,
     pub if_match: Option<u64>,
     pub draft: InDraft,
+    /// The dataset that it reads, and in which its effect is counted.
+    pub dataset: Option<String>,
     /// Whether it starts a run and waits for it.
     wait: bool,
 }
@@ -57,6 +59,7 @@ impl WriteRequest {
             caller: caller.clone(),
             if_match: if_match(&head.headers)?,
             draft,
+            dataset: Reading::of(head).dataset,
             wait,
         })
     }
@@ -93,8 +96,8 @@ impl WriteRequest {
         let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
-        let effect = if is_published && self.caller.datasets.is_none() {
-            reads.versions.effect(&batch).await
+        let effect = if is_published && (self.caller.datasets.is_none() || self.dataset.is_some()) {
+            reads.versions.effect(&batch, self.dataset.as_deref()).await
         } else {
             None
         };
@@ -138,7 +141,7 @@ pub(crate) async fn publish_waiting(node: &Node) -> Result<(), Error> {
 }
 
 /// Has a run publish `version` unless one has, and says whether that succeeded.
-async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
+pub(crate) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
     let is_published = |catalog: &Catalog| catalog.latest().version >= version;
     if is_published(&node.consensus.local()) {
         return Ok(true);

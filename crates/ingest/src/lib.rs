@@ -23,6 +23,7 @@ mod packs;
 pub mod prefixes;
 pub mod protection;
 mod purge;
+mod reach;
 mod record;
 mod refill;
 pub mod salvage;
@@ -48,6 +49,7 @@ use tokio::sync::Semaphore;
 pub use self::blocking::Blocked;
 pub use self::confinement::Graphs;
 pub use self::labels::{ReadStructures, TakeRoom};
+pub use self::reach::FindGraphs;
 pub use self::shared::Uploads;
 use self::turns::{Pace, Timed, Turns};
 
@@ -116,7 +118,7 @@ impl NewBatch {
 
 impl Uploads {
     /// Also starts this node's part in sealing records, and in rewriting batches for a purge.
-    pub fn start(node: &Arc<Node>, read_structures: ReadStructures) -> Arc<Self> {
+    pub fn start(node: &Arc<Node>, read_structures: ReadStructures, find_graphs: FindGraphs) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
             node: node.clone(),
@@ -126,6 +128,7 @@ impl Uploads {
                 node: node.clone(),
             }),
             read_structures,
+            find_graphs,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),

@@ -2,7 +2,8 @@
 
 use tessera_api::Prefixes;
 use tessera_catalog::Catalog;
-use tessera_rdf::Opening;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Opening, UNNAMED_GRAPH};
 
 /// They are kept in the catalog until a purge.
 pub(crate) const PREFIXES_MAX: usize = 1000;
@@ -27,4 +28,21 @@ pub fn known(catalog: &Catalog) -> Prefixes {
         known.0.entry(prefix.clone()).or_insert_with(|| namespace.clone());
     }
     known
+}
+
+/// All that the cluster would know if it had been sent only the graphs of a dataset.
+pub async fn known_in(node: &Node, dataset: &str) -> Result<Prefixes, Error> {
+    let catalog = node.catalog().await?;
+    let (graphs, mut known) = (&catalog.dataset(dataset)?.definition.graphs, Prefixes::well_known());
+    let mut pages = node.pages(catalog.clone(), 0);
+    while let Some(page) = pages.next().await? {
+        let sources = page.iter().map(|(_, batch)| &batch.source);
+        let within = sources.filter(|source| graphs.covers(source.graph.as_deref().unwrap_or(UNNAMED_GRAPH)));
+        for (prefix, namespace) in within.flat_map(|it| &it.traces.reach).flat_map(|it| &it.prefixes.0) {
+            if known.0.len() < PREFIXES_MAX {
+                known.0.entry(prefix.clone()).or_insert_with(|| namespace.clone());
+            }
+        }
+    }
+    Ok(known)
 }

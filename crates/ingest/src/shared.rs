@@ -22,6 +22,7 @@ pub struct Uploads {
     pub(crate) blocked: crate::blocking::LastBlocked,
     pub(crate) memory: Budget,
     pub(crate) blank_memory: Arc<BlankMemory>,
+    pub(crate) find_graphs: crate::reach::FindGraphs,
     pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
     /// Pieces between being cut and having their copies.

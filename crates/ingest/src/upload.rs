@@ -27,6 +27,7 @@ use crate::content_hash::ContentHash;
 use crate::copies::{are_enough, counted, too_few_machines};
 use crate::group::Grouped;
 use crate::labels::Labels;
+use crate::reach::Reached;
 use crate::refill::Origin;
 use crate::turns::Turn;
 use crate::{Blocked, Condition, Graphs, LaterTest, NewBatch, Uploads, prefixes, record};
@@ -48,6 +49,7 @@ const LATER_TESTS_MAX: usize = 500;
 pub(crate) struct UploadState {
     pub content: Content,
     pub sent: SentRows,
+    reached: Reached,
     /// Whether the batch has been saved before and can be read, so that its content is only compared.
     is_repeat: bool,
     /// A small batch needs none of its own, unless it is saved alone.
@@ -203,11 +205,13 @@ impl Uploads {
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let find = Some(&self.find_graphs).filter(|_| !self.node.consensus.local().datasets.is_empty());
+        let reach = Some(state.reached.take(source.graph.as_deref(), &opening, find).await);
         let source = Source {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
-            traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)) },
+            traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)), reach },
             ..source
         };
         let upload =
@@ -376,6 +380,7 @@ impl Uploads {
         let state = UploadState {
             content,
             sent,
+            reached: Reached::default(),
             is_repeat,
             job: OnceCell::new_with(job),
             unwritten: Mutex::default(),
@@ -437,6 +442,7 @@ impl Uploads {
                         state.writable.check_rows(&chunk)?;
                         crate::protection::check_rows(&state.protection, &chunk)?;
                         let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
+                        state.reached.note(&chunk);
                         Ok((hash, admit(&state.content, chunk)?))
                     };
                     uploads.digest(piece?, core.map_err(Error::internal)?, admit, &upload).await

@@ -38,28 +38,49 @@ pub(crate) async fn keep_recording(versions: Arc<Versions>) {
     }
 }
 
+/// A step is small only if it is so in each dataset too.
 async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error> {
     let Some((since, version)) = catalog.next_step() else { return Ok(()) };
+    let (mut rows, mut datasets) = (small_rows(versions, catalog, since, version).await?, Vec::new());
+    for (name, dataset) in &catalog.datasets {
+        match [since, version].map(|it| catalog.closure_in(it, Some(name))) {
+            _ if rows.is_none() || dataset.since.is_none_or(|first| first > since) => {}
+            [Ok(from), Ok(to)] if from == to => {}
+            [Ok(from), Ok(to)] if let Some(its_rows) = small_rows(versions, catalog, from, to).await? => {
+                datasets.push((dataset.id, its_rows))
+            }
+            _ => rows = None,
+        }
+    }
+    datasets.retain(|_| rows.is_some());
+    let rows = rows.map_or(StepRows::Large, StepRows::Small);
+    let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows, datasets });
+    versions.node.propose(Command::RecordStep { step }).await.map(drop)
+}
+
+/// The rows between two closures, unless they are many.
+async fn small_rows(
+    versions: &Arc<Versions>,
+    catalog: &Catalog,
+    since: u64,
+    version: u64,
+) -> Result<Option<PackedRows>, Error> {
     let [before, after] = [since, version].map(|it| catalog.version(it).map_or(0, |record| record.triples));
     let same_ids = catalog.have_same_ids(since, version);
     let is_large =
         before.abs_diff(after) > ROWS_MAX || (!same_ids && before.max(after) > REBUILT_TRIPLES_MAX);
     let is_lost = |it| catalog.closure(it).is_some_and(|closure| catalog.is_lost(&closure));
-    let rows = if is_large || is_lost(since) || is_lost(version) {
-        None
-    } else {
-        let [earlier, later] = [since, version].map(|it| versions.open_in(catalog, Some(it)));
-        let [earlier, later] = [earlier?, later?].map(VersionReader::without_hold);
-        [&earlier, &later].into_iter().for_each(|reader| reader.replicas.weigh(Weight::Heavy));
-        let compare = move |later: &Closure| {
-            let [earlier, later] = [&earlier.bounded(), later].map(|it| it.naming_within(NAMES_BYTES_MAX));
-            pack(VersionPair { from: (since, &earlier), to: (version, &later), same_ids })
-        };
-        later.run(compare).await?
+    if is_large || is_lost(since) || is_lost(version) {
+        return Ok(None);
+    }
+    let [earlier, later] = [since, version].map(|it| versions.open_in(catalog, Some(it)));
+    let [earlier, later] = [earlier?, later?].map(VersionReader::without_hold);
+    [&earlier, &later].into_iter().for_each(|reader| reader.replicas.weigh(Weight::Heavy));
+    let compare = move |later: &Closure| {
+        let [earlier, later] = [&earlier.bounded(), later].map(|it| it.naming_within(NAMES_BYTES_MAX));
+        pack(VersionPair { from: (since, &earlier), to: (version, &later), same_ids })
     };
-    let rows = rows.map_or(StepRows::Large, StepRows::Small);
-    let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows });
-    versions.node.propose(Command::RecordStep { step }).await.map(drop)
+    later.run(compare).await
 }
 
 /// The patches in both forms, unless they are large.
@@ -194,7 +215,7 @@ fn hash(row: &[u8], seed: u64) -> [u64; 2] {
 fn rows_that_no_leader_records_are_refused() {
     let is_refused = |text: &[u8]| {
         let rows = StepRows::Small(PackedRows { count: 1, bytes: zstd::encode_all(text, 1).unwrap().into() });
-        let steps = [Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows })];
+        let steps = [Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows, datasets: Vec::new() })];
         NetChanges::new(&steps, Form::Expanded, false, io::sink()).is_err()
     };
     let longest = [b"A".repeat(TEXT_BYTES_MAX - 1), b"\n".into()].concat();

@@ -45,6 +45,7 @@ impl Versions {
         wanted: Wanted,
         form: Form,
     ) -> Result<(ClosureName, Output), Error> {
+        let dataset = wanted.dataset.clone();
         let (catalog, since, version, ChangeRoute { steps, compared }) = self.route(since, wanted).await?;
         failpoint("changes-before-hold");
         let is_reversed = since > version;
@@ -67,7 +68,7 @@ impl Versions {
             }
             Ok(changes.finish()?)
         });
-        Ok((ClosureName::of(&catalog, version), output.await?))
+        Ok((ClosureName::of(&catalog, version).of_dataset(dataset.as_deref()), output.await?))
     }
 
     /// The two ends of a patch, and the way from the earlier to the later.
@@ -76,7 +77,7 @@ impl Versions {
         since: Option<u64>,
         wanted: Wanted,
     ) -> Result<(Arc<Catalog>, u64, u64, ChangeRoute), Error> {
-        if wanted.draft.is_some() || wanted.dataset.is_some() {
+        if wanted.draft.is_some() {
             let (catalog, preview) = wanted.find(&self.node).await?;
             let base = catalog.base_of(preview);
             if since.is_some_and(|since| since != base) {
@@ -97,13 +98,19 @@ impl Versions {
         let catalog = self.node.with_version(catalog, number).await?;
         let version = find_version(&catalog, Some(number))?.version;
         let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
-        let since = since.unwrap_or_else(before);
+        let dataset = wanted.dataset.map(|name| catalog.dataset_since(&name, version)).transpose()?;
+        let since =
+            since.or(dataset.filter(|it| it.since == Some(version)).map(|_| 0)).unwrap_or_else(before);
         find_version(&*self.node.with_version(catalog.clone(), since).await?, Some(since))?;
         let gone =
             || Error::Gone(format!("the changes between versions {since} and {version} are no longer kept"));
-        let route =
-            catalog.change_route(since.min(version), since.max(version), now_ms()).ok_or_else(gone)?;
-        Ok((catalog, since, version, route))
+        let route = match dataset {
+            Some(dataset) => {
+                catalog.change_route_of(dataset, since.min(version), since.max(version), now_ms())
+            }
+            None => catalog.change_route(since.min(version), since.max(version), now_ms()),
+        };
+        Ok((catalog, since, version, route.ok_or_else(gone)?))
     }
 
     /// What `write` makes of `readers` on so many threads.

@@ -23,7 +23,7 @@ impl Versions {
         limit: Option<usize>,
     ) -> Result<Graphs, Error> {
         let reader = self.open(wanted).await?;
-        let shown = reader.name.version;
+        let (shown, is_whole) = (reader.name.version, reader.name.dataset.is_none());
         let _permit = self.admission.export().await?;
         reader.mark_heavy();
         let (version, limit) = (reader.version, limit.unwrap_or(LISTED_MAX).clamp(1, LISTED_MAX));
@@ -35,7 +35,8 @@ impl Versions {
         );
         let mut pages =
             self.node.pages(catalog.clone(), 0).held_by(version).only_from(|volume| volume.names_graphs);
-        while let Some(batches) = pages.next().await? {
+        // The record of a batch tells of other graphs too, and its sequence number counts their batches.
+        while is_whole && let Some(batches) = pages.next().await? {
             for (id, batch) in batches {
                 if let Some(last) = batch.source.graph.as_ref().and_then(|graph| last.get_mut(graph)) {
                     *last = Some((id, batch));
@@ -69,18 +70,35 @@ impl Versions {
         Ok((version, add.await?))
     }
 
-    /// What a batch did, if its version can be read. An error in its place would make a client doubt that it took effect.
-    pub async fn effect(self: &Arc<Self>, batch: &Batch) -> Option<Effect> {
+    /// [`VersionReader::graphs_reached_by`] for several chunks, in the last version that this node knows of, whose number it also gives.
+    pub async fn find_graphs(
+        self: Arc<Self>,
+        chunks: Vec<Chunk>,
+    ) -> Result<(u64, BTreeSet<Option<String>>), Error> {
+        let reader = self.open_in(&self.node.consensus.local(), None)?;
+        let _stop = reader.stop_on_drop();
+        let find = move || {
+            let found =
+                chunks.iter().map(|chunk| reader.graphs_reached_by(chunk)).collect::<Result<Vec<_>, _>>()?;
+            Ok((reader.version, found.into_iter().flatten().collect()))
+        };
+        tokio::task::spawn_blocking(find).await.map_err(Error::internal)?
+    }
+
+    /// What a batch did, in all graphs or in a dataset, if its version can be read. An error in its place would make a client doubt that it took effect.
+    pub async fn effect(self: &Arc<Self>, batch: &Batch, dataset: Option<&str>) -> Option<Effect> {
         let (catalog, &Batch { version, sequence, .. }) = (self.node.consensus.local(), batch);
-        if let Some(noted) = catalog.effect(batch) {
+        if let Some(noted) = catalog.effect(batch).filter(|_| dataset.is_none()) {
             return Some(noted);
         }
         // A purge leaves no trace of what was deleted.
         let record = catalog.batch(&batch.batch).ok().filter(|it| it.purged_in().is_none())?;
-        let reader = self.open_in(&catalog, Some(version)).ok()?;
+        let reader = self.open_dataset_in(&catalog, version, dataset).ok()?;
         let effect = self.count_effect(reader, record, sequence).await?;
-        self.unnoted_effects
-            .send_modify(|it| it.push(Command::NoteEffect { batch: batch.batch.clone(), effect }));
+        if dataset.is_none() {
+            self.unnoted_effects
+                .send_modify(|it| it.push(Command::NoteEffect { batch: batch.batch.clone(), effect }));
+        }
         Some(effect)
     }
 

@@ -16,7 +16,8 @@ use tessera_node::{Error, Node};
 use tessera_query::{Closure, Error as QueryError, VersionPair};
 use tessera_rules::RuleSet;
 
-use crate::versions::{VersionReader, Versions};
+use crate::explain::parse_stored;
+use crate::versions::{ClosureName, VersionReader, Versions, Wanted, dropped};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 const NAMES_BYTES_MAX: u64 = 2 << 20;
@@ -49,13 +50,7 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     let since = catalog.previews.get(&version).map_or_else(before, |preview| preview.base);
     let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
-    for reader in [&earlier, &later] {
-        reader.mark_heavy();
-        reader.replicas.yields_to_runs.store(true, Relaxed);
-    }
-    let same_ids = catalog.have_same_ids(since, version);
-    let _stop = earlier.stop_on_drop();
-    let names_bytes = node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
+    [&earlier, &later].into_iter().for_each(|reader| reader.replicas.yields_to_runs.store(true, Relaxed));
     let rules = match RuleSet::parse(catalog.rules_of(catalog.version(version).expect("it has been opened")))
     {
         Ok(rules) => rules,
@@ -63,17 +58,8 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     };
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let earlier_report = catalog.reports.values().rfind(|it| it.version == since && it.has_made_version());
-    let earlier_report: Option<Changes> =
-        earlier_report.and_then(|it| serde_json::from_str(it.changes.as_ref()?).ok());
-    let compare = move |later: &Closure| {
-        let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
-        let mut changes = VersionPair { from: (since, &earlier), to: (version, &later), same_ids }
-            .changes(earlier_report.as_ref())?;
-        later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
-        let layers = tessera_proof::layer_notes(&later, &rules)?;
-        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
-    };
-    let mut changes = match later.run(compare).await {
+    let earlier_report = earlier_report.and_then(|it| serde_json::from_str(it.changes.as_ref()?).ok());
+    let mut changes = match compare(catalog, [earlier, later], rules, earlier_report).await {
         Err(problem @ (Error::Query(QueryError::OverLimit(_)) | Error::Internal(_))) => {
             return give_up(node, run, problem.to_string()).await;
         }
@@ -92,6 +78,47 @@ async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u6
     }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
     node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+}
+
+async fn compare(
+    catalog: &Catalog,
+    [earlier, later]: [VersionReader; 2],
+    rules: RuleSet,
+    earlier_report: Option<Changes>,
+) -> Result<Changes, Error> {
+    [&earlier, &later].into_iter().for_each(VersionReader::mark_heavy);
+    let (since, version, _stop) = (earlier.version, later.version, earlier.stop_on_drop());
+    let same_ids = catalog.have_same_ids(since, version);
+    let names_bytes =
+        later.replicas.versions.node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
+    let compare = move |later: &Closure| {
+        let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
+        let mut changes = VersionPair { from: (since, &earlier), to: (version, &later), same_ids }
+            .changes(earlier_report.as_ref())?;
+        later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
+        let layers = tessera_proof::layer_notes(&later, &rules)?;
+        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
+    };
+    later.run(compare).await
+}
+
+impl Versions {
+    /// What a version changed, in all graphs or in a dataset. It is compared with the last version before it that is kept, or else with version 0.
+    pub async fn report(self: &Arc<Self>, wanted: Wanted) -> Result<(ClosureName, Changes), Error> {
+        let later = self.open(wanted).await?;
+        let (catalog, name) = (self.node.consensus.local(), later.name.clone());
+        let before = catalog.main.closures.range(..name.version).next_back();
+        let earlier = match before.map(|(it, _)| self.open_dataset_in(&catalog, *it, name.dataset.as_deref()))
+        {
+            Some(Ok(earlier)) => earlier,
+            _ => self.open_in(&catalog, Some(0))?,
+        };
+        let record =
+            catalog.version(later.version).ok_or_else(|| Error::unavailable(dropped(name.version)))?;
+        let (rules, since) = (parse_stored(catalog.rules_of(record))?, earlier.name.version);
+        let _permit = self.admission.export().await?;
+        Ok((name, Changes { since, ..compare(&catalog, [earlier, later], rules, None).await? }))
+    }
 }
 
 async fn give_up(node: &Node, run: u64, problem: String) -> Result<(), Error> {

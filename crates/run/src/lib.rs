@@ -67,10 +67,13 @@ pub async fn join_run(node: &Node, version: u64) -> Result<Option<u64>, Error> {
 
 /// The catalog has the text of its rules, so that each version keeps those that made it. This brings it the mends of built-in sets.
 async fn renew_rules(node: &Node) -> Result<(), Error> {
-    let old = node.consensus.local().main.rules.clone();
-    let rules = Arc::new(RuleFile::renewed(&old));
-    if rules != old {
-        node.propose(Command::RenewRules { old: RulesId::of(&old), rules, at_ms: now_ms() }).await?;
+    let catalog = node.consensus.local();
+    let of_datasets = catalog.datasets.values().filter_map(|dataset| dataset.rules.clone());
+    for old in Vec::from_iter(of_datasets.chain([catalog.main.rules.clone()])) {
+        let rules = Arc::new(RuleFile::renewed(&old));
+        if rules != old {
+            node.propose(Command::RenewRules { old: RulesId::of(&old), rules, at_ms: now_ms() }).await?;
+        }
     }
     Ok(())
 }

@@ -30,6 +30,8 @@ pub struct AttemptSpec {
     /// The position of this process in `members`.
     pub process: usize,
     pub rules: Rules,
+    /// The graphs whose rows it loads, unless it is all.
+    pub graphs: Option<tessera_api::GraphPatterns>,
     /// As in the engine's [`EarlierRules`](tessera_engine::EarlierRules).
     pub earlier_rules: Option<(Rules, u64)>,
     #[serde(with = "crate::header")]

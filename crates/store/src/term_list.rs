@@ -162,7 +162,7 @@ impl TermList {
     /// The same, but terms that are alike lie together: those of one kind, and among them those with one frame. Numbered in this
     /// order, the subjects and the objects of a predicate have ids that are close, and so take few bits. See journal/ids-by-frame.md.
     pub fn into_grouped(self) -> (DistinctTerms, Vec<u32>) {
-        let (mut list, mut positions) = self.into_distinct();
+        let (list, positions) = self.into_distinct();
         let group = |term: &Listed| term.kind as usize * list.frames.len() + term.frame as usize;
         let mut places = vec![0; 3 * list.frames.len()];
         list.terms.iter().for_each(|term| places[group(term)] += 1);
@@ -172,13 +172,29 @@ impl TermList {
         });
         groups.into_iter().fold(0, |start, group| start + mem::replace(&mut places[group], start));
 
-        let mut grouped = list.terms.clone();
         let moved = Vec::from_iter(list.terms.iter().map(|term| {
             let place = &mut places[group(term)];
-            grouped[*place as usize] = *term;
             mem::replace(place, *place + 1)
         }));
-        list.terms = grouped;
+        Self::reordered(list, positions, &moved)
+    }
+
+    /// The same, but in an order that does not depend on the one in which they came.
+    pub fn into_hash_order(self) -> (DistinctTerms, Vec<u32>) {
+        let (list, positions) = self.into_distinct();
+        let mut moved = vec![0; list.terms.len()];
+        list.keys.iter().zip(0..).for_each(|(key, place)| moved[key.position()] = place);
+        Self::reordered(list, positions, &moved)
+    }
+
+    fn reordered(
+        mut list: DistinctTerms,
+        mut positions: Vec<u32>,
+        moved: &[u32],
+    ) -> (DistinctTerms, Vec<u32>) {
+        let mut terms = list.terms.clone();
+        list.terms.iter().zip(moved).for_each(|(term, place)| terms[*place as usize] = *term);
+        list.terms = terms;
         list.keys.iter_mut().for_each(|key| *key = key.at(moved[key.position()]));
         positions.iter_mut().for_each(|position| *position = moved[*position as usize]);
         (list, positions)

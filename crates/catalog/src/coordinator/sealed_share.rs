@@ -34,7 +34,7 @@ impl<'a> SealedShare<'a> {
         Self { changes, reloading, last_sequence: 0, loads, member, batches, chunks, forgotten }
     }
 
-    /// To be called in order, for every batch in the ranges of the volumes that the changes [need](SealedChanges::needs).
+    /// To be called in order, for every batch that may matter in the ranges of the volumes that the changes [need](SealedChanges::needs).
     pub fn offer(&mut self, batch: &Batch) {
         let (SealedChanges { missing, later, withdrawn }, sequence) = (self.changes, batch.sequence);
         if withdrawn.overlaps(&(std::mem::replace(&mut self.last_sequence, sequence) + 1..=sequence)) {

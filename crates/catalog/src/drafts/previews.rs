@@ -1,4 +1,4 @@
-//! A *preview* is a closure of a draft. It is read like a version, under a number that no version has.
+//! A *preview* is a closure of a draft or of a dataset. It is read like a version, under a number that no version has.
 //!
 //! Two drafts give one new id to different terms. But no number is ever used twice, so whatever a node remembers under a version's
 //! number stays right.
@@ -7,17 +7,20 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Catalog, ClosureFiles, Draft, JobId, Purpose, Version};
+use crate::{Batch, Catalog, ClosureFiles, DatasetDefinition, Draft, JobId, Purpose, Slot, Version};
 
 /// The ids of jobs are below this, and so are the numbers of versions.
 const FIRST_NUMBER: u64 = 1 << 63;
 
-/// The closure of a draft's base and its first so many changes. It never changes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The closure of a draft's base and its first so many changes, or else that of a dataset. It never changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Preview {
-    /// The draft's name.
+    /// The draft's name. It is empty for a dataset.
     pub draft: String,
-    /// The version that it builds on.
+    /// The dataset.
+    #[serde(default)]
+    pub dataset: Option<Arc<DatasetDefinition>>,
+    /// The version that a draft's builds on, or the first that has a dataset's.
     pub base: u64,
     /// How many of the draft's changes it has.
     pub changes: usize,
@@ -35,12 +38,13 @@ pub fn is_preview(number: u64) -> bool {
     number >= FIRST_NUMBER
 }
 
-/// Previews are numbered by their attempts, so later ones have higher numbers.
-pub(super) fn number_of(attempt: JobId) -> u64 {
-    FIRST_NUMBER + attempt.0
-}
-
 impl Catalog {
+    /// The record for what the open attempt has made. Previews are numbered by their attempts, so later ones have higher numbers.
+    pub(crate) fn preview_record(&self, slot: Slot, triples: u64, at_ms: u64) -> Version {
+        let version = FIRST_NUMBER + self.attempt(slot).expect("an attempt is open").id.0;
+        Version { version, triples, stamp: self.new_stamp(at_ms), ..Version::default() }
+    }
+
     /// The number of the closure that has the first so many `changes` of a draft, or all. `None` until a run has made it.
     pub fn closure_of_draft(&self, draft: &Draft, changes: Option<usize>) -> Option<u64> {
         let changes = changes.unwrap_or(draft.changes.len());
@@ -63,11 +67,15 @@ impl Catalog {
         self.previews.get(&number).map_or(number, |preview| preview.base)
     }
 
-    /// The number of the closure that a run has made, if that can still be read.
+    /// The number of the closure that a live run or a draft's has made, if that can still be read.
     pub fn closure_made_by(&self, run: u64) -> Option<u64> {
         match self.reports.get(&run) {
             Some(live) => (live.has_made_version() && self.is_readable(live.version)).then_some(live.version),
-            None => self.previews.iter().find(|(_, preview)| preview.run == run).map(|(number, _)| *number),
+            None => self
+                .previews
+                .iter()
+                .find(|(_, it)| it.run == run && it.dataset.is_none())
+                .map(|(number, _)| *number),
         }
     }
 
@@ -86,6 +94,9 @@ impl Catalog {
                 && !self.is_running(&it.draft)
         };
         match is_preview(number) {
+            true if let Some(of) = self.dataset_of(number) => {
+                self.dataset(&of.name).ok().and_then(crate::Dataset::latest) != Some(number)
+            }
             true => !self.previews.get(&number).is_some_and(|it| is_last(it)) || self.publication().is_some(),
             false => self.main.closures.last_key_value().is_some_and(|(latest, _)| *latest > number),
         }
@@ -113,7 +124,14 @@ impl Catalog {
     }
 
     pub(crate) fn drop_old_previews(&mut self) {
+        self.forget_old_closures_of_datasets();
         for (number, preview) in self.previews.clone() {
+            if let Some(dataset) = &preview.dataset
+                && self.is_closure_wanted(&dataset.name, number)
+                && !(self.is_superseded(number) && self.is_beyond_repair(&preview.files))
+            {
+                continue;
+            }
             let is_recent = |draft: &Draft| [draft.preview, draft.earlier_preview].contains(&Some(number));
             let is_wanted = self.draft(&preview.draft).is_ok_and(is_recent);
             if is_wanted && self.is_beyond_repair(&preview.files) {

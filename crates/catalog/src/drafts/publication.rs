@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Catalog, DraftContents, JobId, Purpose, Refusal, Report, RunState};
+use crate::{Batch, Catalog, DraftContents, JobId, Purpose, Refusal, Report, Run, RunState};
 
 /// What the record of a version says of the draft that it came from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,17 +130,23 @@ impl Catalog {
             self.check_own_id(rules)?;
             self.change_rules(rules, at_ms);
         }
-        self.record_version(preview.files.clone(), preview.record.triples, Some(published.clone()), at_ms);
+        self.main.next_draft = Some(published.clone());
         let report = draft.reports.get(&preview.run).map(|it| Report::clone(it));
         let report =
             report.unwrap_or(Report { started_ms: at_ms, ended_ms: Some(at_ms), ..Report::default() });
-        self.add_report(Report {
-            state: RunState::Published,
-            version,
-            changes: None,
-            contradictions: None,
-            ..report
-        });
+        let report = Report { version, changes: None, contradictions: None, ..report };
+        if let Some(dataset) = self.unready_dataset() {
+            // The closure becomes that of a live run that has finished, and waits for the datasets.
+            let (round, finished) = (report.rounds.back().map_or(0, |it| it.round), preview.record.triples);
+            let id = self.add_report(Report { state: RunState::Running, ended_ms: None, ..report });
+            let closure = self.main.closures.remove(&version);
+            self.main.run =
+                Some(Run { closure, round: Some(round), finished: Some(finished), ..Run::new(id) });
+            self.begin_dataset_run(dataset, at_ms);
+        } else {
+            self.record_version(preview.files.clone(), preview.record.triples, at_ms);
+            self.add_report(Report { state: RunState::Published, ..report });
+        }
         self.drop_old_versions();
         Ok(version)
     }

@@ -34,6 +34,7 @@ impl Draft {
         for (id, _) in &batches {
             let (batch, update) = self.batch_mut(id);
             batch.source.prefixes.0.clear();
+            batch.source.traces.reach = None;
             batch.source.imports.retain(|iri| graphs.contains(&iri));
             update.iter_mut().for_each(|update| update.request = None);
         }

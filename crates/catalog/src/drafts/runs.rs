@@ -7,11 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::previews::number_of;
 use super::{Draft, DraftContents, Preview};
 use crate::Slot::Side;
 use crate::changesets::to_forget;
-use crate::{Batch, Catalog, Changeset, ClosureFiles, FileId, Rules, Run, RunState, Version};
+use crate::{Batch, Catalog, Changeset, ClosureFiles, FileId, Rules, Run, RunState};
 
 /// The run in the side slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,22 +146,31 @@ impl Catalog {
     /// Makes the checkpoint of the run in the side slot the closure of its draft.
     pub(crate) fn record_preview(&mut self, triples: u64, details: &str, at_ms: u64) {
         let DraftRun { run, draft: name, changes, merges } = self.side.clone().expect("a run is in progress");
-        let number = number_of(run.attempt.expect("an attempt is open").id);
         let mut files = run.closure.expect("an attempt has a closure");
         for (parts, merged) in &merges {
             if let Some(file) = self.files.get(merged) {
                 ClosureFiles::replace_parts(&mut files, file.content, parts, *merged);
             }
         }
-        let record = Version { version: number, triples, stamp: self.new_stamp(at_ms), ..Version::default() };
+        let record = self.preview_record(Side, triples, at_ms);
+        let number = record.version;
         let draft = self.draft_mut(&name);
         draft.earlier_preview = draft.preview.replace(number);
         let &mut Draft { id: draft_id, base, base_sequence, .. } = draft;
-        let preview =
-            Preview { draft: name, base, changes, run: run.id, draft_id, base_sequence, record, files };
+        let preview = Preview {
+            draft: name,
+            dataset: None,
+            base,
+            changes,
+            run: run.id,
+            draft_id,
+            base_sequence,
+            record,
+            files,
+        };
         self.previews.insert(number, Arc::new(preview));
         self.report_mut(Side).details = details.to_owned();
-        self.end_run(Side, "fixpoint", RunState::Published, at_ms);
+        self.end_run(Side, crate::runs::FIXPOINT, RunState::Published, at_ms);
         self.drop_old_previews();
     }
 }

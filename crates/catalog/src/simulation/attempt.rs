@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::datasets::graph_of;
 use super::leader::{ask, share, tell};
 use super::planted;
 use super::world::{Fact, World, give_way, label};
@@ -102,6 +103,9 @@ impl Members {
                 let has_it = |id: &&String| catalog.chunks_to_load(id).contains(&chunk);
                 // A purge has taken the chunk from an attempt that is long over.
                 let Some(batch) = catalog.batches.keys().find(has_it) else { return Ok(()) };
+                if self.start.dataset_in(self.slot).is_some_and(|it| !it.graphs.covers(&graph_of(batch))) {
+                    continue;
+                }
                 let record = &catalog.batches[batch];
                 // As if every patch deleted something, if anything was there.
                 if record.may_remove_in(&chunk) && !is_first {

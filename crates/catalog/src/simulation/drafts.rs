@@ -100,6 +100,11 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
     for (name, draft) in before.drafts.iter().filter(|(name, _)| !now.drafts.contains_key(*name)) {
         let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));
         let is_accounted_for = match command {
+            // Its version waits for a dataset, and takes no other batch meanwhile.
+            Command::PublishDraft { .. } if now.main.next_draft.is_some() => {
+                let new = now.pending_batches().filter(|(_, batch)| batch.version > now.latest().version);
+                now.is_sealed() && own == new.map(|(id, _)| id).collect()
+            }
             Command::PublishDraft { .. } => own == BTreeSet::from_iter(&now.latest().batches),
             Command::DiscardDraft { .. } => now.batches == before.batches,
             _ => false,

@@ -7,6 +7,7 @@
 //! `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
 mod attempt;
+mod datasets;
 mod drafts;
 mod leader;
 mod ledger;
@@ -74,6 +75,15 @@ fn no_order_of_events_with_drafts_breaks_a_promise() {
     explore(|seed| Sim::with_drafts(seed, seed % 2 == 0, seed % 3 == 0));
     println!("{} drafts were published", drafts::PUBLISHED.get());
     assert!(drafts::PUBLISHED.get() >= seeds().count() / 10, "drafts must get as far as being published");
+}
+
+#[test]
+fn no_order_of_events_with_datasets_breaks_a_promise() {
+    explore(Sim::with_datasets);
+    println!("{} closures of datasets were published", datasets::CHECKED.get());
+    assert!(datasets::CHECKED.get() >= seeds().count(), "datasets must get as far as being published");
+    PLANTED.set("dataset-keeps-withdrawn");
+    assert!((0..1000).any(|seed| simulate(Sim::with_datasets(seed)).is_err_and(|it| it.promise == "exact")));
 }
 
 #[test]

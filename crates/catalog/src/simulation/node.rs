@@ -167,7 +167,7 @@ impl Process {
                 new_through: view.last_sequence,
                 content_hash,
                 chunks,
-                source: Source { kind, ..Source::default() },
+                source: Source { kind, traces: super::datasets::traces(&batch), ..Source::default() },
                 ..Upload::default()
             }
             .into();
@@ -185,8 +185,9 @@ impl Process {
 
     async fn merge(self) -> Option<()> {
         let (world, view) = (&self.world, self.world.view(self.me.node));
-        let closure = view.main.closures.values().next_back().filter(|_| world.has_clients())?;
-        let segments = world.pick(closure.partitions.iter().filter(|segments| segments.len() > 1))?;
+        let closures = view.latest_closures().filter(|_| world.has_clients());
+        let segments =
+            world.pick(closures.flat_map(|it| &it.partitions).filter(|segments| segments.len() > 1))?;
         let replaced = segments[world.below(segments.len() - 1)..][..2].to_vec();
         let work = async |job| {
             let id = FileId { job, number: 0 };

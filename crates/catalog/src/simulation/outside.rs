@@ -143,7 +143,7 @@ pub async fn keep_changes(world: World) {
         if let Some((since, version)) = next {
             let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
             let rows = rows.map_or(StepRows::Large, StepRows::Small);
-            let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows });
+            let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() });
             world.propose(Command::RecordStep { step }).await;
             // Mostly few closures are kept, so that versions go while they are read.
             if version % 4 != 0 {

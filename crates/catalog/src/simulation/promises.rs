@@ -171,7 +171,10 @@ pub fn is_settled(world: &World) -> bool {
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
     (catalog.main.run.is_none()
         && catalog.drafts.is_empty()
-        && catalog.previews.is_empty()
+        && catalog
+            .previews
+            .values()
+            .all(|it| it.dataset.as_ref().is_some_and(|it| catalog.dataset(&it.name).is_ok()))
         && catalog.jobs.is_empty()
         && !catalog.has_news()
         && catalog.next_step().is_none())

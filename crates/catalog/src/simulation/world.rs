@@ -234,6 +234,7 @@ impl World {
                 promises::check_command(&state, &before, &command, &result)
                     .and(purges)
                     .and_then(|()| super::drafts::check_command(&state, &before, &command))
+                    .and_then(|()| super::datasets::check_command(&state, &before, &command))
             });
         if let Err(broken) = checked {
             state.broken.get_or_insert(broken);
@@ -261,6 +262,13 @@ impl Sim {
 
     pub fn with_drafts(seed: u64, has_purges: bool, has_volumes: bool) -> Self {
         Self::of(seed, State { has_purges, has_volumes, has_drafts: true, ..State::default() })
+    }
+
+    pub fn with_datasets(seed: u64) -> Self {
+        let [has_purges, has_volumes, has_drafts] = [1, 2, 4].map(|bit| seed & bit > 0);
+        let sim = Self::of(seed, State { has_purges, has_volumes, has_drafts, ..State::default() });
+        sim.world.spawn(None, super::datasets::operate(sim.world.clone()));
+        sim
     }
 
     fn of(seed: u64, state: State) -> Self {

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, IsTerminal, Write};
 use tessera_api::Prefixes;
 use tessera_client::Method;
 
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::exit::bad_input;
 use crate::output::Output;
 use crate::terminal::Harmless;
@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tessera_client::{Client, Error, Form, Stream};
 
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::output::{Content, Output, can_be_taken_back};
 use crate::progress::Progress;
 use crate::units::size;
@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 #[derive(clap::Args)]

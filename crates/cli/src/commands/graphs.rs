@@ -3,7 +3,7 @@
 use tessera_api::ListedGraph;
 
 use super::batches::date_and_sender;
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::output::print;
 use crate::table::table;
 use crate::units::count;
@@ -17,7 +17,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ mod backup;
 mod batches;
 mod bench;
 mod completions;
+mod dataset;
 mod demo;
 mod draft;
 mod erase;
@@ -76,6 +77,9 @@ pub enum Command {
     /// List, publish or discard drafts: changes that nobody else sees until they are published together
     #[command(subcommand)]
     Draft(draft::Args),
+    /// Create, list or drop datasets: sets of graphs, each with a closure of its own
+    #[command(subcommand)]
+    Dataset(dataset::Args),
     /// Give a version a name, and keep it until that is deleted; or list such tags
     Tag(tag::Args),
     /// Find things by their labels and synonyms
@@ -139,6 +143,7 @@ impl Command {
             Self::Queries(args) => queries::run(args),
             Self::Update(args) => update::run(args),
             Self::Draft(args) => draft::run(args),
+            Self::Dataset(args) => dataset::run(args),
             Self::Tag(args) => tag::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use tessera_api::Prefixes;
 use tessera_client::{Client, Form, PlanDetail, Query, Stream};
 
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::exit::bad_input;
 use crate::output::{Output, print};
 use crate::table::table;
@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -102,7 +102,8 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
         return copy(answer);
     }
     let draft = client.draft().map_or(String::new(), |name| format!("draft {name} on "));
-    let version = answer.version().map_or(String::new(), |version| format!(" from {draft}version {version}"));
+    let part = client.dataset().map_or(draft, |name| format!("dataset {name} of "));
+    let version = answer.version().map_or(String::new(), |version| format!(" from {part}version {version}"));
     let mut lines = answer.lines();
     let headings = lines.next().transpose()?.unwrap_or_default();
     if matches!(headings.as_str(), "true" | "false") {

@@ -6,7 +6,7 @@ use anyhow::Context;
 use tessera_api::{Changes, Clique, Derivations, IgnoredConstruct, LayerNotes, Run, RunState};
 use tessera_client::{Client, Query};
 
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::contradictions;
 use crate::output::print;
 use crate::table::table;
@@ -21,16 +21,30 @@ const ROWS_MAX: usize = 10;
 #[derive(clap::Args)]
 pub struct Args {
     /// The run's number [default: the latest]
+    #[arg(conflicts_with = "dataset")]
     run: Option<u64>,
     /// Print the whole report as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
+    if client.dataset().is_some() {
+        let version = client.version(None)?;
+        let changes: Changes = client.get(&["versions", &version.version.to_string(), "report"])?;
+        if args.json {
+            return print(serde_json::to_string_pretty(&changes)?);
+        }
+        let triples = count(version.triples);
+        print(format!(
+            "in version {}, the dataset has {triples} triples in canonical form",
+            version.version
+        ))?;
+        return show_changes(&changes);
+    }
     let run = match args.run {
         Some(run) => run,
         None if let Some(name) = client.draft() => {

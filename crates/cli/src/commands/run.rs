@@ -92,6 +92,9 @@ pub fn follow(
         }
         waiting_for.clone_from(&report.waiting_for);
         match report.loading {
+            _ if let Some(name) = &report.dataset => {
+                progress.show(format!("run {run}: dataset {name}"), None)
+            }
             Some(Loading { loaded_triples, triples }) => progress.show(
                 format!("run {run}: loading {} triples", count(triples)),
                 Some(loaded_triples as f64 / triples.max(1) as f64),

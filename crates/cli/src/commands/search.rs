@@ -5,7 +5,7 @@ use std::{io::BufRead, time::Instant};
 use tessera_client::{Form, Query};
 
 use super::query::{TSV, show_timed_from};
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::which_version::WhichVersion;
 
 const CLOSEST_LABELS: u32 = 1000;
@@ -21,7 +21,7 @@ pub struct Args {
     #[command(flatten)]
     version: WhichVersion,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 /// A million things may share a label, so the labels are found first, and then no more things for each than can be shown.

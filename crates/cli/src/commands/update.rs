@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tessera_api::{Effect, Written};
 use tessera_client::{Client, Form, Update};
 
-use crate::connection::{DraftConnection, destination};
+use crate::connection::{ReadConnection, destination};
 use crate::output::print;
 use crate::units::count;
 
@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use tessera_rules::{RuleFile, RuleSet};
 use tessera_shacl::{ReportWriter, Shapes, Summary, Threads};
 
 use super::machine::{Machine, engine_error};
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::exit::bad_input;
 use crate::output::{Content, Output, even_if_unread, tell};
 use crate::progress::Progress;
@@ -25,7 +25,7 @@ const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').
 #[derive(clap::Args)]
 pub struct Args {
     /// Files of data, in any format that `reason` reads [default: the data of a cluster]
-    #[arg(value_name = "FILE", requires = "shapes", conflicts_with_all = ["version", "at", "draft"])]
+    #[arg(value_name = "FILE", requires = "shapes", conflicts_with_all = ["version", "at", "draft", "dataset"])]
     paths: Vec<PathBuf>,
     /// A file of SHACL shapes; may be repeated [default: the cluster's, from `admin shapes`]
     #[arg(long, value_name = "FILE")]
@@ -46,7 +46,7 @@ pub struct Args {
     #[command(flatten)]
     imports: imports::Options,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

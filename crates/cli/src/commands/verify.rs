@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessera_api::{Verification, Verifying};
 use tessera_client::{Client, Method};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, dataset_name};
 use crate::contradictions;
 use crate::output::print;
 use crate::progress::Progress;
@@ -21,6 +21,9 @@ pub struct Args {
     /// The version to check [default: the latest]
     #[arg(long, value_name = "N")]
     version: Option<u64>,
+    /// Check the closure of this dataset, against the rows of its graphs in all batches
+    #[arg(long, value_name = "NAME", value_parser = dataset_name)]
+    dataset: Option<String>,
     /// About how many random facts to prove from asserted triples
     #[arg(long, value_name = "N", default_value = "1000", value_parser = parse_count)]
     sample: u64,
@@ -33,11 +36,16 @@ pub struct Args {
 
 /// Only the fingerprint goes to stdout, so that it can be compared with that of `reason` or `reference`.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let client = args.connection.client()?;
+    let client = args.connection.client()?.in_dataset(args.dataset.as_deref());
     let version = client.version(args.version)?.version;
     let progress = Progress::start();
     let found = audit(&client, version, &args, &progress)?;
-    anyhow::ensure!(found.problems.is_empty(), "version {version} fails:\n  {}", found.problems.join("\n  "));
+    let part = args.dataset.as_ref().map(|name| format!("dataset {name} of ")).unwrap_or_default();
+    anyhow::ensure!(
+        found.problems.is_empty(),
+        "{part}version {version} fails:\n  {}",
+        found.problems.join("\n  ")
+    );
     if args.fingerprint_only {
         drop(progress);
         return print(found.fingerprint);
@@ -56,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let triples = count(found.triples);
     progress.line(format!(
-        "version {version} passed; the fingerprint of its {triples} triples, with all blank nodes alike:"
+        "{part}version {version} passed; the fingerprint of its {triples} triples, with all blank nodes alike:"
     ));
     drop(progress);
     print(found.fingerprint)

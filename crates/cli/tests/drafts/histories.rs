@@ -40,6 +40,52 @@ fn replay(changes: &[Change]) -> (BTreeSet<(String, String)>, &'static str) {
     (quads, rules)
 }
 
+/// Each step has terms of its own, so drafts give the same ids to different ones.
+pub fn triple(random: &mut Rng, step: usize) -> String {
+    let mut thing = || {
+        if random.u8(..5) == 0 { format!("<x:new-{step}>") } else { format!("<x:t{}>", random.u8(..7)) }
+    };
+    let (one, other) = (thing(), thing());
+    let [class, upper] = [(); 2].map(|()| format!("<x:C{}>", random.u8(..4)));
+    match random.u8(..12) {
+        0..3 => format!("{one} {TYPE} {class}"),
+        3..5 => format!("{class} <{RDFS}subClassOf> {upper}"),
+        5 | 6 => format!("{one} <{OWL}sameAs> {other}"),
+        7 => format!("<x:p> {TYPE} <{OWL}{}Property>", ["Transitive", "Functional"][random.usize(..2)]),
+        _ => format!("{one} <x:p> {other}"),
+    }
+}
+
+pub fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("TESSERA_SEEDS").unwrap_or_else(|_| "0..3".into());
+    let (from, to) = seeds.split_once("..").expect("TESSERA_SEEDS is FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+/// The rows that turn one closure into another.
+pub fn patch(from: &BTreeSet<String>, to: &BTreeSet<String>) -> BTreeSet<String> {
+    let deleted = from.difference(to).map(|line| format!("D {line}"));
+    to.difference(from).map(|line| format!("A {line}")).chain(deleted).collect()
+}
+
+impl Site {
+    /// What the reference reasoner makes of the triples of some quads.
+    pub fn reference(&self, quads: &BTreeSet<(String, String)>, options: &str) -> BTreeSet<String> {
+        let path = self.directory().join("asserted.nt");
+        fs::write(&path, String::from_iter(quads.iter().map(|(triple, _)| format!("{triple} .\n")))).unwrap();
+        self.lines(&format!("reference {options} {}", path.display()))
+    }
+
+    /// The triples of the named graphs, each with its graph.
+    pub fn quads(&self, options: &str) -> BTreeSet<(String, String)> {
+        let rows = self.ok(&format!("query {options}"), "SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }");
+        let quads = rows.lines().skip(1).map(|row| row.rsplit_once('\t').unwrap());
+        quads
+            .map(|(triple, graph)| (triple.replace('\t', " "), graph[1..graph.len() - 1].to_owned()))
+            .collect()
+    }
+}
+
 struct History {
     site: Site,
     random: Rng,
@@ -52,23 +98,6 @@ struct History {
 }
 
 impl History {
-    /// Each step has terms of its own, so drafts give the same ids to different ones.
-    fn triple(&mut self) -> String {
-        let (random, step) = (&mut self.random, self.step);
-        let mut thing = || {
-            if random.u8(..5) == 0 { format!("<x:new-{step}>") } else { format!("<x:t{}>", random.u8(..7)) }
-        };
-        let (one, other) = (thing(), thing());
-        let [class, upper] = [(); 2].map(|()| format!("<x:C{}>", random.u8(..4)));
-        match random.u8(..12) {
-            0..3 => format!("{one} {TYPE} {class}"),
-            3..5 => format!("{class} <{RDFS}subClassOf> {upper}"),
-            5 | 6 => format!("{one} <{OWL}sameAs> {other}"),
-            7 => format!("<x:p> {TYPE} <{OWL}{}Property>", ["Transitive", "Functional"][random.usize(..2)]),
-            _ => format!("{one} <x:p> {other}"),
-        }
-    }
-
     fn seen_from(&self, draft: Option<&str>) -> Vec<Change> {
         match draft.map(|name| self.drafts.get(name)) {
             Some(Some((base, own))) => [&self.live[..*base], own].concat(),
@@ -86,7 +115,8 @@ impl History {
         let held = replay(&before).0.into_iter().filter(|(_, other)| *other == graph);
         let mut some = Vec::from_iter(held.map(|(triple, _)| triple));
         some.retain(|_| self.random.bool());
-        let new = Vec::from_iter((0..self.random.usize(1..5)).map(|_| (true, self.triple())));
+        let new =
+            Vec::from_iter((0..self.random.usize(1..5)).map(|_| (true, triple(&mut self.random, self.step))));
         let with = |adds| some.iter().map(|triple| (adds, triple.clone())).chain(new.clone()).collect();
         match self.random.u8(..14) {
             0 | 1 if !ids.is_empty() => Change::Withdrawal(ids[self.random.usize(..ids.len())].clone()),
@@ -132,9 +162,8 @@ impl History {
     }
 
     fn closure(&self, changes: &[Change], form: &str) -> BTreeSet<String> {
-        let ((quads, rules), path) = (replay(changes), self.site.directory().join("asserted.nt"));
-        fs::write(&path, String::from_iter(quads.iter().map(|(triple, _)| format!("{triple} .\n")))).unwrap();
-        self.site.lines(&format!("reference {form} --rules {rules} {}", path.display()))
+        let (quads, rules) = replay(changes);
+        self.site.reference(&quads, &format!("{form} --rules {rules}"))
     }
 
     fn check_draft(&mut self, name: &str) {
@@ -143,17 +172,12 @@ impl History {
         let (base, closure) =
             (self.closure(&self.live[..self.drafts[name].0], form), self.closure(&changes, form));
         assert_eq!(self.site.lines(&format!("export {form} --draft {name}")), closure, "step {step}");
-        let deleted = base.difference(&closure).map(|line| format!("D {line}"));
-        let patch = closure.difference(&base).map(|line| format!("A {line}")).chain(deleted).collect();
-        assert_eq!(self.site.lines(&format!("diff {form} --draft {name}")), patch, "step {step}");
-
-        let quads =
-            self.site.ok(&format!("query --draft {name}"), "SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }");
-        let quads = BTreeSet::from_iter(quads.lines().skip(1).map(|row| row.replace('\t', " ")));
         assert_eq!(
-            quads,
-            replay(&changes).0.iter().map(|(triple, graph)| format!("{triple} <{graph}>")).collect()
+            self.site.lines(&format!("diff {form} --draft {name}")),
+            patch(&base, &closure),
+            "step {step}"
         );
+        assert_eq!(self.site.quads(&format!("--draft {name}")), replay(&changes).0);
     }
 
     fn take_step(&mut self) {
@@ -190,9 +214,7 @@ impl History {
 
 #[test]
 fn drafts_and_versions_are_the_closures_of_their_changes() {
-    let seeds = std::env::var("TESSERA_SEEDS").unwrap_or_else(|_| "0..3".into());
-    let (from, to) = seeds.split_once("..").expect("TESSERA_SEEDS is FROM..TO");
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
+    for seed in seeds() {
         println!("seed {seed}");
         let (site, random, (live, drafts)) = (Site::start(3), Rng::with_seed(seed), Default::default());
         let mut history = History { site, random, live, published: 0, drafts, step: 0 };

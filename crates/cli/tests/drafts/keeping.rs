@@ -18,20 +18,20 @@ fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
 }
 
 impl Site {
-    fn path(&self, name: &str) -> String {
+    pub fn path(&self, name: &str) -> String {
         self.directory().join(name).display().to_string()
     }
 
-    fn on_disk(&self, word: &str) -> Vec<PathBuf> {
+    pub fn on_disk(&self, word: &str) -> Vec<PathBuf> {
         self.running().into_iter().flat_map(|node| files_with(&self.data(node), word)).collect()
     }
 
-    fn salvage(&self, to: &str) {
+    pub fn salvage(&self, to: &str) {
         let directories = Vec::from_iter((0..3).map(|node| self.data(node).display().to_string()));
         self.ok(&format!("salvage {} --to", directories.join(" ")), to);
     }
 
-    fn restored_from(backup: &str) -> Self {
+    pub fn restored_from(backup: &str) -> Self {
         let site = Self::start(1);
         site.ok("restore --last-seen 20", backup);
         site

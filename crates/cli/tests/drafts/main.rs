@@ -1,5 +1,6 @@
 //! Drafts on real node processes.
 
+mod datasets;
 mod histories;
 mod isolation;
 mod keeping;

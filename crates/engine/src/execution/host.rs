@@ -26,6 +26,12 @@ pub trait Host: Sync {
     /// order: their positions, which must differ unless the chunks only add, say which takes effect first.
     fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError>;
 
+    /// After the last of those: the next [deletions from every graph](tessera_rdf::Chunk::split_for) that were taken out of one. Their
+    /// terms get no ids, so the closure is the same whichever other terms they name.
+    fn next_deletions(&self) -> Result<Option<tessera_rdf::Chunk>, HostError> {
+        Ok(None)
+    }
+
     /// In the middle of a round: a rule has derived about so many more triples with this predicate, duplicates
     /// included. Only large numbers are told, so that a round that does not end can be put down to its cause.
     fn derived(&self, _rule: usize, _predicate: Id, _triples: u64) {}

@@ -14,6 +14,9 @@ pub struct Tuning {
     /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added, and no
     /// index is kept that only a later execution would use.
     pub keep_graphs: bool,
+    /// Whether the host leaves out some graphs, on which no id may then depend. It is asked for its
+    /// [deletions](crate::Host::next_deletions) apart, and a few new terms are numbered alike in whatever order their chunks come.
+    pub filtered_input: bool,
     /// How much a worker sends before it lets the others catch up, for each 1,024 partitions.
     pub wave_bytes: usize,
     /// An object becomes a hub only if one delta seems to have at least this many of its triples.
@@ -78,6 +81,7 @@ impl Default for Tuning {
             scratch: std::env::temp_dir(),
             compress_terms: true,
             keep_graphs: true,
+            filtered_input: false,
             wave_bytes: 16 << 20,
             hub_entries_min: 4096,
             hub_subject_entries_min: 32_768,

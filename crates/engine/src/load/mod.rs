@@ -8,10 +8,11 @@ mod gains;
 mod graphs;
 mod hubs;
 mod ids;
+mod known;
 mod numbering;
 mod requests;
 
-use tessera_rdf::PackedChunk;
+use tessera_rdf::{Chunk, PackedChunk};
 use tessera_rules::RuleSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, QuadReader, SortedRun, Span};
 
@@ -49,12 +50,16 @@ pub(crate) enum Loaded {
 /// Numbers the rules' `constants` and the chunks of the `input`, and applies them to the graphs.
 pub(crate) fn load(
     (changeset, input): (&Changeset, impl Fn() -> Result<Option<PackedChunk>, Error>),
+    deletions: impl Fn() -> Result<Option<Chunk>, Error>,
     constants: &mut Constants,
     store: &mut Store,
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Result<Loaded, Error> {
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
+    let has_deletions = store.execution.tuning.filtered_input;
+    let known = has_deletions.then(|| known::known_rows(deletions, store, exchange)).transpose()?;
+    let chunks = chunks.chain(known.into_iter().flatten());
     let (mut loaded, layout, is_new) = (0, store.layout.clone(), store.generation == 0);
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
     let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());

@@ -22,6 +22,9 @@ use crate::{
     state::Store,
 };
 
+/// More terms keep the order of the input, in which they pack better.
+const BY_HASH_MAX: usize = 1024;
+
 const IDS: Channel<Ids> = Channel::new("ids");
 
 /// A chunk whose terms are `ids`, and no longer text.
@@ -138,7 +141,8 @@ fn answer_some(
         asked.append_noting(&request.open(), |frame| lanes.push(frame as u8));
         requests.push((from, start..asked.len()));
     }
-    let (distinct, positions) = asked.into_grouped();
+    let is_by_hash = store.execution.tuning.filtered_input && asked.len() <= BY_HASH_MAX;
+    let (distinct, positions) = if is_by_hash { asked.into_hash_order() } else { asked.into_grouped() };
     let numbered = number_terms(place, &distinct, store);
     for (from, range) in requests {
         let ids = Ids::new(range.map(|term| (numbered[positions[term] as usize], lanes[term])));
@@ -147,14 +151,19 @@ fn answer_some(
     positions.len()
 }
 
-/// Looks up `terms`, and gives those that are new the next sequence numbers.
-fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<Numbered> {
+/// The ids that `terms` have so far in the partition at `place`.
+pub(super) fn look_up(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<Option<Id>> {
     let earlier_portion = mem::take(&mut store.partitions[place].new_terms);
     if !earlier_portion.sequences().is_empty() {
         store.push_loaded(place, Segment { dictionary: earlier_portion, ..Segment::default() });
     }
+    store.partitions[place].stored.ids_of_listed(terms)
+}
+
+/// Looks up `terms`, and gives those that are new the next sequence numbers.
+fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<Numbered> {
+    let known = look_up(place, terms, store);
     let stored = &store.partitions[place].stored;
-    let known = stored.ids_of_listed(terms);
     let mut representatives =
         stored.representatives(&known.iter().flatten().copied().collect::<Vec<_>>()).into_iter();
     let mut sequences = stored.term_count()..;

@@ -285,8 +285,16 @@ impl<'a> Worker<'a> {
         self.allowance = Allowance::new(InputSize::default(), &self.store, &self.replicated.cardinalities);
         let has_input = changeset.is_some();
         let input = || if has_input { self.host.next_chunk().map_err(Error::Host) } else { Ok(None) };
+        let deletions = || self.host.next_deletions().map_err(Error::Host);
         let Self { program, store, exchange, statistics, .. } = self;
-        load((&changeset.unwrap_or_default(), input), &mut program.constants, store, exchange, statistics)
+        load(
+            (&changeset.unwrap_or_default(), input),
+            deletions,
+            &mut program.constants,
+            store,
+            exchange,
+            statistics,
+        )
     }
 
     /// Begins a new generation: the segments that are made from now on are the delta.

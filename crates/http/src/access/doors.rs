@@ -6,7 +6,7 @@ use axum::http::request::Parts;
 
 use super::rights::{Reach, Role};
 use crate::Problem;
-use crate::in_dataset::{InDataset, takes_a_dataset};
+use crate::in_dataset::InDataset;
 
 /// What one request asks of its caller.
 pub(super) struct Door {
@@ -53,19 +53,12 @@ impl Door {
                 "GET",
                 ["store" | "prefixes" | "graphs" | "explain"]
                 | ["versions", _]
-                | ["versions", _, "triples" | "changes"],
+                | ["versions", _, "triples" | "changes" | "report"],
             )
-            | ("GET" | "POST", ["sparql" | "validation"])
-            | ("POST", ["versions", _, "verify"]) => {
-                if takes_a_dataset(method, path) {
-                    Shows::Dataset
-                } else {
-                    Shows::Everything
-                }
-            }
+            | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
             ("GET", ["metrics" | "tags" | "drafts"])
             | ("GET" | "DELETE", ["drafts", _])
-            | ("POST", ["drafts", _, "publish"]) => Shows::Everything,
+            | ("POST", ["drafts", _, "publish"] | ["versions", _, "verify"]) => Shows::Everything,
             _ => Shows::Unlisted,
         };
         Some(Self { role, shows, dataset: InDataset::of(&head.extensions).map(str::to_owned) })

@@ -143,8 +143,8 @@ impl Identity {
 }
 
 /// The patterns of a dataset. One that does not exist has none.
-fn graphs_of(_: &Catalog, _: &str) -> Vec<String> {
-    Vec::new()
+fn graphs_of(catalog: &Catalog, name: &str) -> Vec<String> {
+    catalog.dataset(name).map(|dataset| dataset.definition.graphs.0.clone()).unwrap_or_default()
 }
 
 /// All that one caller may do.

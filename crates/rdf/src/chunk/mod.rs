@@ -4,6 +4,7 @@
 //! [earlier] releases wrote.
 
 mod earlier;
+mod graphs;
 mod packed;
 mod sections;
 mod sent;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tessera_catalog::DatasetDefinition;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{MemoryShares, Node};
 use tessera_peer::{Addressee, Call, Channel, PeerError};
@@ -21,9 +22,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Weight;
-use crate::batches::{ChunkNumber, chunks, find_chunk, with_chunk};
+use crate::batches::{ChunkNumber, chunks, find_chunk, part_of, with_chunk};
 use crate::scatter::scatter;
-use crate::versions::{VersionReader, Versions};
+use crate::versions::{VersionReader, Versions, Wanted, dropped};
 
 pub(super) const SERVICE: &str = "read.audit";
 const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
@@ -33,6 +34,7 @@ const CONSULT_TIME_MAX: Duration = Duration::from_secs(120);
 pub(super) struct AuditSpec {
     pub id: u64,
     pub version: u64,
+    pub dataset: Option<String>,
     /// For each partition.
     pub sample: Option<usize>,
     /// Each partition's auditor.
@@ -88,6 +90,8 @@ struct Auditor {
     spec: AuditSpec,
     reader: VersionReader,
     rules: RuleSet,
+    /// Every chunk is read for it, so the audit does not rely on what the records say of the batches' graphs.
+    dataset: Option<Arc<DatasetDefinition>>,
     tables: AuditTables,
     /// The chunks that may delete or clear.
     removing: Vec<ChunkNumber>,
@@ -160,11 +164,13 @@ impl Auditor {
         spec: AuditSpec,
     ) -> Result<Arc<Self>, tessera_node::Error> {
         let (node, _permit) = (&versions.node, versions.admission.audit().await?);
-        let reader = versions.open(Some(spec.version)).await?.without_hold();
+        let wanted = Wanted { dataset: spec.dataset.clone(), ..Some(spec.version).into() };
+        let reader = versions.open(wanted).await?.without_hold();
         reader.replicas.weigh(Weight::Audit);
         let catalog = node.with_version(node.consensus.local(), spec.version).await?;
-        let rules = RuleSet::parse(catalog.rules_of(&catalog.main.versions[&spec.version]))
-            .map_err(tessera_node::Error::internal)?;
+        let record = catalog.version(reader.version).ok_or_else(|| dropped(spec.version))?;
+        let dataset = catalog.dataset_of(reader.version).cloned();
+        let rules = RuleSet::parse(catalog.rules_of(record)).map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let removing = chunks(node, (catalog, spec.version), |number, batch, chunk| {
@@ -176,6 +182,7 @@ impl Auditor {
             spec,
             reader,
             rules,
+            dataset,
             tables,
             runtime: Handle::current(),
             _permit,
@@ -194,7 +201,12 @@ impl Auditor {
                 with_chunk(&node, find_chunk(&node, version, number).await?, |chunk| chunk).await?,
             )
         });
-        self.runtime.block_on(read).map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+        let chunk = self
+            .runtime
+            .block_on(read)
+            .map_err(|error| error.to_string())?
+            .map_err(|error| error.to_string())?;
+        Ok(part_of(chunk, self.dataset.as_deref()))
     }
 
     async fn check(

@@ -13,6 +13,7 @@ use tessera_node::files::FileError;
 use tessera_node::{Error, Node, shortened};
 use tessera_peer::{Addressee, Channel};
 use tessera_proof::audit::Findings;
+use tessera_rdf::UNNAMED_GRAPH;
 use tokio::sync::watch;
 
 use super::auditor;
@@ -28,6 +29,9 @@ pub(super) struct AuditCoordinator {
     pub catalog: Arc<Catalog>,
     pub closure: Arc<ClosureFiles>,
     pub version: u64,
+    pub dataset: Option<String>,
+    /// How many the closure was published with.
+    pub triples: u64,
     pub progress: watch::Sender<Verifying>,
     pub findings: Mutex<Findings>,
 }
@@ -52,7 +56,7 @@ impl AuditCoordinator {
         let (version, triples, fingerprint) = (self.version, fingerprint.lines(), fingerprint.to_string());
         let mut contradictions = Vec::new();
         if sample.is_some() && problems.is_empty() {
-            let reader = versions.open(Some(version)).await?;
+            let reader = versions.open_dataset_in(&self.catalog, version, self.dataset.as_deref())?;
             contradictions =
                 reader.run(|closure| closure.contradictions(None, Contradictions::EXAMPLES_MAX)).await?;
         }
@@ -140,6 +144,7 @@ impl AuditCoordinator {
         let spec = AuditSpec {
             id: fastrand::u64(..),
             version: self.version,
+            dataset: self.dataset.clone(),
             sample: sample.map(|sample| sample.div_ceil(partitions.max(1))),
             owners: owners.iter().map(|&owner| self.addressee(owner)).collect(),
         };
@@ -171,7 +176,7 @@ impl AuditCoordinator {
             findings.check_sums();
             (findings.fingerprint.lines(), take(&mut findings.leaves), take(&mut findings.quads))
         };
-        let recorded = self.catalog.main.versions[&self.version].triples;
+        let recorded = self.triples;
         if lines != recorded {
             self.report(format!("it has {lines} triples, but was published with {recorded}"));
         }
@@ -184,8 +189,12 @@ impl AuditCoordinator {
         for leaf in leaves.iter().filter(|leaf| !batches.contains_key(&position(leaf))) {
             self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));
         }
+        let dataset = self.dataset.as_ref().map(|name| self.catalog.dataset(name)).transpose()?;
         for (fact, graph) in &quads {
-            if !replayed.holds(graph.as_deref(), position(fact)) {
+            let iri = graph.as_deref().map_or(UNNAMED_GRAPH, |term| term.trim_matches(['<', '>']));
+            if dataset.is_some_and(|dataset| !dataset.definition.graphs.covers(iri)) {
+                self.report(format!("it has a triple of a graph outside the dataset: {}", fact.join(" ")));
+            } else if !replayed.holds(graph.as_deref(), position(fact)) {
                 let graph = graph.as_deref().unwrap_or("the unnamed graph");
                 self.report(format!(
                     "{graph} holds a triple that no batch has left there: {}",

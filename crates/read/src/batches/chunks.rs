@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Chunk as Stored, FileId, NodeId, Refusal};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored, DatasetDefinition, FileId, NodeId, Refusal};
 use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_node::priority::spawn_in_background;
@@ -75,4 +75,9 @@ pub(crate) async fn with_chunk<T: Send + 'static>(
     let bytes = node.read_chunk(chunk).await?;
     let done = spawn_in_background(move || Chunk::decode(&bytes).map(work));
     done.await.map_err(std::io::Error::from)?.map_err(|_| FileError::Corrupt(chunk.file))
+}
+
+/// What a `dataset` takes of a chunk. Without one, all of it.
+pub(crate) fn part_of(chunk: Chunk, dataset: Option<&DatasetDefinition>) -> Chunk {
+    chunk.only_in(|iri| dataset.is_none_or(|dataset| dataset.graphs.covers(iri)))
 }

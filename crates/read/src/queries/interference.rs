@@ -10,24 +10,25 @@ use tessera_rules::RuleSet;
 use tokio::sync::Mutex;
 
 use super::shared::Queries;
-use crate::batches::with_chunk;
+use crate::batches::{part_of, with_chunk};
+use crate::versions::{ClosureName, dropped};
 
 /// More than these are taken to change anything, since a run would be quicker than going through them.
 const LATER_TRIPLES_MAX: u64 = 2_000;
 const LATER_BATCHES_MAX: usize = 1_000;
 const VERSIONS_KEPT: usize = 3;
 
-/// For the last few versions, what the batches after each can do to it, and the sequence of the last that has been noted.
+/// For the last few versions and their closures, what the batches after each can do to it, and the sequence of the last that has been noted.
 #[derive(Default)]
-pub(super) struct Influences(Mutex<BTreeMap<u64, (Influence, u64)>>);
+pub(super) struct Influences(Mutex<BTreeMap<(u64, u64), (Influence, u64)>>);
 
 impl Queries {
-    /// Whether the changes in `catalog` that `version` lacks may reach what an update has read. If it cannot tell, they may.
-    pub async fn may_have_changed(&self, catalog: &Catalog, version: u64, read: &Footprint) -> bool {
-        match batches_after(catalog, version) {
+    /// Whether the changes in `catalog` that a closure lacks may reach what an update has `read` in it. If it cannot tell, they may.
+    pub async fn may_have_changed(&self, catalog: &Catalog, name: &ClosureName, read: &Footprint) -> bool {
+        match batches_after(catalog, name.version) {
             None => true,
             Some(later) if later.is_empty() => false,
-            Some(later) => self.may_reach(catalog, version, &later, read).await.unwrap_or_else(|error| {
+            Some(later) => self.may_reach(catalog, name, &later, read).await.unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot tell whether later batches affect an update");
                 true
             }),
@@ -37,16 +38,18 @@ impl Queries {
     async fn may_reach(
         &self,
         catalog: &Catalog,
-        version: u64,
+        name: &ClosureName,
         later: &[&Batch],
         read: &Footprint,
     ) -> Result<bool, Error> {
-        let open = || self.versions.open_in(catalog, Some(version)).map(|reader| reader.without_hold());
+        let number = catalog.closure_in(name.version, name.dataset.as_deref())?;
+        let (key, dataset) = ((name.version, number), catalog.dataset_of(number));
+        let open = || self.versions.open_in(catalog, Some(number)).map(|reader| reader.without_hold());
         let mut influences = self.influences.0.lock().await;
-        let (mut influence, mut noted) = match influences.remove(&version) {
+        let (mut influence, mut noted) = match influences.remove(&key) {
             Some(known) => known,
             None => {
-                let files = catalog.rules_of(&catalog.main.versions[&version]).clone();
+                let files = catalog.rules_of(catalog.version(number).ok_or_else(|| dropped(number))?).clone();
                 let new = open()?.run(move |closure| {
                     let files = if planted("unforeseen-inference") { &[][..] } else { &files };
                     Ok(RuleSet::parse(files).map(|rules| Influence::new(closure, &rules)))
@@ -56,7 +59,10 @@ impl Queries {
         };
         for batch in later.iter().skip_while(move |batch| batch.sequence <= noted) {
             for chunk in &batch.chunks {
-                let chunk = with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?;
+                let chunk = part_of(
+                    with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?,
+                    dataset.map(|it| &**it),
+                );
                 influence =
                     open()?.run(move |closure| influence.note(closure, &chunk).map(|()| influence)).await?;
             }
@@ -65,7 +71,7 @@ impl Queries {
         let read = read.clone();
         let reach = open()?.run(move |closure| Ok((influence.may_reach(closure, &read)?, influence)));
         let (may_reach, influence) = reach.await?;
-        influences.insert(version, (influence, noted));
+        influences.insert(key, (influence, noted));
         if influences.len() > VERSIONS_KEPT {
             influences.pop_first();
         }

@@ -47,7 +47,8 @@ pub struct ClosureName {
 impl ClosureName {
     /// For a version or preview that `catalog` has on record.
     pub(crate) fn of(catalog: &Catalog, number: u64) -> Self {
-        let draft = catalog.previews.get(&number).map(|preview| preview.draft.clone());
+        let draft =
+            catalog.previews.get(&number).filter(|it| it.dataset.is_none()).map(|it| it.draft.clone());
         Self {
             version: catalog.base_of(number),
             draft,
@@ -55,12 +56,21 @@ impl ClosureName {
             etag: catalog.tag(number).expect("it is on record"),
         }
     }
+
+    /// The same version, as a `dataset` has it. One URL may show two readers different datasets, so the tags differ.
+    pub(crate) fn of_dataset(self, dataset: Option<&str>) -> Self {
+        let Some(name) = dataset else { return self };
+        Self { etag: format!("{}/{name}", self.etag), dataset: Some(name.to_owned()), ..self }
+    }
 }
 
 impl fmt::Display for ClosureName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.draft {
             Some(draft) => write!(formatter, "draft {draft}"),
+            None if let Some(name) = &self.dataset => {
+                write!(formatter, "dataset {name} of version {}", self.version)
+            }
             None => write!(formatter, "version {}", self.version),
         }
     }
@@ -69,8 +79,23 @@ impl fmt::Display for ClosureName {
 impl Versions {
     /// Opens what a client asks for. The latest version is the latest that any client can have seen.
     pub async fn open(self: &Arc<Self>, wanted: impl Into<Wanted>) -> Result<VersionReader, Error> {
-        let (catalog, number) = wanted.into().find(&self.node).await?;
-        self.open_in(&catalog, Some(number))
+        let wanted = wanted.into();
+        let (catalog, number) = wanted.find(&self.node).await?;
+        self.open_dataset_in(&catalog, number, wanted.dataset.as_deref())
+    }
+
+    /// As [`open_in`](Self::open_in), but for the closure of a `dataset` if one is given.
+    pub fn open_dataset_in(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        version: u64,
+        dataset: Option<&str>,
+    ) -> Result<VersionReader, Error> {
+        let mut reader = self.open_in(catalog, Some(catalog.closure_in(version, dataset)?))?;
+        if dataset.is_some() {
+            reader.name = ClosureName::of(catalog, version).of_dataset(dataset);
+        }
+        Ok(reader)
     }
 
     /// Opens `version`, or the latest in `catalog`, without asking the leader. It may be a preview, so it must not be a client's number.
@@ -97,7 +122,7 @@ pub(crate) fn dropped(version: u64) -> Error {
 
 /// A version or preview, for an error.
 pub(super) fn in_words(number: u64) -> String {
-    if is_preview(number) { "the draft's closure".to_owned() } else { format!("version {number}") }
+    if is_preview(number) { "the closure".to_owned() } else { format!("version {number}") }
 }
 
 /// The record of the version that a client asks for, by default the latest.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, Refusal, RunState};
+use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, RunState};
 use tessera_node::{Error, Node, now_ms};
 use tokio::time::timeout;
 
@@ -39,13 +39,15 @@ impl Wanted {
         Ok(if let Some(name) = &self.version { Some(name.number(node).await?) } else { None })
     }
 
-    /// The number of its closure, and a catalog that has it.
+    /// The number of its version or its draft's closure, and a catalog that has it.
     pub(crate) async fn find(&self, node: &Node) -> Result<(Arc<Catalog>, u64), Error> {
         let version = self.number(node).await?;
-        if let Some(name) = &self.dataset {
-            return Err(Refusal::UnknownDataset(name.clone()).into());
-        }
         if let Some(name) = &self.draft {
+            if self.dataset.is_some() {
+                return Err(Error::bad_input(
+                    "a draft has no datasets: read either the draft or the dataset",
+                ));
+            }
             let (catalog, number) = closure_of_draft(node, name, None).boxed().await?;
             let base = catalog.base_of(number);
             return match version.filter(|version| *version != base) {

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use tessera_engine::{Changeset, Host, HostError, RoundEnd};
 use tessera_failpoints::failpoint;
 use tessera_node::files::FileStore;
-use tessera_rdf::PackedChunk;
+use tessera_rdf::{Chunk, PackedChunk};
 use tessera_store::{Entry, Id, Segment};
 
+use super::dataset::DatasetInput;
 use super::growth::Meter;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
@@ -28,6 +29,7 @@ const HUGE_PAGES_MEMORY_MIN: u64 = 512 << 20;
 pub struct ClusterHost {
     parent: Parent,
     start: Vec<Vec<Arc<Segment>>>,
+    dataset: Option<DatasetInput>,
     is_rebuild: bool,
     affords_huge_pages: bool,
     first_round: u32,
@@ -72,6 +74,7 @@ impl ClusterHost {
             affords_huge_pages,
             parent: parent.clone(),
             start,
+            dataset: spec.graphs.clone().map(|graphs| DatasetInput::new(graphs, spec.config.data.clone())),
             is_rebuild,
             first_round,
             input,
@@ -133,7 +136,15 @@ impl Host for ClusterHost {
         drop(input);
         let (position, bytes) = self.parent.chunk();
         self.note_bytes(bytes.len() as u64);
-        Ok(Some(PackedChunk { position, ..PackedChunk::decode(&bytes)? }))
+        let chunk = match &self.dataset {
+            Some(dataset) => dataset.take(position, &bytes)?,
+            None => PackedChunk::decode(&bytes)?,
+        };
+        Ok(Some(PackedChunk { position, ..chunk }))
+    }
+
+    fn next_deletions(&self) -> Result<Option<Chunk>, HostError> {
+        self.dataset.as_ref().map_or(Ok(None), DatasetInput::next_deletions)
     }
 
     fn derived(&self, rule: usize, predicate: Id, triples: u64) {

@@ -4,6 +4,7 @@
 //! node can kill. That process knows nothing of the catalog, and the only trace that it leaves is files
 //! named after its attempts. It ends as soon as its node does. Only an attempt that publishes leaves it alive.
 
+mod dataset;
 mod growth;
 mod host;
 mod parent;
@@ -114,6 +115,7 @@ impl Resident<'_> {
                 memory_bytes: Some(
                     spec.memory_bytes - spec.cache_bytes() - 2 * spec.config.memory().tables(),
                 ),
+                filtered_input: spec.graphs.is_some(),
                 scratch: spec.config.data.clone(),
                 ..Tuning::default()
             },

@@ -12,12 +12,12 @@ use tessera_node::Node;
 use super::process::Process;
 use crate::pipe::AttemptSpec;
 
-/// A process whose last attempt has published.
+/// A process whose last attempt has finished.
 pub struct Resting {
     process: Process,
-    /// That attempt, and its version.
+    /// That attempt, and the version that it has published.
     spec: AttemptSpec,
-    version: u64,
+    version: Option<u64>,
     /// A purge waits until this is dropped, since the process has terms in its memory.
     _in_use: Arc<()>,
 }
@@ -28,8 +28,8 @@ impl Resting {
         let catalog = node.consensus.local();
         let mut reports = catalog.all_reports().map(|(_, report)| report);
         let report = reports.find(|report| report.attempts.back().is_some_and(|it| it.id == spec.attempt));
-        if let Some(version) =
-            report.filter(|it| it.has_made_version() && !spec.is_rebuild).map(|it| it.version)
+        let version = report.filter(|it| it.has_made_version() && spec.graphs.is_none()).map(|it| it.version);
+        if report.and_then(|it| it.attempts.back()).is_some_and(|it| it.has_finished() && !spec.is_rebuild)
             && let Ok(_in_use) = node.files.store.track(unmade_file(&spec), ())
             && process.bring_to_rest().await
         {
@@ -59,8 +59,8 @@ impl Resting {
             self.kill().await;
             return None;
         }
-        next.is_sequel =
-            next.slot == Slot::Live && next.first_round == 0 && catalog.latest().version == self.version;
+        let is_live = next.slot == Slot::Live && next.graphs.is_none();
+        next.is_sequel = is_live && next.first_round == 0 && Some(catalog.latest().version) == self.version;
         Some(self.process)
     }
 

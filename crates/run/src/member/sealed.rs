@@ -1,5 +1,6 @@
 //! Reads from the volumes what a changeset does to old batches.
 
+use tessera_catalog::Batch;
 use tessera_catalog::coordinator::{SealedShare, Share};
 use tessera_node::Error;
 
@@ -14,9 +15,12 @@ impl Member {
         };
         let (catalog, members) = (self.node.consensus.read().await?, self.placement.nodes());
         let mut own = SealedShare::new(&changes, members.range(..self.id).count(), members.len());
+        let dataset = self.catalog.dataset_in(self.slot);
+        let is_wanted = |batch: &Batch| dataset.is_none_or(|dataset| batch.may_reach(&dataset.graphs));
         for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| changes.needs(volume)) {
             let sealed = self.node.read_volume(&catalog, volume).await?;
-            catalog.page(volume.sequences(), &sealed).iter().for_each(|(_, batch)| own.offer(batch));
+            let page = catalog.page(volume.sequences(), &sealed);
+            page.iter().filter(|(_, batch)| is_wanted(batch)).for_each(|(_, batch)| own.offer(batch));
         }
         own.add_to(share);
         Ok(())

@@ -57,6 +57,7 @@ pub fn prepare(
             .collect(),
         process: process_of(member),
         rules: closure.rules.clone(),
+        graphs: catalog.dataset_in(slot).map(|dataset| dataset.graphs.clone()),
         earlier_rules,
         start,
         first_round: catalog.next_round(slot),

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use tessera_catalog::{Catalog, FileId, NodeId};
+use tessera_catalog::{Catalog, ClosureFiles, FileId, NodeId};
 use tessera_store::segments_to_merge;
 
 /// A look-up visits every segment, however small. So the newest are always merged, as far back as they
@@ -37,9 +37,21 @@ pub struct Merge {
 /// The merges that shorten this node's stacks the most, as far as there is disk for them beside the
 /// `uncollected_bytes` that earlier merges have replaced. The disk has `room_bytes` free.
 pub fn next_merges(catalog: &Catalog, me: NodeId, uncollected_bytes: u64, room_bytes: u64) -> Vec<Merge> {
+    let of_each =
+        catalog.latest_closures().map(|it| merges_in(catalog, it, me, uncollected_bytes, room_bytes));
+    of_each.max_by_key(|merges| merges.first().map(|merge| merge.replaced.len())).unwrap_or_default()
+}
+
+/// The same for one of the closures of the `latest` version.
+fn merges_in(
+    catalog: &Catalog,
+    latest: &ClosureFiles,
+    me: NodeId,
+    uncollected_bytes: u64,
+    room_bytes: u64,
+) -> Vec<Merge> {
     let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
-    let mut closures = catalog.main.closures.values().rev();
-    let Some(latest) = closures.next() else { return Vec::new() };
+    let closures = catalog.main.closures.values().rev().skip(1);
     let older = closures.chain(catalog.previews.keys().filter_map(|number| catalog.kept_closure(*number)));
     let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
     // Kept changes go early once old versions take more than is free, and no merge should bring that about.

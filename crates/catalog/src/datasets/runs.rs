@@ -1,0 +1,164 @@
+//! How the live run brings the datasets up to date.
+//!
+//! It lends its slot to one run for each dataset that lacks something, and then makes the closure of all graphs. If more changes have
+//! come by then, it keeps the log sealed, and the datasets that lack those have a second run. So no stream of changes can keep it from ending.
+//!
+//! Invariant: a version is published only if no dataset lacks a change to its graphs or rules, or a copy of a partition.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Dataset, DatasetDefinition};
+use crate::Slot::Live;
+use crate::{Batch, Catalog, ClosureFiles, Preview, Report, Rules, Run, RunState, Slot, planted};
+
+/// The run that has the live slot in the place of the live run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DatasetRun {
+    pub run: Run,
+    dataset: String,
+}
+
+impl Catalog {
+    /// The dataset that the run in a slot is of.
+    pub fn dataset_in(&self, slot: Slot) -> Option<&Arc<DatasetDefinition>> {
+        self.running_dataset().filter(|_| slot == Live).map(|dataset| &dataset.definition)
+    }
+
+    pub(super) fn running_dataset(&self) -> Option<&Dataset> {
+        Some(&self.datasets[&self.main.dataset_run.as_ref()?.dataset])
+    }
+
+    pub(crate) fn rules_of_running_dataset(&self) -> Option<Rules> {
+        Some(self.rules_of_dataset(self.running_dataset()?))
+    }
+
+    /// The closure from which a dataset goes on, unless it is to be built from the batches.
+    fn last_closure(&self, dataset: &Dataset) -> Option<&Preview> {
+        let is_anew = self.main.run.as_ref().is_some_and(|run| run.rebuilds_datasets)
+            || self.running_purge().is_some()
+            || self.is_restoring();
+        self.previews.get(&dataset.staged.or(dataset.latest().filter(|_| !is_anew))?).map(Arc::as_ref)
+    }
+
+    /// What the run of a dataset starts from. A closure that the latest version has stands for all of that version's batches.
+    pub(crate) fn start_of_running_dataset(&self) -> Option<Arc<ClosureFiles>> {
+        let dataset = self.running_dataset()?;
+        let mut files = self.last_closure(dataset)?.files.clone();
+        if dataset.staged.is_none() {
+            Arc::make_mut(&mut files).batches = self.kept_closure(self.latest().version)?.batches.clone();
+        }
+        Some(files)
+    }
+
+    fn lacks_changes(&self, dataset: &Dataset) -> bool {
+        let (Some(last), graphs) = (self.last_closure(dataset), &dataset.definition.graphs) else {
+            return true;
+        };
+        let is_held = |batch: &Batch| match dataset.staged {
+            Some(_) => last.files.batches.contains(batch.sequence),
+            None => batch.version <= self.latest().version,
+        };
+        // What it deletes from every graph was in none of these, and they have not changed since.
+        let misses = |batch: &Batch| {
+            let reach = batch.source.traces.reach.as_ref().filter(|reach| !reach.graphs.overlaps(graphs));
+            let found = reach.and_then(|reach| reach.everywhere.as_ref());
+            found.is_some_and(|found| found.version >= last.base && !found.graphs.overlaps(graphs))
+        };
+        let matters = |batch: &Batch| match batch.withdrawn {
+            Some(_) => is_held(batch) && batch.may_reach(graphs) && !planted("dataset-keeps-withdrawn"),
+            None => !is_held(batch) && batch.may_reach(graphs) && !misses(batch),
+        };
+        self.pending_batches().any(|(_, batch)| matters(batch))
+            || last.files.rules != self.rules_of_dataset(dataset)
+    }
+
+    /// A dataset that needs a run before the next version can be published.
+    pub(crate) fn unready_dataset(&self) -> Option<String> {
+        let lacks_copies = |dataset| {
+            self.last_closure(dataset).is_some_and(|it| self.partition_short_of_copies(&it.files).is_some())
+        };
+        self.datasets.iter().find(|(_, it)| self.lacks_changes(it) || lacks_copies(it)).map(|it| it.0.clone())
+    }
+
+    /// Gives the slot to the next dataset that has yet to have its first run, until the live run has a checkpoint of its own.
+    pub(crate) fn advance_datasets(&mut self) {
+        let is_unbegun =
+            self.main.run.as_ref().is_some_and(|run| run.attempt.is_none() && run.round.is_none());
+        if is_unbegun
+            && self.main.dataset_run.is_none()
+            && let Some((name, _)) =
+                self.datasets.iter().find(|(_, it)| it.staged.is_none() && self.lacks_changes(it))
+        {
+            let (name, at_ms) = (name.clone(), self.report_mut(Live).started_ms);
+            self.begin_dataset_run(name, at_ms);
+        }
+    }
+
+    pub(crate) fn begin_dataset_run(&mut self, dataset: String, at_ms: u64) {
+        let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
+        let id = self.new_run_id();
+        self.dataset_mut(&dataset).last_run = Some((id, Arc::new(report)));
+        self.main.dataset_run = Some(DatasetRun { run: Run::new(id), dataset });
+        let start = self.start_of_running_dataset();
+        // No change is to be refused for as long as a whole closure takes.
+        if start.as_ref().is_none_or(|closure| self.is_unreachable(closure)) {
+            self.reopen_live_run();
+        }
+        self.go_back_to(Live, start);
+    }
+
+    /// Lifts the seal of a live run that has finished its own closure. It then needs another attempt.
+    pub(crate) fn reopen_live_run(&mut self) {
+        self.main.run.iter_mut().for_each(|run| run.finished = None);
+    }
+
+    /// Keeps the checkpoint of the dataset's run for the next version.
+    pub(crate) fn stage_dataset(&mut self, triples: u64, at_ms: u64) {
+        let dataset = self.running_dataset().expect("a dataset has the slot").definition.clone();
+        let record = self.preview_record(Live, triples, at_ms);
+        let (number, run) = (record.version, self.run_mut(Live).clone());
+        self.dataset_mut(&dataset.name).staged = Some(number);
+        let preview = Preview {
+            dataset: Some(dataset),
+            base: self.next_version(),
+            run: run.id,
+            record,
+            files: run.closure.expect("an attempt has a closure"),
+            ..Preview::default()
+        };
+        self.previews.insert(number, Arc::new(preview));
+        self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Published, at_ms);
+        self.drop_old_previews();
+    }
+
+    /// Gives the staged closures to the `version` that is being published. Without one, they are given up.
+    pub(crate) fn unstage_datasets(&mut self, version: Option<u64>) {
+        for (name, _) in self.datasets.clone().iter().filter(|(_, dataset)| dataset.staged.is_some()) {
+            let dataset = self.dataset_mut(name);
+            dataset.closures.extend(version.zip(dataset.staged.take()));
+            dataset.since = dataset.since.or(version);
+            self.drop_old_previews();
+        }
+    }
+
+    /// Gives the slot back to the live run, if a dataset has it.
+    pub(crate) fn abandon_dataset_run(&mut self, reason: &str) {
+        if self.main.dataset_run.is_some() {
+            let at_ms = self.report_mut(Live).started_ms;
+            self.end_run_in(Live, reason, RunState::Cancelled, at_ms);
+            self.reopen_live_run();
+        }
+    }
+
+    /// Throws away all that the live run has done, and has it build every closure from the batches.
+    pub(crate) fn start_over(&mut self, reason: &str) {
+        self.abandon_dataset_run(reason);
+        self.unstage_datasets(None);
+        self.end_attempt(Live, reason);
+        self.note_lost_work(Live, reason);
+        self.go_back_to(Live, None);
+        self.run_mut(Live).rebuilds_datasets = true;
+    }
+}

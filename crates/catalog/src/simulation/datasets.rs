@@ -1,0 +1,66 @@
+//! Datasets: the operator who creates and drops them, and their promises. Each batch is of one of three graphs.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use tessera_api::{GraphPatterns, Reach, Traces};
+
+use super::promises::{check_facts, ensure, held_by, machines_with};
+use super::world::{Broken, State, World};
+use crate::{Catalog, Command, DatasetDefinition};
+
+thread_local! {
+    pub static CHECKED: Cell<usize> = const { Cell::new(0) };
+}
+
+pub fn graph_of(batch: &str) -> String {
+    (batch.parse::<usize>().unwrap() % 3).to_string()
+}
+
+/// Some records do not tell the graph.
+pub fn traces(batch: &str) -> Traces {
+    let reach = Reach { graphs: GraphPatterns(vec![graph_of(batch)]), ..Reach::default() };
+    Traces { reach: (!batch.ends_with('7')).then(|| reach.into()), ..Traces::default() }
+}
+
+pub async fn operate(world: World) {
+    while world.has_faults() {
+        let name = world.below(2).to_string();
+        let (graphs, rules) =
+            (GraphPatterns(vec![world.below(3).to_string()]), world.one_in(3).then(Arc::default));
+        let command = match world.one_in(5) {
+            true => Command::DropDataset { name, at_ms: 0 },
+            false => Command::CreateDataset {
+                definition: DatasetDefinition { name, graphs, rules }.into(),
+                at_ms: 0,
+            },
+        };
+        world.propose(command).await;
+        world.idle(100).await;
+    }
+}
+
+/// A new version has every dataset, whole on two machines. Each kept closure holds exactly what follows from the batches of its graphs.
+pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Result<(), Broken> {
+    let now = &state.catalog;
+    for (name, dataset) in &now.datasets {
+        let (latest, definition) = (now.latest().version, &dataset.definition);
+        if latest > before.latest().version {
+            let closure = now.closure_in(latest, Some(name)).ok().and_then(|number| now.kept_closure(number));
+            let is_safe =
+                closure.is_some_and(|it| it.partitions.iter().all(|it| machines_with(state, it) >= 2));
+            ensure(is_safe, "copies", || format!("version {latest} lacks some of dataset {name}"))?;
+            CHECKED.set(CHECKED.get() + 1);
+        } else if !matches!(command, Command::Merge { .. }) {
+            continue;
+        }
+        for &version in now.main.closures.keys() {
+            let Ok(number) = now.closure_in(version, Some(name)) else { continue };
+            let mut batches = held_by(state, version);
+            batches.retain(|batch| definition.graphs.covers(&graph_of(batch)));
+            let rules = definition.rules.as_ref().unwrap_or(now.rules_of(now.version(version).unwrap()));
+            check_facts(state, number, &batches, rules.len())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! `tessera dataset`
+
+use tessera_api::{Dataset, NewDataset};
+use tessera_client::Method;
+
+use crate::connection::{Connection, dataset_name};
+use crate::output::print;
+use crate::table::table;
+use crate::units::{count, size};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Give some graphs a closure of their own, from the next version on
+    Create {
+        #[arg(value_parser = dataset_name)]
+        name: String,
+        /// Each is the IRI of a graph, or the start of one followed by *. The unnamed graph is urn:tessera:unnamed
+        #[arg(long, value_name = "PATTERN", required = true, num_args = 1..)]
+        graphs: Vec<String>,
+        /// A built-in rule set, or an .n3 or .srl file; repeatable [default: the cluster's rules, less the .srl files]
+        #[arg(long, value_name = "RULES")]
+        rules: Vec<String>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the datasets, with their graphs, rules and sizes
+    List {
+        /// Print a line of JSON for each
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Take a dataset out of all versions at once. Its graphs stay
+    Drop {
+        #[arg(value_parser = dataset_name)]
+        name: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args {
+        Args::Create { name, graphs, rules, connection } => {
+            let rules = if rules.is_empty() { Vec::new() } else { super::init::rule_sets(&rules)? };
+            let new = NewDataset { graphs: graphs.into_iter().collect(), rules };
+            let created: Dataset =
+                connection.client()?.call(Method::PUT, &["admin", "datasets", &name], |it| it.json(&new))?;
+            print(match created.since {
+                Some(version) => format!("dataset {name} exists since version {version}"),
+                None => {
+                    format!("dataset {name} exists from the next version on; `tessera run` publishes that")
+                }
+            })
+        }
+        Args::List { json, connection } => {
+            let datasets: Vec<Dataset> = connection.client()?.get(&["admin", "datasets"])?;
+            if json {
+                return datasets.iter().try_for_each(|dataset| print(serde_json::to_string(dataset)?));
+            }
+            print(table(
+                &["dataset", "graphs", "rules", "since version", "triples", "size"],
+                datasets.into_iter().map(row),
+            ))
+        }
+        Args::Drop { name, connection } => {
+            connection.client()?.call::<Dataset>(Method::DELETE, &["admin", "datasets", &name], |it| it)?;
+            print(format!("dropped dataset {name}"))
+        }
+    }
+}
+
+fn row(Dataset { dataset, graphs, rules, since, triples, bytes, .. }: Dataset) -> Vec<String> {
+    vec![
+        dataset,
+        graphs.0.join(" "),
+        rules.map_or("the cluster's".into(), |names| names.join(" + ")),
+        since.map_or("the next".into(), |version| version.to_string()),
+        triples.map_or("-".into(), count),
+        size(bytes),
+    ]
+}

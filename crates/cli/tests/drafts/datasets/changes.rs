@@ -1,0 +1,101 @@
+//! Random changes to several graphs, and what they leave there.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tessera_api::GraphPatterns;
+
+use crate::Site;
+use crate::histories::triple;
+
+pub const GRAPHS: [&str; 4] = ["x:open/a", "x:open/b", "x:shared", "x:secret"];
+
+/// Each is a triple and its graph.
+pub type Quads = BTreeSet<(String, String)>;
+
+#[derive(Clone, Debug)]
+pub enum Row {
+    Add(String, &'static str),
+    Delete(String, &'static str),
+    DeleteEverywhere(String),
+    Clear(&'static str),
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    Batch(String, Vec<Row>),
+    Withdrawal(String),
+}
+
+/// What some changes leave in the graphs of these patterns, which have spaces between them.
+pub fn replay(changes: &[Change], patterns: &str) -> Quads {
+    let is_withdrawn = |id| changes.iter().any(|it| matches!(it, Change::Withdrawal(other) if other == id));
+    let mut quads = Quads::new();
+    for change in changes {
+        let Change::Batch(id, rows) = change else { continue };
+        for row in rows.iter().filter(|_| !is_withdrawn(id)).cloned() {
+            match row {
+                Row::Add(triple, graph) => _ = quads.insert((triple, graph.to_owned())),
+                Row::Delete(triple, graph) => _ = quads.remove(&(triple, graph.to_owned())),
+                Row::DeleteEverywhere(triple) => quads.retain(|quad| quad.0 != triple),
+                Row::Clear(graph) => quads.retain(|quad| quad.1 != graph),
+            }
+        }
+    }
+    quads.retain(|(_, graph)| patterns.split(' ').any(|pattern| GraphPatterns::matches(pattern, graph)));
+    quads
+}
+
+/// An addition, a replacement or a patch of some of these `graphs`, which may delete what is `held`.
+pub fn random_rows(random: &mut Rng, step: usize, graphs: &[&'static str], held: &Quads) -> Vec<Row> {
+    let (kind, first) = (random.u8(..4), graphs[random.usize(..graphs.len())]);
+    let mut rows = Vec::from_iter((kind == 0).then_some(Row::Clear(first)));
+    for _ in 0..random.usize(1..7) {
+        let graph =
+            if kind > 0 && random.u8(..4) == 0 { graphs[random.usize(..graphs.len())] } else { first };
+        let old = random.choice(held).filter(|_| random.bool());
+        rows.push(match (old, random.u8(..8)) {
+            (Some((triple, _)), 0..3) if kind == 1 => Row::DeleteEverywhere(triple.clone()),
+            (Some((triple, its)), 3..7) if kind == 1 => {
+                Row::Delete(triple.clone(), graphs.iter().find(|it| *it == its).unwrap_or(&graph))
+            }
+            (None, 0) if kind == 1 => Row::Clear(graph),
+            (Some((triple, _)), _) => Row::Add(triple.clone(), graph),
+            (None, _) => Row::Add(triple(random, step), graph),
+        });
+    }
+    rows
+}
+
+impl Site {
+    /// Saves a change in the plainest form that it has, and starts no run.
+    pub fn save(&self, change: &Change, options: &str) {
+        let (id, rows) = match change {
+            Change::Batch(id, rows) => (id, rows),
+            Change::Withdrawal(id) => return drop(self.ok(&format!("withdraw {options}"), id)),
+        };
+        let replaced = if let Some(Row::Clear(graph)) = rows.first() { Some(*graph) } else { None };
+        let line = |row: &Row| match row {
+            Row::Add(triple, graph) if replaced.is_none_or(|it| it == *graph) => {
+                Some(format!("{triple} <{graph}> .\n"))
+            }
+            _ => None,
+        };
+        if let Some(text) =
+            rows[usize::from(replaced.is_some())..].iter().map(line).collect::<Option<String>>()
+        {
+            let path = self.path("batch.nq");
+            std::fs::write(&path, text).unwrap();
+            let target =
+                replaced.map(|graph| format!("--replace --force --graph {graph}")).unwrap_or_default();
+            return drop(self.ok(&format!("ingest --id {id} {target} {options}"), &path));
+        }
+        let operations = rows.iter().map(|row| match row {
+            Row::Add(triple, graph) => format!("INSERT DATA {{ GRAPH <{graph}> {{ {triple} }} }}"),
+            Row::Delete(triple, graph) => format!("DELETE DATA {{ GRAPH <{graph}> {{ {triple} }} }}"),
+            Row::DeleteEverywhere(triple) => format!("DELETE DATA {{ {triple} }}"),
+            Row::Clear(graph) => format!("CLEAR SILENT GRAPH <{graph}>"),
+        });
+        self.update(&format!("--id {id} --no-wait {options}"), &Vec::from_iter(operations).join(" ; "));
+    }
+}

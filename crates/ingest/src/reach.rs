@@ -1,0 +1,88 @@
+//! Notes which graphs an upload changes, so that no run loads it for a dataset that has none of them.
+
+use std::collections::BTreeSet;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tessera_api::{Found, GraphPatterns, Prefixes, Reach};
+use tessera_catalog::texts_bytes;
+use tessera_node::Error;
+use tessera_rdf::{Action, Chunk, Opening, UNNAMED_GRAPH};
+
+/// What the graphs, and what the prefixes, may take in a batch's record.
+const GRAPHS_BYTES_MAX: usize = 2 << 10;
+const PREFIXES_BYTES_MAX: usize = 8 << 10;
+/// In chunks with more text than this, the triples that are deleted from every graph are not looked for.
+const SOUGHT_BYTES_MAX: usize = 256 << 10;
+
+/// Gives the latest version, and its graphs that hold any triple which a chunk deletes from every graph.
+pub type FindGraphs = Box<
+    dyn Fn(Vec<Chunk>) -> BoxFuture<'static, Result<(u64, BTreeSet<Option<String>>), Error>> + Send + Sync,
+>;
+
+/// What the chunks of one upload have reached so far.
+#[derive(Default)]
+pub(crate) struct Reached {
+    graphs: Mutex<GraphPatterns>,
+    /// The size of the chunks that delete from every graph, and the first few of them.
+    deleting: Mutex<(usize, Vec<Chunk>)>,
+}
+
+impl Reached {
+    pub fn note(&self, chunk: &Chunk) {
+        let targets =
+            chunk.changes().map(|(action, graph, _)| (action != Action::DeleteEverywhere).then_some(graph));
+        for target in BTreeSet::from_iter(targets) {
+            if let Some(graph) = target {
+                self.graphs.lock().add_within(&chunk.graph_iri(graph), GRAPHS_BYTES_MAX);
+            } else {
+                let (bytes, chunks) = &mut *self.deleting.lock();
+                *bytes += chunk.terms.text_bytes() + size_of_val(&*chunk.triples);
+                chunks.extend((*bytes <= SOUGHT_BYTES_MAX).then(|| chunk.clone()));
+            }
+        }
+    }
+
+    /// For the record of a batch whose request named this `graph`. To `find` graphs only spares work, so it may fail.
+    pub async fn take(
+        &self,
+        graph: Option<&str>,
+        opening: &Opening,
+        find: Option<&FindGraphs>,
+    ) -> Box<Reach> {
+        let mut reach =
+            Box::new(Reach { graphs: std::mem::take(&mut *self.graphs.lock()), ..Reach::default() });
+        let (bytes, chunks) = std::mem::take(&mut *self.deleting.lock());
+        if bytes > 0 {
+            let (version, holding) = match find.filter(|_| bytes <= SOUGHT_BYTES_MAX) {
+                Some(find) => find(chunks).await.unwrap_or_default(),
+                None => Default::default(),
+            };
+            let found = reach.everywhere.insert(Found { version, graphs: GraphPatterns::default() });
+            for iri in holding {
+                found.graphs.add_within(iri.as_deref().unwrap_or(UNNAMED_GRAPH), GRAPHS_BYTES_MAX);
+            }
+        }
+        // A namespace may say something of any graph that its file has rows for.
+        if reach.graphs.0 == [graph.unwrap_or(UNNAMED_GRAPH)] {
+            reach.prefixes = first_prefixes(opening);
+        }
+        reach
+    }
+}
+
+/// Each keeps its first meaning.
+fn first_prefixes(opening: &Opening) -> Prefixes {
+    let mut bytes = 0;
+    let fitting = opening.prefixes().into_iter().take_while(|(prefix, namespace)| {
+        bytes += texts_bytes([prefix, namespace]);
+        bytes <= PREFIXES_BYTES_MAX
+    });
+    Prefixes(Vec::from_iter(fitting).into_iter().rev().collect())
+}
+
+/// Whether a backup's record has more than an upload could have noted.
+pub(crate) fn is_too_large(reach: &Reach) -> bool {
+    reach.texts().map(|text| size_of::<String>() + text.len()).sum::<usize>()
+        > 2 * GRAPHS_BYTES_MAX + PREFIXES_BYTES_MAX
+}
