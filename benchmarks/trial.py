@@ -1,0 +1,234 @@
+"""The whole nightly job on separate machines: a generated base, and then real nights under small queries.
+
+Start it on every machine with the same options, apart from --index. It starts that machine's node, and sends that
+machine's part of each night from files that it has generated beforehand. Every fifth night also changes the ontology or
+merges two giant cliques. The first machine times each step from its first byte, and checks the answers.
+
+Each machine prints a line of JSON for each step, and writes what it uses, every two seconds, to `usage.jsonl` in --logs.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import shutil
+import socket
+import subprocess
+import threading
+import time
+import urllib.request
+from collections import Counter
+from contextlib import ExitStack, suppress
+from itertools import count
+from pathlib import Path
+
+FILE_TRIPLES = 50_000_000
+SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 2, 0.1, 60
+# A machine is idle once it has been busy, or waiting for its disk, for less than this share of that long.
+IDLE_SHARE, IDLE_SECONDS = 0.3, 3
+
+
+class Barrier:
+    """Lets the machines wait for each other."""
+
+    def __init__(self, hosts: list[str], index: int, port: int) -> None:
+        self.is_first, self.links = index == 0, list[socket.socket]()
+        if self.is_first:
+            with socket.create_server(("", port), backlog=len(hosts)) as server:
+                self.links = [server.accept()[0] for _ in hosts[1:]]
+        while not self.is_first and not self.links:
+            time.sleep(1)
+            with suppress(ConnectionRefusedError):
+                self.links = [socket.create_connection((hosts[0], port))]
+
+    def wait(self) -> None:
+        for sends in (not self.is_first, self.is_first):
+            for link in self.links:
+                if not (link.send(b".") if sends else link.recv(1)):
+                    raise ConnectionError("another machine has left the trial")
+
+
+def usage(folder: Path) -> Counter[str]:
+    """What this machine has used since it started. Times are in hundredths of a second."""
+    user, nice, system, idle, waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    pages = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return Counter(
+        user=user + nice,
+        system=system + hard + soft,
+        waiting=waiting,
+        idle=idle,
+        stolen=stolen,
+        read_mib=int(pages["pgpgin"]) >> 10,
+        written_mib=int(pages["pgpgout"]) >> 10,
+        disk_mib=shutil.disk_usage(folder).used >> 20,
+    )
+
+
+def say(**figures: object) -> None:
+    print(json.dumps(figures), flush=True)
+
+
+class Machine:
+    def __init__(self, options: argparse.Namespace, stack: ExitStack) -> None:
+        self.options, self.ended = options, threading.Event()
+        self.addresses = [f"{host}:{options.port}" for host in options.hosts]
+        # Its own node comes first, and the next stands in once that is lost.
+        self.urls = ",".join((self.addresses * 2)[options.index : options.index + 2])
+        self.size = ["--triples", str(options.triples), "--seed", str(options.seed)]
+        self.graph = [*self.size, "--real-nights"]
+        for night in range(5, options.nights + 1, 5):
+            self.graph += ["--hard", f"{night}:{'ontology' if night % 10 else 'merge'}"]
+        options.folder.mkdir(parents=True, exist_ok=True)
+        stack.callback(self.ended.set)
+        threading.Thread(target=self.sample).start()
+        command = [options.binary, "node", "--data", options.folder / "node", "--listen", f"0.0.0.0:{options.port}"]
+        command += ["--advertise", self.addresses[options.index], "--machine", options.hosts[options.index]]
+        log = stack.enter_context((options.logs / "node.log").open("a"))
+        self.node = subprocess.Popen([*command, "--seeds", ",".join(self.addresses[:3])], stdout=log, stderr=log)
+        stack.enter_context(self.node)
+        stack.callback(self.node.terminate)
+        self.barrier = Barrier(options.hosts, options.index, options.port + 10)
+
+    def sample(self) -> None:
+        with (self.options.logs / "usage.jsonl").open("a") as log:
+            while not self.ended.wait(SAMPLE_SECONDS):
+                print(json.dumps({"time": round(time.time(), 1), **usage(self.options.folder)}), file=log, flush=True)
+
+    def client(self, *arguments: str) -> str:
+        return subprocess.check_output([self.options.binary, *arguments, "--url", self.urls], text=True)
+
+    def generate(self, night: int) -> list[Path]:
+        machines, files = len(self.addresses), []
+        pieces = 1 if night else -(-self.options.triples // machines // FILE_TRIPLES)
+        for part in range(self.options.index * pieces, (self.options.index + 1) * pieces):
+            command = [self.options.binary, "generate", *self.graph, "--night", str(night)]
+            command += ["--part", f"{part}/{machines * pieces}"]
+            for ending, more in [("nt", []), ("rdfp", ["--patch"])] if night else [("nt", [])]:
+                files.append(self.options.folder / f"{night}-{part}.{ending}.zst")
+                with files[-1].open("wb") as file:
+                    pipeline = f"{shlex.join(command + more)} | zstd -1"
+                    subprocess.run(["bash", "-o", "pipefail", "-c", pipeline], stdout=file, check=True)
+        return files
+
+    def version(self) -> int:
+        token = os.environ.get("TESSERA_TOKEN")
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        request = urllib.request.Request(f"http://{self.addresses[0]}/versions/latest", headers=headers)
+        with urllib.request.urlopen(request) as response:
+            return int(json.load(response)["version"])
+
+    def publish(self, step: str, began: float, *arguments: str) -> None:
+        saved, version = time.time(), self.version()
+        command = [self.options.binary, "run", "--json", *arguments, "--url", self.urls]
+        with (self.options.logs / f"run-{step}.json").open("w") as log, subprocess.Popen(command, stdout=log) as run:
+            # The command goes on until the run's report is whole.
+            while run.poll() is None:
+                time.sleep(POLL_SECONDS)
+                with suppress(OSError):
+                    if self.version() > version:
+                        break
+            seconds = time.time() - began
+        if run.returncode:
+            raise subprocess.CalledProcessError(run.returncode, command)
+        say(step=step, began=round(began, 1), seconds=round(seconds, 1), ingest_seconds=round(saved - began, 1))
+
+    def check(self, night: int) -> None:
+        nights = ["--from-night", str(night), "--nights", str(night)]
+        step = json.loads(self.client("bench", *self.graph, *nights, "--ingested", "--json"))["steps"][0]
+        say(step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")})
+
+    def ask_small_queries(self) -> None:
+        command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate), "--heavy", "0"]
+        command += ["--exports", "0", "--seconds", str(LOAD_SECONDS)]
+        command += ["--url", ",".join(self.addresses[:-1] if self.options.lose else self.addresses)]
+        with (self.options.logs / "queries.log").open("a") as log:
+            for first in count(0, self.options.rate * LOAD_SECONDS):
+                if self.ended.is_set():
+                    return
+                print(f"from {time.time():.0f}", file=log, flush=True)
+                subprocess.run([*command, "--first", str(first)], stdout=log, stderr=log, check=False)
+
+    def rest(self) -> None:
+        for _ in range(self.options.rest // IDLE_SECONDS):
+            before = usage(self.options.folder)
+            time.sleep(IDLE_SECONDS)
+            used = usage(self.options.folder) - before
+            busy = used["user"] + used["system"] + used["waiting"]
+            if busy < IDLE_SHARE * (busy + used["idle"]):
+                return
+
+    def night(self, night: int) -> None:
+        files = self.generate(night)
+        os.sync()
+        if night == self.options.cold:
+            Path("/proc/sys/vm/drop_caches").write_text("3")
+        self.barrier.wait()
+        began, before = time.time(), usage(self.options.folder)
+        for file in files:
+            self.client("ingest", str(file))
+            file.unlink()
+        self.barrier.wait()
+        if self.barrier.is_first:
+            self.publish(str(night), began)
+        elif night == self.options.lose and self.options.index == len(self.addresses) - 1:
+            time.sleep(self.options.lose_after)
+            self.node.kill()
+        self.barrier.wait()
+        self.rest()
+        self.barrier.wait()
+        say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
+        if self.barrier.is_first and (night % self.options.check_every == 0 or night == self.options.nights):
+            self.check(night)
+
+    def compare_with_rebuild(self) -> None:
+        before = self.client("verify", "--fingerprint-only")
+        self.publish("rebuild", time.time(), "--rebuild")
+        after = self.client("verify", "--fingerprint-only")
+        say(step="rebuild", before=before, after=after)
+        if before != after:
+            raise ValueError("the rebuild has another fingerprint")
+
+    def trial(self) -> None:
+        if self.options.from_night == 0:
+            if self.barrier.is_first:
+                self.client("init", "--nodes", str(len(self.addresses)))
+            self.night(0)
+        queries = threading.Thread(target=self.ask_small_queries if self.barrier.is_first else None)
+        queries.start()
+        for night in range(max(1, self.options.from_night), self.options.nights + 1):
+            self.night(night)
+        self.ended.set()
+        queries.join()
+        if self.barrier.is_first and self.options.rebuild:
+            self.compare_with_rebuild()
+        self.barrier.wait()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("hosts", nargs="+", help="all the machines")
+    parser.add_argument("--index", type=int, required=True, help="which of them this is, from 0")
+    parser.add_argument("--binary", required=True)
+    parser.add_argument("--triples", type=int, required=True, help="of the whole base")
+    parser.add_argument("--folder", type=Path, required=True, help="for the node's data and the generated files")
+    parser.add_argument("--logs", type=Path, required=True)
+    parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")
+    parser.add_argument("--lose", type=int, metavar="NIGHT", help="kill the last machine's node in its run, for good")
+    parser.add_argument("--rebuild", action="store_true", help="compare the last fingerprint with a rebuild's")
+    for name, default, meaning in [
+        ("nights", 30, "the last night"),
+        ("from-night", 0, "go on with data that has all the nights before this one"),
+        ("seed", 0, "of the graph"),
+        ("rate", 200, "small queries a second"),
+        ("check-every", 5, "nights"),
+        ("lose-after", 5, "seconds of that run"),
+        ("rest", 600, "the most seconds to wait for the machines to be idle"),
+        ("port", 7400, "of each node"),
+    ]:
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"{meaning} (default: {default})")
+    with ExitStack() as stack:
+        Machine(parser.parse_args(), stack).trial()
+
+
+if __name__ == "__main__":
+    main()
