@@ -61,17 +61,16 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 
 /// Starts this process anew with an allocator that keeps little to itself if the budget is small, or else much.
 ///
-/// By default it keeps what was freed for a second, and takes huge pages for each thread. That is faster,
-/// and costs several hundred megabytes. Keeping it for longer is faster still. It reads its settings before `main`.
+/// By default it takes huge pages for each thread, which costs several hundred megabytes, and keeps what was freed for a second.
+/// To keep it for longer is faster still. It reads its settings before `main`. See journal/forty-eight.md.
 pub fn fit_allocator(budget_bytes: Option<u64>) -> io::Result<()> {
     const SMALL_BYTES: u64 = 4 << 30;
-    const FRUGAL: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
-    let settings = match budget_bytes {
-        _ if FRUGAL.iter().any(|(name, _)| std::env::var_os(name).is_some()) => return Ok(()),
-        Some(..SMALL_BYTES) => FRUGAL.to_vec(),
-        _ => vec![("MIMALLOC_PURGE_DELAY", "10000")],
-    };
-    Err(start_anew(&settings))
+    const FRUGAL: (&str, &str) = ("MIMALLOC_ALLOW_THP", "0");
+    const GENEROUS: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
+    if [FRUGAL, GENEROUS].iter().any(|(name, _)| std::env::var_os(name).is_some()) {
+        return Ok(());
+    }
+    Err(start_anew(&[if matches!(budget_bytes, Some(..SMALL_BYTES)) { FRUGAL } else { GENEROUS }]))
 }
 
 /// Runs this process's command line again in its place, with more `settings` in the environment. Returns only if that fails.
