@@ -19,7 +19,7 @@ import time
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack, suppress
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 
 FILE_TRIPLES = 50_000_000
@@ -76,8 +76,9 @@ class Machine:
         self.urls = ",".join((self.addresses * 2)[options.index : options.index + 2])
         self.size = ["--triples", str(options.triples), "--seed", str(options.seed)]
         self.graph = [*self.size, "--real-nights"]
-        for night in range(5, options.nights + 1, 5):
-            self.graph += ["--hard", f"{night}:{'ontology' if night % 10 else 'merge'}"]
+        hard_nights = range(options.hard_every, options.nights + 1, options.hard_every)
+        for night, kind in zip(hard_nights, cycle(["ontology", "merge"])):
+            self.graph += ["--hard", f"{night}:{kind}"]
         options.folder.mkdir(parents=True, exist_ok=True)
         stack.callback(self.ended.set)
         threading.Thread(target=self.sample).start()
@@ -220,6 +221,7 @@ def main() -> None:
         ("from-night", 0, "go on with data that has all the nights before this one"),
         ("seed", 0, "of the graph"),
         ("rate", 200, "small queries a second"),
+        ("hard-every", 5, "nights"),
         ("check-every", 5, "nights"),
         ("lose-after", 5, "seconds of that run"),
         ("rest", 600, "the most seconds to wait for the machines to be idle"),
