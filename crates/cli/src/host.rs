@@ -61,16 +61,18 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 
 /// Starts this process anew with an allocator that keeps little to itself if the budget is small, or else much.
 ///
-/// By default it takes huge pages for each thread, which costs several hundred megabytes, and keeps what was freed for a second.
-/// To keep it for longer is faster still. It reads its settings before `main`. See journal/forty-eight.md.
+/// Huge pages for each thread cost several hundred megabytes. To keep what was freed for a second costs some tens, and saves
+/// a third of an upload's work (journal/forty-eight.md). The allocator reads its settings before `main`.
 pub fn fit_allocator(budget_bytes: Option<u64>) -> io::Result<()> {
-    const SMALL_BYTES: u64 = 4 << 30;
-    const FRUGAL: (&str, &str) = ("MIMALLOC_ALLOW_THP", "0");
-    const GENEROUS: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
-    if [FRUGAL, GENEROUS].iter().any(|(name, _)| std::env::var_os(name).is_some()) {
-        return Ok(());
-    }
-    Err(start_anew(&[if matches!(budget_bytes, Some(..SMALL_BYTES)) { FRUGAL } else { GENEROUS }]))
+    const KEPT_MS: &str = "MIMALLOC_PURGE_DELAY";
+    const HUGE_PAGES: &str = "MIMALLOC_ALLOW_THP";
+    let settings: &[_] = match budget_bytes.map(|bytes| bytes >> 30) {
+        _ if [KEPT_MS, HUGE_PAGES].iter().any(|name| std::env::var_os(name).is_some()) => return Ok(()),
+        Some(..2) => &[(KEPT_MS, "10"), (HUGE_PAGES, "0")],
+        Some(2..4) => &[(KEPT_MS, "1000"), (HUGE_PAGES, "0")],
+        _ => &[(KEPT_MS, "10000")],
+    };
+    Err(start_anew(settings))
 }
 
 /// Runs this process's command line again in its place, with more `settings` in the environment. Returns only if that fails.

@@ -22,6 +22,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// To start another process is quicker than to wait longer for this one to come to rest.
 const RESTING_TIME_MAX: Duration = Duration::from_millis(500);
 
+/// The allocator's setting for how long it keeps memory that was freed.
+const FREED_KEPT_MS: &str = "MIMALLOC_PURGE_DELAY";
+/// With less, each step of a run touches anew the memory that the step before has given back.
+const FREED_KEPT_MS_MIN: u64 = 1000;
+
 /// A reasoning process. It is killed when this is dropped.
 pub struct Process {
     child: Child,
@@ -36,6 +41,8 @@ impl Process {
         command.arg0("tessera").arg("attempt").stdin(Stdio::piped()).stdout(Stdio::piped());
         // A small node does without huge pages. The process decides on them for itself.
         command.env_remove("MIMALLOC_ALLOW_THP");
+        let kept_ms = std::env::var(FREED_KEPT_MS).ok().and_then(|it| it.parse().ok());
+        command.env(FREED_KEPT_MS, FREED_KEPT_MS_MIN.max(kept_ms.unwrap_or(0)).to_string());
         let mut child = command.kill_on_drop(true).spawn()?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
         let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
