@@ -256,6 +256,8 @@ pub(crate) struct Probe {
     pub flags: Flags,
     /// If nothing uses the value: one entry with these flags is enough for each predicate and key.
     pub one_is_enough: Option<Flags>,
+    /// Whether it goes on only with its [first matches](Plan::with_first_matches).
+    pub tries_few: bool,
 }
 
 #[derive(Clone, Debug, Default)]

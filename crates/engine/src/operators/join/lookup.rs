@@ -95,6 +95,9 @@ const ANY: Id = Id::MAX;
 /// A list with this many entries is read only once to be counted.
 const LONG_LIST: usize = 64;
 
+/// A look-up that [tries few](Probe::tries_few) of its matches reads no more than about so many.
+pub(super) const TRIED_LIST_MAX: usize = 512;
+
 /// A step keeps the readers of at most so many predicates. Each holds a block of every segment.
 const READERS_MAX: usize = 256;
 
@@ -355,6 +358,7 @@ impl<'a> Lookup<'a> {
         let (mut matches, mut buffer) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.buffer));
         let (reader, matches_max) = (self.reader(site, probe), site.store.execution.tuning.matches_max);
         let matches_max = if probe.one_is_enough.is_some() { 1 } else { matches_max };
+        let matches_max = if probe.tries_few { matches_max.min(TRIED_LIST_MAX) } else { matches_max };
         if reader.read(&mut span, &mut matches) {
             matches.retain(|entry| entry.is_live());
             while matches.len() < matches_max && reader.read(&mut span, &mut buffer) {
@@ -370,7 +374,7 @@ impl<'a> Lookup<'a> {
         let (_, reader, _) = self.current.as_mut().expect("a look-up is aimed first");
         reader.get_or_insert_with(|| {
             let reader = site.reader(probe.order, probe.age).requiring(probe.flags | self.flags);
-            if probe.one_is_enough.is_some() { reader.in_small_portions() } else { reader }
+            if probe.one_is_enough.is_some() || probe.tries_few { reader.in_small_portions() } else { reader }
         })
     }
 

@@ -6,7 +6,7 @@ use super::{
     functions::{self, Outcome},
     head::Conclusions,
     index,
-    lookup::{Lookup, Route, Site, wanted},
+    lookup::{Lookup, Route, Site, TRIED_LIST_MAX, wanted},
     seek,
     sink::{Sink, StepId},
     texts, tuples,
@@ -50,6 +50,13 @@ pub(super) fn until_enough(
         }
     }
     furthest
+}
+
+/// With how many of its `matches` a look-up goes on if it [tries few](Probe::tries_few). A failure has all of them tried later, so a
+/// long list is worth more tries.
+fn tries_among(matches: usize) -> usize {
+    const SHORT_LIST_MAX: usize = 32;
+    1 + matches.min(TRIED_LIST_MAX).saturating_sub(SHORT_LIST_MAX) / 4
 }
 
 /// How far through its plan a match is.
@@ -268,7 +275,7 @@ impl<'a> PartialMatch<'a> {
             Route::Here | Route::Broadcast(_) if lookup.matches().is_empty() => self.nothing_at(at),
             Route::Here | Route::Broadcast(_) => loop {
                 furthest = furthest.max(self.take(at.step, (probe, take), lookup, sink, &mut go_on));
-                if furthest >= self.plan.steps[at.step].enough || !lookup.has_more() {
+                if furthest >= self.plan.steps[at.step].enough || !lookup.has_more() || probe.tries_few {
                     return furthest;
                 }
                 lookup.fetch_more(self.site, probe);
@@ -289,15 +296,16 @@ impl<'a> PartialMatch<'a> {
         let step = &self.plan.steps[position];
         let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
         let matches = lookup.matches().iter();
+        let tries = if probe.tries_few { tries_among(matches.len()) } else { usize::MAX };
         match take {
-            Take::Each => until_enough(step, position, matches.filter_map(try_match)),
+            Take::Each => until_enough(step, position, matches.filter_map(try_match).take(tries)),
             &Take::Older(birth) => {
                 let mut wants_younger = true;
                 let try_match = |&entry: &Entry| {
                     let go_on = |this: &mut Self| go_on(this, sink);
                     self.take_by_age(position, (probe, entry, birth), lookup, &mut wants_younger, go_on)
                 };
-                until_enough(step, position, matches.map(try_match))
+                until_enough(step, position, matches.map(try_match).filter(|&it| it > position).take(tries))
             }
             Take::Paired { table, member, birth } => {
                 self.take_paired(position, (probe, table, *member, *birth), lookup, |this| go_on(this, sink))

@@ -319,7 +319,17 @@ impl<'a> Compiler<'a> {
             0 if self.instance.strategy != Strategy::Plain => (self.delta_rule.ages[0], DIRECT),
             _ => (self.delta_rule.ages[atom], Flags::NONE),
         };
-        Probe { order, age, kind: data.kind, registers, given, checked, flags, one_is_enough: None }
+        Probe {
+            order,
+            age,
+            kind: data.kind,
+            registers,
+            given,
+            checked,
+            flags,
+            one_is_enough: None,
+            tries_few: false,
+        }
     }
 
     fn bound_columns(&self) -> Registers {
