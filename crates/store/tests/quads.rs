@@ -119,6 +119,34 @@ fn stacks_of_quads_read_like_a_set_in_memory_merged_and_from_files() {
 }
 
 #[test]
+fn single_triples_are_found_among_borrowed_quads_in_any_order() {
+    let term = |sequence| Id::new(Kind::Iri, 0, sequence);
+    let triple = |number: u32| Entry::new(term(number / 9000), term(number / 3), term(number % 3));
+    for seed in 0..40 {
+        let rng = &mut Rng::with_seed(seed);
+        let (batches, mut all) = ([1, 5][seed as usize % 2], Vec::new());
+        for number in 0..20_000 {
+            let stamp = Stamp::new(rng.u64(..batches), Change::Added);
+            all.extend(rng.bool().then_some(Quad { triple: triple(number), graph: term(1), stamp }));
+        }
+        let others = Vec::from_iter((0..5000).map(|_| triple(rng.u32(..20_000))));
+        let segment = with_entries(&QuadRun::of_sorted(all.iter().copied(), None), others, rng);
+        let partition = Partition::new(0, vec![segment.into()]);
+        let (mut reader, mut number) = (partition.quads(), 0);
+        for _ in 0..2000 {
+            number = (number + rng.u32(..[3, 40, 900, 30_000][seed as usize / 2 % 4])) % 20_100;
+            let wanted = triple(number);
+            let later = &all[all.partition_point(|quad| quad.triple < wanted)..];
+            let first = reader.first_possible(wanted);
+            assert!(wanted <= first && later.first().is_none_or(|it| first <= it.triple), "{seed}");
+            let span = [Span::triple(wanted), Span { start: wanted, ..Span::ALL }][rng.usize(..20) / 19];
+            let (expected, limit) = (later.iter().take_while(|it| it.triple < span.end), rng.usize(..4));
+            assert!(reader.history(span).take(limit).eq(expected.take(limit).copied()), "{seed}");
+        }
+    }
+}
+
+#[test]
 fn messages_keep_quads_and_damaged_ones_do_no_harm() {
     let rng = &mut Rng::with_seed(1);
     let quad = |three: &[Id]| Quad {

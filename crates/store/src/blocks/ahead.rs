@@ -61,7 +61,7 @@ impl ReadAhead {
     pub(super) fn plan(&mut self, block: Range<u64>) -> (u64, Option<Range<u64>>) {
         let Range { start, end } = block;
         let last = std::mem::replace(&mut self.last, block);
-        let gap = start.checked_sub(last.end).unwrap_or(u64::MAX);
+        let gap = if start < last.start { u64::MAX } else { start.saturating_sub(last.end) };
         let copied = self.copying.reach(start, gap, CALL_BYTES, COPIED_BYTES_MAX);
         let reach = self.fetching.reach(start, gap, SEEK_BYTES, FETCHED_BYTES_MAX);
         self.fetched.take_if(|_| start < last.start);

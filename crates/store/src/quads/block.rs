@@ -11,10 +11,10 @@ use hashbrown::HashMap;
 
 use super::{Quad, Stamp};
 use crate::{
-    Entry, Id, SortedRun,
-    blocks::ReadAhead,
+    Entry, Id,
     columns::{Column, Numbers, Packer, ROWS_MAX, id_of, number_of, read_entries, take_count},
     gallop,
+    sorted_run::Lender,
 };
 
 pub(super) const BLOCK_QUADS: usize = ROWS_MAX;
@@ -92,13 +92,13 @@ impl QuadUnpacker {
     pub fn unpack_stored(
         &mut self,
         mut bytes: &[u8],
-        (entries, ahead): (Option<&SortedRun>, &mut ReadAhead),
+        entries: Option<&mut Lender>,
         all: &mut Vec<Quad>,
     ) -> Option<()> {
         all.clear();
         let Some(rest) = bytes.strip_prefix(&BORROWS) else { return self.unpack(&mut bytes, all) };
         let (lender, mut rest) = rest.split_first_chunk()?;
-        entries?.asserted_in(u32::from_le_bytes(*lender) as usize, ahead, &mut self.triples);
+        entries?.open(u32::from_le_bytes(*lender) as usize).asserted(&mut self.triples);
         (self.take_labels(&mut rest)? == self.triples.len()).then_some(())?;
         self.append_to(all);
         if !rest.is_empty() {
@@ -107,6 +107,27 @@ impl QuadUnpacker {
             merge_into(all, &further);
         }
         Some(())
+    }
+
+    /// If all quads of a run's block are borrowed, unpacks only their labels, and returns the number of the block that lends.
+    pub fn unpack_labels(&mut self, bytes: &[u8]) -> Option<usize> {
+        let (lender, mut rest) = bytes.strip_prefix(&BORROWS)?.split_first_chunk()?;
+        self.take_labels(&mut rest)?;
+        rest.is_empty().then_some(u32::from_le_bytes(*lender) as usize)
+    }
+
+    /// The quad of that block which has this `triple`, and is at this `position`.
+    pub fn labelled(&self, triple: Entry, position: impl FnOnce() -> usize) -> Option<Quad> {
+        let label = if self.columns[0].len() == 1 { 0 } else { *self.columns[3].get(position())? };
+        Some(self.quad(triple, label))
+    }
+
+    #[inline]
+    fn quad(&self, triple: Entry, label: u64) -> Quad {
+        let [graphs, upper_stamps, lower_stamps, _] = &self.columns;
+        let label = (label as usize).min(graphs.len() - 1);
+        let stamp = Stamp(upper_stamps[label] << 32 | lower_stamps[label]);
+        Quad { triple: triple.bare(), graph: id_of(graphs[label]), stamp }
     }
 
     /// Returns the number of quads.
@@ -119,20 +140,13 @@ impl QuadUnpacker {
     }
 
     fn append_to(&self, all: &mut Vec<Quad>) {
-        let [graphs, upper_stamps, lower_stamps, positions] = self.columns.each_ref().map(Vec::as_slice);
-        let quad = |triple: &Entry, label: usize| {
-            let stamp = Stamp(upper_stamps[label] << 32 | lower_stamps[label]);
-            Quad { triple: triple.bare(), graph: id_of(graphs[label]), stamp }
-        };
-        if let [_] = graphs {
-            let only = quad(&Entry::default(), 0);
+        let [graphs, .., positions] = &self.columns;
+        if graphs.len() == 1 {
+            let only = self.quad(Entry::default(), 0);
             return all
                 .extend(self.triples[..positions.len()].iter().map(|it| Quad { triple: it.bare(), ..only }));
         }
-        let labelled = self.triples.iter().zip(positions);
-        all.extend(
-            labelled.map(|(triple, &position)| quad(triple, (position as usize).min(graphs.len() - 1))),
-        );
+        all.extend(self.triples.iter().zip(positions).map(|(&triple, &label)| self.quad(triple, label)));
     }
 }
 

@@ -3,7 +3,12 @@
 use std::sync::Arc;
 
 use super::{Change, Quad, QuadRun, block::QuadUnpacker, format_9, graph_bit};
-use crate::{Entry, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop, table::Finger};
+use crate::{
+    Entry, Flags, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop, sorted_run::Lender, table::Finger,
+};
+
+/// Unpacking a block takes as long as so many searches for single triples in it.
+const PROBES_MAX: usize = 16;
 
 /// Yields one quad for each triple, graph and time, whatever its change: the one in the newest run.
 /// Any sequence of look-ups is right; a rising one reads each block at most once.
@@ -21,8 +26,7 @@ pub struct QuadReader<'a> {
 struct QuadCursor<'a> {
     run: &'a QuadRun,
     /// The entries that its blocks may borrow their triples from.
-    lender: Option<&'a SortedRun>,
-    lender_ahead: ReadAhead,
+    lender: Option<Lender<'a>>,
     /// The graphs that are wanted, and their bits, unless all are.
     wanted: Option<(&'a [Id], u64)>,
     /// The times that are wanted, unless all are.
@@ -34,6 +38,10 @@ struct QuadCursor<'a> {
     /// Those of the block before `next_block`, and how many of them have been passed.
     quads: Vec<Quad>,
     passed: usize,
+    /// After a [probe](Self::probe), `quads` has only that of one triple of the next block, and this is the triple after it.
+    probed_until: Entry,
+    /// How often the next block has been probed.
+    probes: usize,
 }
 
 impl<'a> QuadReader<'a> {
@@ -50,8 +58,7 @@ impl<'a> QuadReader<'a> {
     fn borrowing(runs: impl Iterator<Item = (&'a QuadRun, Option<&'a SortedRun>)>) -> Self {
         let cursor = |(run, entries): (&'a QuadRun, _)| QuadCursor {
             run,
-            lender: run.lender.as_ref().or(entries),
-            lender_ahead: ReadAhead::default(),
+            lender: run.lender.as_ref().or(entries).map(Lender::new),
             wanted: None,
             times: None,
             next_block: 0,
@@ -60,6 +67,8 @@ impl<'a> QuadReader<'a> {
             unpacker: QuadUnpacker::default(),
             quads: Vec::new(),
             passed: 0,
+            probed_until: Entry::default(),
+            probes: 0,
         };
         let cursors = runs.filter(|(run, _)| run.bytes() > 0).map(cursor).collect();
         Self { cursors, start: Entry::default(), untouched: Entry::default() }
@@ -108,11 +117,14 @@ impl<'a> QuadReader<'a> {
     pub fn first_possible(&mut self, start: Entry) -> Entry {
         self.go_to(start);
         let first = |cursor: &mut QuadCursor| {
+            if let Some(first) = cursor.probe(start) {
+                return Some(first);
+            }
             cursor.head(start, start.successor());
             let unread = cursor.run.firsts.get_with(&mut cursor.firsts, cursor.next_block);
             cursor.quads.get(cursor.passed).map(|quad| quad.triple).or(unread)
         };
-        self.cursors.iter_mut().filter_map(first).min().unwrap_or(Entry::END)
+        self.cursors.iter_mut().filter_map(first).min().map_or(Entry::END, |first| first.max(start))
     }
 
     /// Some of the next quads, whatever their changes. There are none only if the next triple is not before `end`.
@@ -192,15 +204,43 @@ impl QuadCursor<'_> {
         self.passed += usize::from(self.quads.get(self.passed).map(Quad::key) == Some(quad.key()));
     }
 
-    fn seek(&mut self, start: Entry, end: Entry) {
+    /// Moves to the quads of a `triple` without unpacking their block, if that borrows all its triples. Returns a triple that is no
+    /// later than the first with a quad.
+    fn probe(&mut self, triple: Entry) -> Option<Entry> {
+        let (firsts, lender) = (&self.run.firsts, self.lender.as_mut()?);
+        let takes_all = self.wanted.is_none() && self.times.is_none() && !self.run.is_old;
+        (takes_all && self.quads.last().is_none_or(|last| last.triple < triple)).then_some(())?;
+        let begun = firsts.partition_point_with(&mut self.firsts, self.next_block, |first| first < triple);
+        let end = firsts.get_with(&mut self.firsts, begun).unwrap_or(Entry::END);
+        (begun > self.next_block && triple < end).then_some(())?;
+        if self.probes == 0 || begun - 1 > self.next_block {
+            self.probes = 0;
+            lender.open(self.unpacker.unpack_labels(&self.run.blocks.get_next(begun - 1, &mut self.ahead))?);
+        }
+        (self.probes < PROBES_MAX).then_some(())?;
+        (self.next_block, self.probed_until, self.passed) = (begun - 1, triple.successor(), 0);
+        self.probes += 1;
+        self.quads.clear();
+        let Some((entry, row)) = lender.first_from(triple) else { return Some(end) };
+        if entry.bare() != triple || !entry.flags().has(Flags::ASSERTED) {
+            return Some(entry.bare().max(self.probed_until).min(end));
+        }
+        let quad = self.unpacker.labelled(triple, || lender.asserted_before(row));
+        self.quads.push(quad.unwrap_or_else(|| self.run.blocks.refuse("a block of quads does not unpack")));
+        Some(triple)
+    }
+
+    fn seek(&mut self, mut start: Entry, end: Entry) {
         let firsts = &self.run.firsts;
         loop {
             self.passed += self.quads[self.passed..].partition_point(|quad| quad.triple < start);
             if self.passed < self.quads.len()
+                || end <= self.probed_until
                 || firsts.get_with(&mut self.firsts, self.next_block).is_none_or(|first| first >= end)
             {
                 return;
             }
+            start = start.max(std::mem::take(&mut self.probed_until));
             // The quads of one triple may begin in the block before the first that starts with it.
             let begun =
                 firsts.partition_point_with(&mut self.firsts, self.next_block + 1, |first| first < start);
@@ -209,7 +249,7 @@ impl QuadCursor<'_> {
     }
 
     fn read(&mut self, block: usize) {
-        (self.next_block, self.passed) = (block + 1, 0);
+        (self.next_block, self.passed, self.probes) = (block + 1, 0, 0);
         self.quads.clear();
         if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits.at(block) == 0)
             || self.times.is_some_and(|times| times.first().is_none_or(|&it| it > self.run.latest.at(block)))
@@ -219,9 +259,7 @@ impl QuadCursor<'_> {
         let bytes = &mut &self.run.blocks.get_next(block, &mut self.ahead)[..];
         let unpacked = match self.run.is_old {
             true => format_9::unpack(bytes, &mut self.quads),
-            false => {
-                self.unpacker.unpack_stored(bytes, (self.lender, &mut self.lender_ahead), &mut self.quads)
-            }
+            false => self.unpacker.unpack_stored(bytes, self.lender.as_mut(), &mut self.quads),
         };
         if unpacked.is_none() {
             self.run.blocks.refuse("a block of quads does not unpack");
@@ -237,7 +275,7 @@ impl QuadCursor<'_> {
     fn rewind(&mut self, start: Entry) {
         self.passed = 0;
         if self.quads.first().is_none_or(|first| first.triple >= start) {
-            self.next_block = 0;
+            (self.next_block, self.probed_until, self.probes) = Default::default();
             self.quads.clear();
         }
     }

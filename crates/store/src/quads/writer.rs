@@ -11,7 +11,7 @@ use super::{
     block::{BLOCK_QUADS, QuadPacker},
     graph_bit,
 };
-use crate::{Entry, Segment, SortedRun, blocks::Blocks};
+use crate::{Entry, Segment, SortedRun, blocks::Blocks, sorted_run::Lender};
 
 const BLOCKS_BETWEEN_PAUSES: usize = 128;
 
@@ -89,9 +89,10 @@ impl QuadWriter {
     }
 
     fn borrow_from(&mut self, quads: &mut QuadReader, by_subject: &SortedRun, blocks: Range<usize>) {
-        let (mut ahead, mut asserted, mut gathered, mut further) = Default::default();
+        let (mut asserted, mut gathered, mut further) = Default::default();
+        let mut lender = Lender::new(by_subject);
         for index in blocks {
-            by_subject.asserted_in(index, &mut ahead, &mut asserted);
+            lender.open(index).asserted(&mut asserted);
             let Some(end) = asserted.last().map(|last| last.successor()) else { continue };
             self.gather(quads, &asserted, end, &mut gathered);
             let Some((&first, &last)) = gathered.first().zip(gathered.last()) else { continue };

@@ -136,13 +136,24 @@ impl<'a> Block<'a> {
 
     /// Replaces `keys` and `values` with the numbers of those columns.
     pub fn unpack_columns(&self, [keys, values]: &mut [Vec<u64>; 2]) {
-        if let Some(records) = self.records {
-            let entries = (0..self.entries).map(|index| records.entry(&self.bytes, index));
-            (*keys, *values) = entries.map(|it| (number_of(it.key()), it.word() & VALUE_MASK)).unzip();
-            return;
+        match self.records {
+            Some(records) => {
+                *keys = (0..self.entries).map(|it| number_of(records.entry(&self.bytes, it).key())).collect()
+            }
+            None => self.columns[0].unpack(&self.bytes, self.entries, keys),
         }
-        self.columns[0].unpack(&self.bytes, self.entries, keys);
-        self.columns[1].unpack(&self.bytes, self.entries, values);
+        self.unpack_values(values);
+    }
+
+    /// The same for the values alone, which have the flags.
+    pub fn unpack_values(&self, values: &mut Vec<u64>) {
+        match self.records {
+            Some(records) => {
+                *values =
+                    (0..self.entries).map(|it| records.entry(&self.bytes, it).word() & VALUE_MASK).collect()
+            }
+            None => self.columns[1].unpack(&self.bytes, self.entries, values),
+        }
     }
 
     /// The birth that is stored for the entry at `index`.

@@ -10,12 +10,12 @@ mod writer;
 
 use std::{io, path::Path};
 
+pub(crate) use self::{asserted::Lender, cursor::Cursor, scan::Scan};
 pub use self::{block::gallop, writer::SortedRunWriter};
 use self::{
     block::{Block, BlockHeader},
     format_9::RecordsHeader,
 };
-pub(crate) use self::{cursor::Cursor, scan::Scan};
 use crate::{
     Entry, Error, Id, Table,
     blocks::{Blocks, ReadAhead},
