@@ -121,13 +121,24 @@ pub fn forget_cached(file: &File) {
 /// From now on the system reads no more of the `file` than is asked for, or [fetched](fetch).
 pub fn stop_reading_ahead(file: &File) {
     _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+    // Each of many small reads would otherwise look at the clock.
+    #[cfg(target_os = "linux")]
+    let _ = fcntl_getfl(file).and_then(|flags| fcntl_setfl(file, flags | OFlags::NOATIME));
 }
 
 /// Has the disk begin to read some `bytes` into the page cache, and does not wait for them.
 pub fn fetch(file: &File, bytes: Range<u64>) {
+    let advise = |offset, length| {
+        _ = watched(|| {
+            Ok(rustix::fs::fadvise(file, offset, NonZero::new(length), rustix::fs::Advice::WillNeed)?)
+        })
+    };
+    // Most disks take all as one request, which is much cheaper for a virtual machine. The pieces then find nothing left to do.
+    if bytes.end.saturating_sub(bytes.start) > FETCH_BYTES_MAX {
+        advise(bytes.start, bytes.end - bytes.start);
+    }
     for offset in bytes.clone().step_by(FETCH_BYTES_MAX as usize) {
-        let length = NonZero::new(FETCH_BYTES_MAX.min(bytes.end - offset));
-        _ = watched(|| Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::WillNeed)?));
+        advise(offset, FETCH_BYTES_MAX.min(bytes.end - offset));
     }
 }
 

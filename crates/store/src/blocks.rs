@@ -4,6 +4,7 @@
 //! however late it happens, and the page cache does not count against a memory budget.
 
 mod ahead;
+mod bytes;
 mod hot;
 
 use std::{
@@ -23,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use tessera_disk as disk;
 
-pub(crate) use self::ahead::ReadAhead;
+pub(crate) use self::{ahead::ReadAhead, bytes::BlockBytes};
 use self::{
     ahead::{CACHED_READ_TIME_MAX, SEEK_BYTES},
     hot::HotBlocks,
@@ -202,41 +203,46 @@ impl Blocks {
 
     /// One block. If it is damaged, this unwinds to [`guarded`](crate::guarded).
     pub fn get(&self, index: usize) -> Cow<'_, [u8]> {
-        self.get_next(index, &mut ReadAhead::default())
+        let block = self.get_next(index, &mut ReadAhead::default());
+        block.into()
     }
 
     /// The same for a reader that keeps `ahead` between calls.
     #[inline]
-    pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> Cow<'a, [u8]> {
+    pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> BlockBytes<'a> {
         let ends = &mut ahead.ends;
         let (start, (end, checksum)) = (self.start(index, ends), self.ends.at_with(ends, index));
         let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
         if let Backing::Memory(bytes) = &self.place {
-            return Cow::Borrowed(&bytes[within(0)]);
+            return BlockBytes::Borrowed(&bytes[within(0)]);
         }
         if let Some(hot) = self.hot.get() {
             if ahead.cached.as_ref().is_none_or(|extent| !extent.blocks.contains(&index)) {
-                ahead.cached = hot.get(index, self.len(), |blocks, bytes| self.read(blocks, bytes, ends));
+                ahead.cached = hot.get((index, self.len()), &mut ahead.group, |blocks, bytes| {
+                    self.read(blocks, bytes, ends)
+                });
             }
             if let Some(extent) = &ahead.cached {
-                return Cow::Owned(extent.bytes[within(extent.offset)].to_vec());
+                return BlockBytes::Shared(extent.bytes.clone(), within(extent.offset));
             }
         }
         let (copied_end, fetched) = ahead.plan(start..end);
         fetched.inspect(|bytes| self.fetch(bytes.clone()));
-        if start < ahead.offset || end > ahead.offset + ahead.bytes.len() as u64 {
-            let began = Instant::now();
-            self.read_unchecked(start..copied_end.min(self.bytes()), &mut ahead.bytes);
+        let buffer = ahead.buffer.get_or_insert_default();
+        if start < ahead.copied.start || end > ahead.copied.end {
+            let (began, wanted) = (Instant::now(), start..copied_end.min(self.bytes()));
+            if Arc::get_mut(buffer).is_none() {
+                *buffer = Arc::default();
+            }
+            ahead.copied = 0..0;
+            self.read_unchecked(wanted.clone(), Arc::get_mut(buffer).expect("it is not shared"));
             if began.elapsed() > CACHED_READ_TIME_MAX {
                 ahead.has_waited |= *ahead.fetched.get_or_insert(0) < end;
             }
-            ahead.offset = start;
-            if copied_end == end {
-                self.checked(&ahead.bytes, checksum);
-                return Cow::Owned(std::mem::take(&mut ahead.bytes));
-            }
+            ahead.copied = wanted;
         }
-        Cow::Owned(self.checked(&ahead.bytes[within(ahead.offset)], checksum).to_vec())
+        self.checked(&buffer[within(ahead.copied.start)], checksum);
+        BlockBytes::Shared(buffer.clone(), within(ahead.copied.start))
     }
 
     /// If the reader has had to wait, has the disk fetch all at once the rising `blocks` that it will want next.
@@ -276,25 +282,33 @@ impl Blocks {
     /// Reads some `blocks` from the file, and checks them. Returns where they start.
     fn read(&self, blocks: Range<usize>, bytes: &mut Vec<u8>, ends: &mut Ends) -> u64 {
         let (offset, mut start) = (self.start(blocks.start, ends), 0);
-        self.read_unchecked(offset..self.start(blocks.end, ends), bytes);
+        let last_end = self.start(blocks.end, ends);
+        self.read_unchecked(offset..last_end, bytes);
+        bytes.truncate((last_end - offset) as usize);
         for (end, checksum) in blocks.map(|index| self.ends.at_with(ends, index)) {
             start += self.checked(&bytes[start..(end - offset) as usize], checksum).len();
         }
         offset
     }
 
+    /// Fills the start of `bytes`, which grows if need be.
     fn read_unchecked(&self, Range { start, end }: Range<u64>, bytes: &mut Vec<u8>) {
         let Backing::File { source, offset, unwritten } = &self.place else {
             unreachable!("the blocks are in memory")
         };
         let unwritten = unwritten.as_deref().unwrap_or_default();
         let written = self.bytes() - unwritten.len() as u64;
-        bytes.resize((end.min(written) - start.min(written)) as usize, 0);
-        let outcome = disk::read_into(&source.file, offset + start, bytes);
+        let length = (end - start) as usize;
+        if bytes.len() < length {
+            bytes.clear();
+            bytes.reserve(length);
+            bytes.resize(bytes.capacity(), 0);
+        }
+        let (in_file, others) =
+            bytes[..length].split_at_mut((end.min(written) - start.min(written)) as usize);
+        let outcome = disk::read_into(&source.file, offset + start, in_file);
         outcome.unwrap_or_else(|error| source.unreadable(error).raise());
-        bytes.extend_from_slice(
-            &unwritten[start.saturating_sub(written) as usize..end.saturating_sub(written) as usize],
-        );
+        others.copy_from_slice(&unwritten[start.saturating_sub(written) as usize..][..others.len()]);
     }
 
     fn checked<'a>(&self, block: &'a [u8], checksum: u32) -> &'a [u8] {

@@ -15,7 +15,7 @@ fn entry(number: u64) -> Entry {
 }
 
 fn read_often(segment: &Segment) {
-    for _ in 0..6 {
+    for _ in 0..14 {
         let mut expected = (0..ENTRIES).map(entry);
         Reader::new([&segment.by_subject]).for_each(Span::ALL, |it| assert_eq!(Some(it), expected.next()));
         assert_eq!(expected.next(), None);

@@ -178,7 +178,7 @@ fn a_block_is_cached_only_if_it_is_sound() {
     let directory = tempfile::tempdir().unwrap();
     let (path, segment) = (directory.path().join("segment"), with_terms(0, 2000, true));
     // (reads before the damage, whether the damage is met)
-    for (reads, is_met) in [(20, false), (0, true)] {
+    for (reads, is_met) in [(100, false), (0, true)] {
         let cached = through_file(&segment, &path);
         cached.cache_blocks();
         let partition = Partition::new(0, vec![Arc::new(cached)]);
@@ -187,7 +187,7 @@ fn a_block_is_cached_only_if_it_is_sound() {
         let mut damaged = fs::read(&path).unwrap();
         damaged[segment.bytes() as usize - 1] ^= 4;
         fs::write(&path, damaged).unwrap();
-        assert!((0..20).all(|_| read().is_err() == is_met), "{reads} reads");
+        assert!((0..100).all(|_| read().is_err() == is_met), "{reads} reads");
     }
 }
 

@@ -206,7 +206,9 @@ fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply
     while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
         examined += entries.len();
         entries.retain(|entry| !(are_all_theirs && entry.is_live()));
-        let gone = entries.iter().filter(|&&entry| !theirs.get(entry).is_some_and(Entry::is_live));
+        let mut is_gone = vec![true; entries.len()];
+        theirs.get_each(&entries, |position, stored| is_gone[position] = !stored.is_live());
+        let gone = entries.iter().zip(is_gone).filter_map(|(entry, is_gone)| is_gone.then_some(entry));
         // An amendment says that the triple was live, so the large old segments need not be read.
         let mut was_live = |entry: Entry| {
             (are_all_theirs && entry.flags().has(Flags::AMENDS))

@@ -5,12 +5,15 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use super::{Ends, hot::Extent};
+use super::{
+    Ends,
+    hot::{Extent, LastGroup},
+};
 
 /// A request costs a disk as much as reading so many more bytes.
 pub(super) const SEEK_BYTES: u64 = 24 << 10;
 /// The same for a call to the system, and bytes in the page cache.
-const CALL_BYTES: u64 = 4 << 10;
+const CALL_BYTES: u64 = 3 << 10;
 /// The most that the disk is asked for in advance, and that is copied from the page cache at a time.
 const FETCHED_BYTES_MAX: u64 = 1 << 20;
 const COPIED_BYTES_MAX: u64 = 32 << 10;
@@ -20,10 +23,11 @@ pub(super) const CACHED_READ_TIME_MAX: Duration = Duration::from_micros(50);
 /// What one reader of a list of blocks keeps between its reads.
 #[derive(Debug, Default)]
 pub(crate) struct ReadAhead {
-    /// Bytes that have not been checked, and where they start in the list.
-    pub(super) bytes: Vec<u8>,
-    pub(super) offset: u64,
+    /// It begins with the bytes of the list that were last `copied`. They have not been checked.
+    pub(super) buffer: Option<Arc<Vec<u8>>>,
+    pub(super) copied: Range<u64>,
     pub(super) cached: Option<Arc<Extent>>,
+    pub(super) group: LastGroup,
     pub(super) ends: Ends,
     /// The last block that was asked for.
     last: Range<u64>,

@@ -19,13 +19,22 @@ const EXTENT_BLOCKS: usize = 8;
 const GROUP_EXTENTS: usize = 64;
 const GROUP_BLOCKS: usize = GROUP_EXTENTS * EXTENT_BLOCKS;
 
-/// An extent is kept once it has been read more often than four passes over its blocks would explain.
-const UNCACHED_READS_MAX: u8 = 4 * EXTENT_BLOCKS as u8;
+/// An extent is kept once it has been read more often than twelve passes over its blocks would explain. A night with deletions
+/// makes about ten.
+const UNCACHED_READS_MAX: u8 = 12 * EXTENT_BLOCKS as u8;
+
+/// In place of a number of reads: the extent was put in the cache, though it may have been evicted since.
+const KEPT: u8 = u8::MAX;
 
 #[derive(Debug, Default)]
 pub(super) struct HotBlocks(OnceLock<Shelf<Group>>);
 
-struct Group {
+/// The group that a reader has used last, with its number.
+pub(super) type LastGroup = Option<(usize, Arc<Group>)>;
+
+#[derive(Debug)]
+pub(super) struct Group {
+    /// Of each extent, or else [`KEPT`].
     reads: [AtomicU8; GROUP_EXTENTS],
     extents: Shelf<Extent>,
 }
@@ -36,7 +45,7 @@ pub(super) struct Extent {
     pub blocks: Range<usize>,
     /// Where the first starts in its list.
     pub offset: u64,
-    pub bytes: Vec<u8>,
+    pub bytes: Arc<Vec<u8>>,
 }
 
 impl HotBlocks {
@@ -44,23 +53,31 @@ impl HotBlocks {
     #[inline]
     pub fn get(
         &self,
-        block: usize,
-        blocks: usize,
+        (block, blocks): (usize, usize),
+        last: &mut LastGroup,
         read: impl FnOnce(Range<usize>, &mut Vec<u8>) -> u64,
     ) -> Option<Arc<Extent>> {
-        let groups = self.0.get_or_init(|| Shelf::new(blocks.div_ceil(GROUP_BLOCKS)));
-        let (group, place) =
-            (groups.get_or_read(block / GROUP_BLOCKS, unread), block % GROUP_BLOCKS / EXTENT_BLOCKS);
+        let (number, place) = (block / GROUP_BLOCKS, block % GROUP_BLOCKS / EXTENT_BLOCKS);
+        last.take_if(|(other, _)| *other != number);
+        let (_, group) = &*last.get_or_insert_with(|| {
+            let groups = self.0.get_or_init(|| Shelf::new(blocks.div_ceil(GROUP_BLOCKS)));
+            (number, groups.get_or_read(number, unread))
+        });
         let keep = || {
-            group.reads[place].store(0, Relaxed);
             let first = block - block % EXTENT_BLOCKS;
             let blocks = first..blocks.min(first + EXTENT_BLOCKS);
             let mut bytes = Vec::new();
             let offset = read(blocks.clone(), &mut bytes);
-            (bytes.len(), Extent { blocks, offset, bytes })
+            (bytes.len(), Extent { blocks, offset, bytes: bytes.into() })
         };
-        let is_due = || group.reads[place].fetch_add(1, Relaxed) >= UNCACHED_READS_MAX;
-        group.extents.get(place).or_else(|| is_due().then(|| group.extents.get_or_read(place, keep)))
+        let reads = group.reads[place].load(Relaxed);
+        let extent = match reads {
+            ..UNCACHED_READS_MAX => None,
+            KEPT => group.extents.get(place),
+            _ => Some(group.extents.get_or_read(place, keep)),
+        };
+        group.reads[place].store(if extent.is_some() { KEPT } else { reads.wrapping_add(1) }, Relaxed);
+        extent
     }
 }
 

@@ -4,7 +4,7 @@
 //! flags. Optional columns may follow, each after a byte that names it. So far those are only the [births](super::births). A
 //! reader that wants none of them does not look at them.
 
-use std::{borrow::Cow, hint::select_unpredictable};
+use std::hint::select_unpredictable;
 
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Headers, SortedRun, births::NONE, format_9::Records};
 use crate::{
     Entry, Flags, Id,
-    blocks::ReadAhead,
+    blocks::{BlockBytes, ReadAhead},
     columns::{
         Column, EntryGroup, FLAG_BITS, GROUP_ROWS, GROUPS_MAX, ROWS_MAX, append_entries, count_below, level,
         number_of,
@@ -57,7 +57,7 @@ impl BlockHeader {
 /// One block, ready to be read, with the group of entries that was last asked for. By default it is empty.
 #[derive(Debug, Default)]
 pub(super) struct Block<'a> {
-    bytes: Cow<'a, [u8]>,
+    bytes: BlockBytes<'a>,
     predicate: Id,
     pub entries: usize,
     /// The keys and the values, unless it has `records`.
@@ -80,6 +80,8 @@ impl<'a> Block<'a> {
         let first = run.firsts.at_with(&mut self.firsts, index);
         (self.predicate, self.entries) =
             (first.predicate(), run.headers.at(&mut self.headers, index).entries.into());
+        // The last block has to leave the reader's buffer first.
+        self.bytes = BlockBytes::default();
         (self.bytes, self.group, self.records) = (run.blocks.get_next(index, ahead), None, None);
         self.births_asked = 0;
         let fits = match &run.headers {
