@@ -117,6 +117,30 @@ fn a_slow_node_sheds_work_by_trading_roles() {
 }
 
 #[test]
+fn many_partitions_are_shared_out_closely_by_speed() {
+    // (how many of twelve machines are half as quick, the most partitions of a quick one and of a slow one)
+    for (slow, expected) in [(1, (17, 8)), (6, (21, 11))] {
+        let (mut catalog, nodes) = (Catalog::default(), (0..12).map(|node| profile(node, node, 1)).collect());
+        catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
+        catalog.partitions = Some(192);
+        catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        let nodes = catalog.usable_nodes();
+        let before = attempt(&mut catalog, &nodes);
+        catalog
+            .apply(&Command::NoteSpeeds { percent: (0..slow).map(|it| (NodeId(it), 50)).collect() })
+            .unwrap();
+        let attempt = catalog.attempt(Slot::Live).unwrap().id;
+        catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
+        catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
+
+        let after = current(&catalog);
+        let given = |node| after.homes.iter().filter(|homes| homes[0] == NodeId(node)).count();
+        assert_eq!((slow..12).map(given).max().zip((0..slow).map(given).max()), Some(expected));
+        assert_eq!(movement(&before, &after), (0, 0));
+    }
+}
+
+#[test]
 fn a_new_node_takes_little_more_than_its_share() {
     for (machines, nodes_each, workers) in SHAPES {
         let mut catalog = cluster(machines, nodes_each, workers);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::{Catalog, NodeId, Placement, Slot, policy};
 
 /// A new attempt must promise to take no more than this part of the time.
-const TIME_AFTER_MOVING_MAX: f64 = 0.8;
+const TIME_AFTER_MOVING_MAX: f64 = 0.88;
 /// A run that has had so many attempts keeps its placement, so that speeds which swing cannot hold it up.
 const ATTEMPTS_MAX: usize = 4;
 

@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::policy::capacities;
 use crate::{Catalog, Chunk, NodeId, Slot, planted};
 
@@ -21,10 +20,11 @@ pub fn chunks_of<'c>(catalog: &'c Catalog, slot: Slot, batches: &[String]) -> Ve
 
 /// A share for every member. Each of the `chunks`, whose positions begin at `first`, is in exactly one.
 pub fn share_out(catalog: &Catalog, members: &[NodeId], first: u32, chunks: &[&Chunk]) -> ChunkShares {
+    let count = chunks.len();
     let chunks = (first..)
         .zip(chunks)
         .map(|(at, chunk)| ((at, **chunk), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
-    deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect()))
+    deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect(), count))
 }
 
 /// A hash of who has got which.
@@ -41,8 +41,8 @@ fn deal<C>(
 ) -> BTreeMap<NodeId, Vec<C>> {
     chunks.sort_by_key(|(_, triples, _)| Reverse(*triples));
     let all_triples: u64 = chunks.iter().map(|(_, triples, _)| triples).sum();
-    // Loads are for a worker of typical speed.
-    let scale = PARTITIONS_PER_WORKER as u64;
+    // Loads are what the most capable member would do in the same time.
+    let scale = capacities.values().copied().max().unwrap_or(1) as u64;
     let due = (all_triples * scale).div_ceil(capacities.values().sum::<usize>() as u64);
     let mut shares: BTreeMap<_, _> = capacities.keys().map(|member| (*member, (0, Vec::new()))).collect();
     for (file, triples, holders) in chunks {

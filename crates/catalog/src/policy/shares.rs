@@ -20,7 +20,7 @@ struct Quota {
 impl PartitionShares {
     /// Of `total` partitions to work on.
     pub fn of_work(catalog: &Catalog, nodes: &BTreeSet<NodeId>, total: usize) -> Self {
-        Self::new(&capacities(catalog, nodes), total)
+        Self::new(&capacities(catalog, nodes, total), total)
     }
 
     /// Of `total` copies to keep. So a slow node sheds work by trading roles with a backup, and nothing is copied.

@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::{Catalog, Command, NodeId};
 
-/// With less, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
-const PARTITIONS_PER_WORKER_MIN: usize = 2;
+/// With less of an even share, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
+const SHARE_MIN: f64 = 0.5;
 /// A quick machine has no more memory or disk than the others.
-const PARTITIONS_PER_WORKER_MAX: usize = 5;
-/// Partitions move only if their new node would still finish in this part of the time, since speeds vary from run to run.
+const SHARE_MAX: f64 = 1.4;
+/// Partitions move only if their new node would still finish in this part of the time that the old one needs for an even share.
 const TIME_AFTER_MOVING_MAX: f64 = 0.9;
+/// Speeds vary by so much from run to run. To follow that would only move partitions away from the caches that have them.
+const NOISE: f64 = 0.07;
 /// A run whose typical worker was busy for this long counts as much as all earlier runs. A much shorter one is ignored.
 const TELLING_SECONDS: f64 = 1.0;
 
@@ -49,25 +51,35 @@ fn weighted_speeds(
     let speed = |(node, effort): (&NodeId, &Effort)| {
         let measured = 100.0 * effort.work / effort.busy_seconds / typical;
         let known = f64::from(catalog.nodes.get(node)?.speed_percent);
+        let weight = if (measured - known).abs() > NOISE * known { weight } else { 0.0 };
         Some((*node, (known + weight * (measured - known)).round() as u16))
     };
     (seconds >= TELLING_SECONDS / 2.0)
         .then(|| Command::NoteSpeeds { percent: working().filter_map(speed).collect() })
 }
 
-/// How many partitions each of `nodes` should work on, were there [`PARTITIONS_PER_WORKER`] for each of all their workers.
-pub(crate) fn capacities(catalog: &Catalog, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, usize> {
-    let mut per_worker = BTreeMap::from_iter(nodes.iter().map(|node| (*node, PARTITIONS_PER_WORKER)));
+/// In what proportions `nodes` should share work that comes in so many equal `parts`, each of which is for one worker.
+pub(crate) fn capacities(
+    catalog: &Catalog,
+    nodes: &BTreeSet<NodeId>,
+    parts: usize,
+) -> BTreeMap<NodeId, usize> {
+    let workers: usize = nodes.iter().map(|node| catalog.nodes[node].profile.workers as usize).sum();
+    let even = (parts / workers.max(1)).max(PARTITIONS_PER_WORKER);
+    let [least, most] = [SHARE_MIN, SHARE_MAX].map(|share| (share * even as f64) as usize);
+    let mut per_worker = BTreeMap::from_iter(nodes.iter().map(|node| (*node, even)));
     let time =
         |node: &NodeId, partitions| partitions as f64 / f64::from(catalog.nodes[node].speed_percent.max(1));
     loop {
-        let givers = per_worker.iter().filter(|(_, partitions)| **partitions > PARTITIONS_PER_WORKER_MIN);
+        let givers = per_worker.iter().filter(|(_, partitions)| **partitions > least);
         let slowest = givers.map(|(node, its)| (time(node, *its), *node)).max_by(|a, b| a.0.total_cmp(&b.0));
-        let takers = per_worker.iter().filter(|(_, partitions)| **partitions < PARTITIONS_PER_WORKER_MAX);
+        let takers = per_worker.iter().filter(|(_, partitions)| **partitions < most);
         let quickest =
             takers.map(|(node, its)| (time(node, its + 1), *node)).min_by(|a, b| a.0.total_cmp(&b.0));
         match slowest.zip(quickest) {
-            Some(((before, giver), (after, taker))) if after < TIME_AFTER_MOVING_MAX * before => {
+            Some(((before, giver), (after, taker)))
+                if after < before.min(TIME_AFTER_MOVING_MAX * time(&giver, even)) =>
+            {
                 per_worker.entry(giver).and_modify(|partitions| *partitions -= 1);
                 per_worker.entry(taker).and_modify(|partitions| *partitions += 1);
             }
