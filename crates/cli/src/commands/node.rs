@@ -118,8 +118,9 @@ pub struct Args {
     #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
     grid_from: usize,
     /// The fewest triples for each worker that a run loads between two checkpoints. The leader's setting counts
-    #[arg(long, env = "TESSERA_PORTION_TRIPLES", value_name = "N", default_value_t = 8_000_000)]
-    portion_triples: u64,
+    /// [default: one for each 128 bytes of a worker's memory, from 1 to 8 million]
+    #[arg(long, env = "TESSERA_PORTION_TRIPLES", value_name = "N")]
+    portion_triples: Option<u64>,
     /// The least pause between two checks of all files on the disk
     #[arg(long, env = "TESSERA_SCRUB_EVERY", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
     scrub_every: Duration,
@@ -234,6 +235,9 @@ impl Args {
         };
         let memory_bytes = self.memory.unwrap_or_else(host::memory_budget_bytes);
         let affordable = (memory_bytes / WORKER_BYTES_MIN).max(1) as usize;
+        let workers = host::workers(self.workers, host::cores().min(affordable));
+        // The messages of a larger portion would have to wait on the disk.
+        let fitting_triples = (memory_bytes / workers as u64 / 128).clamp(1_000_000, 8_000_000);
         let usual_mbit = (!is_loopback(&self.listen)).then_some(1000);
         let link_mbit = self.link_mbit.map(NonZero::get).or(usual_mbit);
         Ok(Config {
@@ -243,7 +247,7 @@ impl Args {
             advertise,
             machine: self.machine.unwrap_or_else(host::name),
             zone: self.zone.unwrap_or_default(),
-            workers: host::workers(self.workers, host::cores().min(affordable)),
+            workers,
             memory_bytes,
             link_bytes_per_second: link_mbit.map(|mbit| u64::from(mbit) * 1_000_000 / 8),
             secret_file: self.secret_file,
@@ -258,7 +262,7 @@ impl Args {
             collect_after: self.collect_after,
             volume_records: self.volume_records.get().into(),
             grid_from: self.grid_from,
-            portion_triples: self.portion_triples,
+            portion_triples: self.portion_triples.unwrap_or(fitting_triples),
             scrub_every: self.scrub_every,
             run_every: self.run_every,
         })
