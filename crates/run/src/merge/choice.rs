@@ -18,6 +18,9 @@ const URGENT_SEGMENTS: usize = 32;
 const MERGE_BYTES_MAX: u64 = 3 << 30;
 const URGENT_BYTES_MAX: u64 = 256 << 20;
 
+/// No merge takes more than one in so many of the bytes that are free. The merges of the node's partners send it their copies too.
+const ROOM_OVER_MERGE: u64 = 4;
+
 /// Merges spare the disk more than the stacks unless it has this many times as much room as old versions take.
 const ROOM_OVER_OLD_VERSIONS: u64 = 4;
 
@@ -51,6 +54,7 @@ fn merges_in(
     room_bytes: u64,
 ) -> Vec<Merge> {
     let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
+    let bytes_max = bytes_max.min(room_bytes / ROOM_OVER_MERGE);
     let closures = catalog.main.closures.values().rev().skip(1);
     let older = closures.chain(catalog.previews.keys().filter_map(|number| catalog.kept_closure(*number)));
     let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
@@ -72,7 +76,8 @@ fn merges_in(
         is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
     }));
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
-    let spare = spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum());
+    let spare =
+        spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()).min(room_bytes / ROOM_OVER_MERGE);
     let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent);
     let sizes = merges.iter().map(|merge| bytes(&merge.replaced));
     merges.truncate(affordable(sizes, spare, uncollected_bytes, is_urgent));
