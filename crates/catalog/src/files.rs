@@ -98,6 +98,11 @@ impl Catalog {
         self.files.iter().filter(move |(_, file)| file.holders.contains(&node)).map(|(id, file)| (*id, file))
     }
 
+    /// The size of those files.
+    pub fn bytes_held_by(&self, node: NodeId) -> u64 {
+        self.files_on(node).map(|(_, file)| file.bytes).sum()
+    }
+
     /// How many files have too few copies on nodes that are up. A segment that only earlier versions have, and only on nodes
     /// that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
     pub fn under_replicated(&self) -> usize {

@@ -2,21 +2,22 @@
 //! A bad file is set aside, and repair does the rest. While no other copy is at hand, that file is read again too.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::FileStore;
 use crate::Node;
 
 /// A small share of one disk.
 const BYTES_PER_SECOND: f64 = 32e6;
-/// However much there is to read, the pause is this many times as long as the pass: 100 GB in nine hours.
+/// However much there is to read, the pause is this many times as long as the pass after it: 100 GB in nine hours. So what a first
+/// load writes is not read again while that goes on, and mostly not before merges have replaced it.
 const PAUSE_OVER_PASS: u32 = 9;
 /// A file is read in one go, at the full speed of the disk. So during a run the wait after it follows its size.
 const SLOWER_DURING_RUN: u32 = 9;
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
-        let (mut pass, mut share) = (Duration::ZERO, Duration::ZERO);
+        let mut share = Duration::ZERO;
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
@@ -26,11 +27,20 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);
                 share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-                pass += share;
                 tokio::time::sleep(share).await;
             }
         }
-        tokio::time::sleep(node.config.scrub_every.max(PAUSE_OVER_PASS * pass)).await;
+        pause(&node).await;
+    }
+}
+
+async fn pause(node: &Node) {
+    let (began, mut pause) = (Instant::now(), node.config.scrub_every);
+    while let Some(left) = pause.checked_sub(began.elapsed()) {
+        tokio::time::sleep(left).await;
+        let me = node.consensus.ready().await.node;
+        let bytes = node.consensus.local().bytes_held_by(me);
+        pause = PAUSE_OVER_PASS * Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
     }
 }
 
