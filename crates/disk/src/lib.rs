@@ -4,6 +4,8 @@
 //! checks the marks at intervals, and counts how often it finds the same call still going on. It counts checks and not
 //! seconds, so that a process that was paused does not blame its disk.
 
+mod direct;
+
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
@@ -23,6 +25,8 @@ use std::{
 
 use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 
+pub use self::direct::{read_around_cache, write_around_cache};
+
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A call hangs after so many looks. That is 18 seconds, which leaves two of the documented 20 for acting on it.
@@ -33,8 +37,6 @@ const SYNC_LOOKS_MAX: u32 = 360;
 const CALL_BYTES_MAX: usize = 1 << 20;
 /// On some disks Linux ignores what one piece of advice asks for beyond this.
 const FETCH_BYTES_MAX: u64 = 128 << 10;
-/// The address, the offset and the length of a read around the page cache are multiples of this.
-const DIRECT_BYTES: usize = 4096;
 
 /// The [`LOOKS`] of every thread that has used the disk.
 static THREADS: Mutex<Vec<Weak<AtomicU32>>> = Mutex::new(Vec::new());
@@ -142,37 +144,6 @@ pub fn fetch(file: &File, bytes: Range<u64>) {
     }
 }
 
-/// Hands `take` the first `bytes` of a file, a piece at a time, as they are on the disk. What the page cache holds stays there,
-/// and nothing is added to it, unless the file system cannot read around the cache.
-pub fn read_around_cache(file: File, bytes: u64, mut take: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut memory =
-        vec![0; CALL_BYTES_MAX.min(bytes as usize).next_multiple_of(DIRECT_BYTES) + DIRECT_BYTES];
-    let start = memory.as_ptr().align_offset(DIRECT_BYTES);
-    let cached = fcntl_getfl(&file)?;
-    #[cfg(target_os = "linux")]
-    let mut is_direct = fcntl_setfl(&file, cached | OFlags::DIRECT).is_ok();
-    #[cfg(not(target_os = "linux"))]
-    let mut is_direct = false;
-    if !is_direct {
-        forget_cached(&file);
-    }
-    for offset in (0..bytes).step_by(CALL_BYTES_MAX) {
-        let wanted = CALL_BYTES_MAX.min((bytes - offset) as usize);
-        let buffer = &mut memory[start..][..wanted.next_multiple_of(DIRECT_BYTES)];
-        // Whatever goes wrong in a direct read, such as a disk that wants larger blocks, the plain one has the last word.
-        if is_direct && !watched(|| file.read_at(buffer, offset)).is_ok_and(|read| read >= wanted) {
-            is_direct = false;
-            fcntl_setfl(&file, cached)?;
-            forget_cached(&file);
-        }
-        if !is_direct {
-            read_into(&file, offset, &mut buffer[..wanted])?;
-        }
-        take(&buffer[..wanted]);
-    }
-    Ok(())
-}
-
 /// Reads exactly `bytes` from `offset` on.
 pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
     let mut buffer = vec![0; bytes];
@@ -237,19 +208,4 @@ fn a_pipe_that_takes_a_name_at_any_moment_is_not_waited_for() {
         }
         fs::hard_link(source, &next).and_then(|()| fs::rename(&next, &name)).unwrap();
     }
-}
-
-#[test]
-fn a_read_around_the_cache_gives_just_the_bytes_that_are_asked_for() {
-    let content = Vec::from_iter((0..2 * CALL_BYTES_MAX + 5_000).map(|at| (at % 251) as u8));
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, &content).unwrap();
-    let read = |bytes: usize| {
-        let mut found = Vec::<u8>::new();
-        read_around_cache(open(file.path())?, bytes as u64, |piece| found.extend(piece)).map(|()| found)
-    };
-    for bytes in [0, 1, DIRECT_BYTES, CALL_BYTES_MAX, CALL_BYTES_MAX + 1, content.len() - 16, content.len()] {
-        assert!(read(bytes).unwrap() == content[..bytes], "{bytes} bytes");
-    }
-    assert_eq!(read(content.len() + 1).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
 }

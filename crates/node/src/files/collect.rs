@@ -49,6 +49,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let me = node.consensus.ready().await.node;
         let (known, mut delay) = (node.consensus.local(), node.config.collect_after);
+        node.files.store.crowding.set(known.bytes_held_by(me) > node.config.memory_bytes);
         if delay > DELAY_WHEN_SHORT && !condemned.is_empty() {
             let garbage = Vec::from_iter(condemned.keys().copied());
             if let Ok(true) = node.files.on_disk(move |store| Ok(store.is_short_of_room(&garbage))).await {

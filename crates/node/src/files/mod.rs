@@ -6,6 +6,7 @@
 
 mod checked;
 mod collect;
+mod crowding;
 mod damage;
 mod erase;
 mod error;
@@ -85,9 +86,10 @@ impl Files {
     }
 
     /// Checks a whole local file, and returns its size. A corrupt or foreign one is discarded. Only this node's own
-    /// catalog can call a file foreign; one that is not on record is held against its trailer.
+    /// catalog can call a file foreign; one that is not on record is held against its trailer. That is mostly a new chunk, which keeps its place in the page cache.
     fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
-        self.check_local(id, FileStore::verify)
+        let is_on_record = self.catalog.borrow().files.contains_key(&id);
+        self.check_local(id, if is_on_record { FileStore::verify } else { FileStore::scrub })
     }
 
     /// The same with any `check`.

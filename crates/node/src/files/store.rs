@@ -7,7 +7,6 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -20,6 +19,7 @@ use tessera_store::Segment;
 use tokio::sync::watch;
 
 use super::FileError;
+use super::crowding::Crowding;
 use super::foreign::FOREIGN;
 use super::in_use::mark_open;
 use super::stored::{Labelling, Part, has_content, has_content_on_disk, label_of, read_label, write_trailer};
@@ -48,7 +48,7 @@ const SYNC_BOUND_BYTES_MAX: u64 = 32 << 20;
 type InUse = Mutex<Vec<(FileId, Weak<dyn Send + Sync>)>>;
 
 /// The files in a data directory. Every method blocks.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct FileStore {
     pub(super) root: PathBuf,
     reserve_bytes: u64,
@@ -59,6 +59,7 @@ pub struct FileStore {
     pub(super) in_use: Arc<InUse>,
     /// Bad files that could not be set aside.
     pub(super) stuck: Arc<Mutex<HashSet<FileId>>>,
+    pub(super) crowding: Arc<Crowding>,
 }
 
 impl FileStore {
@@ -72,8 +73,8 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (catalog, writes, in_use, stuck) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck })
+        let (catalog, writes, in_use, stuck, crowding) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck, crowding })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.
@@ -132,7 +133,7 @@ impl FileStore {
         self.check_room(0)?;
         let install = |&label: &Label| {
             let path = self.path(STAGING, label.id);
-            self.install(&path, &File::options().read(true).write(true).open(&path)?, label)
+            self.install(&path, &File::options().read(true).write(true).open(&path)?, label, false)
         };
         side_by_side(labels, threads_to_install(labels), install).map_err(FileError::blaming_the_disk)?;
         Ok(self.sync_names()?)
@@ -151,8 +152,7 @@ impl FileStore {
     /// A file's content, checked. A corrupt or foreign file is discarded.
     pub fn read(&self, label: Label) -> Result<Bytes, FileError> {
         let (file, id) = (self.open_file(label)?, label.id);
-        let content =
-            disk::read(&file, 0, label.bytes as usize).map_err(|error| self.unreadable(id, error))?;
+        let content = self.crowding.read(file, label).map_err(|error| self.unreadable(id, error))?;
         if label_of(id, &content) != label {
             return Err(self.discard_corrupt(id));
         }
@@ -239,6 +239,7 @@ impl FileStore {
 
     /// Removes the transfers that have not moved for `age`.
     pub(crate) fn clear_incoming(&self, age: Duration) -> io::Result<()> {
+        self.crowding.forget_abandoned();
         self.older_than(INCOMING, age)?.iter().try_for_each(|path| remove_if_present(path))
     }
 
@@ -337,21 +338,27 @@ impl FileStore {
     fn write_part(&self, part: &Part) -> Result<(), FileError> {
         let (path, label) = (self.incoming_path(part), part.label);
         let file = File::options().read(true).write(true).create(part.offset == 0).open(&path)?;
-        file.write_all_at(&part.bytes, part.offset)?;
+        let is_checked = self.crowding.write(part, &file, &path)?;
         if !part.is_last() {
             return Ok(());
         }
-        self.install(&path, &file, label)
+        self.install(&path, &file, label, is_checked)
     }
 
-    fn install(&self, path: &Path, file: &File, label: Label) -> Result<(), FileError> {
+    fn install(&self, path: &Path, file: &File, label: Label, is_checked: bool) -> Result<(), FileError> {
         file.set_len(label.bytes)?;
-        if !has_content(file, label)? {
+        if !is_checked && !has_content(file, label)? {
             return Err(FileError::Corrupt(label.id));
         }
         write_trailer(file, label, self.cluster().unwrap_or(0))?;
         tessera_failpoints::failpoint("file-before-sync");
         disk::sync(file)?;
+        if std::env::var("X_CROWDED").as_deref() == Ok("drop")
+            && path.extension().is_some()
+            && self.crowding.keeps_out(label)
+        {
+            disk::forget_cached(file);
+        }
         self.make_way(FILES, label.id)?;
         fs::rename(path, self.path(FILES, label.id))?;
         self.stuck.lock().remove(&label.id);

@@ -149,10 +149,11 @@ fn first_word(cluster: u32, bytes: u64) -> u64 {
 /// Whether a file begins as a chunk, a pack or a volume does. One that cannot be read just now may.
 pub fn may_be_chunk(path: &Path) -> bool {
     let start = disk::open(path).and_then(|file| disk::read(&file, 0, Chunk::MAGIC.len()));
-    start.map_or_else(
-        |error| error.kind() != io::ErrorKind::NotFound,
-        |start| start == Chunk::MAGIC || start == volume::MAGIC,
-    )
+    start.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |start| begins_like_chunk(&start))
+}
+
+pub(super) fn begins_like_chunk(content: &[u8]) -> bool {
+    content.starts_with(&Chunk::MAGIC[..]) || content.starts_with(&volume::MAGIC[..])
 }
 
 pub(super) fn write_trailer(file: &File, label: Label, cluster: u32) -> io::Result<()> {
