@@ -28,7 +28,6 @@ pub(super) struct Crowding {
 
 impl Crowding {
     pub fn set(&self, is_crowded: bool) {
-        let is_crowded = std::env::var("X_CROWDED").map_or(is_crowded, |it| it != "0");
         self.is_crowded.store(is_crowded, Relaxed);
     }
 
@@ -50,7 +49,6 @@ impl Crowding {
     pub fn write(&self, part: &Part, file: &File, path: &Path) -> io::Result<bool> {
         let earlier = self.arriving.lock().remove(path).filter(|it| it.label().bytes == part.offset);
         let begins = part.offset == 0 && self.keeps_out(part.label) && !begins_like_chunk(&part.bytes);
-        let begins = begins && std::env::var("X_CROWDED").as_deref() != Ok("drop");
         let Some(mut arrived) = earlier.or_else(|| begins.then(|| Labelling::new(part.label.id, io::sink())))
         else {
             return file.write_all_at(&part.bytes, part.offset).map(|()| false);
@@ -68,5 +66,33 @@ impl Crowding {
     pub fn forget_abandoned(&self) {
         let paths = Vec::from_iter(self.arriving.lock().keys().cloned());
         paths.iter().filter(|path| !path.exists()).for_each(|path| drop(self.arriving.lock().remove(path)));
+    }
+}
+
+#[test]
+fn a_copy_that_goes_around_the_cache_counts_only_if_it_has_arrived_whole() {
+    use super::{FileStore, label_of};
+
+    let folder = tempfile::tempdir().unwrap();
+    let store = FileStore::open(folder.path(), Some(0)).unwrap();
+    store.crowding.set(true);
+    let content = bytes::Bytes::from_iter((0..900_000_u32).map(|at| (at % 251) as u8));
+    let label = label_of(tessera_catalog::FileId { job: tessera_catalog::JobId(1), number: 0 }, &content);
+    // (where in the file each part belongs and where its bytes are from, in thirds; whether that makes a copy)
+    let cases: [(&[(usize, usize)], _); 4] = [
+        (&[(0, 0), (1, 1), (2, 2)], true),
+        (&[(0, 0), (1, 1), (1, 1), (2, 2)], true),
+        (&[(0, 0), (1, 1), (1, 0), (2, 2)], false),
+        (&[(0, 0), (1, 2), (2, 2)], false),
+    ];
+    for (parts, is_copy) in cases {
+        for &(to, from) in parts {
+            let bytes = content.slice(from * 300_000..(from + 1) * 300_000);
+            _ = store.write(&[Part { label, transfer: 0, offset: to as u64 * 300_000, bytes }]);
+        }
+        assert_eq!(store.has(label.id), is_copy, "{parts:?}");
+        assert!(store.read(label).ok() == is_copy.then(|| content.clone()), "{parts:?}");
+        assert!(store.crowding.arriving.lock().is_empty());
+        store.remove(label.id).unwrap();
     }
 }

@@ -353,12 +353,6 @@ impl FileStore {
         write_trailer(file, label, self.cluster().unwrap_or(0))?;
         tessera_failpoints::failpoint("file-before-sync");
         disk::sync(file)?;
-        if std::env::var("X_CROWDED").as_deref() == Ok("drop")
-            && path.extension().is_some()
-            && self.crowding.keeps_out(label)
-        {
-            disk::forget_cached(file);
-        }
         self.make_way(FILES, label.id)?;
         fs::rename(path, self.path(FILES, label.id))?;
         self.stuck.lock().remove(&label.id);
